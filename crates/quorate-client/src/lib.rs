@@ -77,7 +77,7 @@ pub use health::Health;
 pub use loader::Loader;
 pub use multi_get::MultiGet;
 pub use pending::{Pending, Updated};
-pub use queue::Queue;
+pub use queue::{Queue, Rewrite};
 pub use quorate_files::{Cause as FileCause, Error as FileError};
 pub use quorate_net::{Traffic, raise_file_limit};
 /// The formats behind maps, credentials and certificates.
@@ -87,7 +87,7 @@ pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation, Times}
 pub use quorate_protocol::composite::{
     Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction, may_be_torn,
 };
-pub use quorate_protocol::envelope::{Content, Kind, TransactionId};
+pub use quorate_protocol::envelope::{Annotated, Content, Kind, MAX_ANNOTATION, TransactionId};
 pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};
 pub use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 pub use quorate_protocol::wire::{Denial, Refusal};

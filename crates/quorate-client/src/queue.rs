@@ -5,13 +5,12 @@ use std::task::Waker;
 use std::time::Instant;
 
 use prefetch_index::prefetch_index;
-use quorate_protocol::client::{Operation, Success};
-use quorate_protocol::envelope::{Content, Envelope};
+use quorate_protocol::client::{Growth, Operation, Success};
+use quorate_protocol::envelope::{Annotated, Content, Envelope, MAX_ANNOTATION, Space};
 use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
 use crate::client::{catch_panic, check_limits, micros, vetoable};
-use crate::expiry::change_content;
 use crate::link::{Completion, Ended, Submission};
 use crate::pending::{Finish, Name};
 use crate::{Client, Error, Provenance, Reason};
@@ -20,6 +19,18 @@ type Value = Option<Content>;
 
 /// How many results ahead a value is prefetched.
 const AHEAD: usize = 8;
+
+/// Which operation [`Queue::rewrite`] runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rewrite {
+    /// An ordinary update.
+    Update,
+    /// One that is not shown the content, and so also replaces a record that can't be read. The number
+    /// is about the new value's length.
+    Overwrite(usize),
+    /// One that leaves the content as it is. Like a settle, it goes on in a full namespace.
+    Settle,
+}
 
 /// A completion queue, for a caller that keeps many operations in flight.
 ///
@@ -96,15 +107,10 @@ impl Queue {
         name: &[u8],
         mut function: impl FnMut(&mut Option<Content>) -> bool + Send + 'static,
     ) {
-        let own_name = Name::from_slice(name);
-        let (update, veto) = vetoable(move |found| {
-            let mut must_write = false;
-            let changed = change_content(&own_name, found, |it| must_write = function(it))?;
-            let same =
-                || found.map_or_else(|| Envelope::plain(&own_name, None).encode(), Vec::from);
-            Ok(changed.or_else(|| must_write.then(same)))
+        self.rewrite(tag, deadline, name, Rewrite::Update, move |key| {
+            let old = key.content.clone();
+            function(&mut key.content) || key.content != old
         });
-        self.note((tag, Finish::previous(name, Some(veto))), deadline, name, None, || update);
     }
 
     /// Stores what `content` gives, or deletes the key, whatever the key holds. `size` is about the
@@ -117,17 +123,55 @@ impl Queue {
         size: usize,
         mut content: impl FnMut() -> Option<Content<B>> + Send + 'static,
     ) {
-        let own_name = Name::from_slice(name);
-        let (function, veto) = vetoable(move |_| {
-            let owned = catch_panic(&mut content)?;
-            let content = owned.as_ref().map(Content::borrowed);
-            let envelope = Envelope { content, ..Envelope::plain(&own_name, None) };
-            check_limits(&own_name, [envelope.value()]).map(|_| Some(envelope.encode()))
+        self.rewrite(tag, deadline, name, Rewrite::Overwrite(size), move |key| {
+            key.content = content().map(|content| content.owned());
+            true
         });
-        let Operation::Update(function) = function else { unreachable!("it makes an update") };
+    }
+
+    /// An update whose `function` changes the key's content and annotation in place, and returns whether
+    /// to write them. The result is the content that it found, if that was readable.
+    pub fn rewrite(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        kind: Rewrite,
+        mut function: impl FnMut(&mut Annotated) -> bool + Send + 'static,
+    ) {
+        let own_name = Name::from_slice(name);
+        let (update, veto) = vetoable(move |found| {
+            let absent = Envelope::plain(&own_name, None);
+            let old = match (Envelope::of(Space::User, &own_name, found), kind) {
+                (old, Rewrite::Overwrite(_)) => {
+                    old.map_or(absent, |it| absent.annotated(it.annotation))
+                }
+                (old, _) => old?,
+            };
+            let content = old.content.map(|content| content.owned());
+            let mut key = Annotated { content, annotation: old.annotation.into() };
+            if !catch_panic(|| function(&mut key))? {
+                return Ok(None);
+            } else if key.annotation.len() > MAX_ANNOTATION {
+                return Err(Reason::ValueTooLong(key.annotation.len()));
+            }
+            let changed = key.content.as_ref().map(Content::borrowed);
+            let content = if kind == Rewrite::Settle { old.content } else { changed };
+            let new = Envelope { content, ..old }.annotated(&key.annotation);
+            check_limits(&own_name, [new.value()]).map(|_| Some(new.encode()))
+        });
+        let (finish, size, operation) = match (kind, update) {
+            (Rewrite::Overwrite(size), Operation::Update(function)) => {
+                (Finish::replaced(name, veto), size, Operation::Overwrite(size, function))
+            }
+            (Rewrite::Settle, update) => {
+                let settle = Operation::Overdraw(Growth::Create, update.into());
+                (Finish::previous(name, Some(veto)), 0, settle)
+            }
+            (_, update) => (Finish::previous(name, Some(veto)), 0, update),
+        };
         let bytes = check_limits(name, []).map(|bytes| bytes + size);
-        let overwrite = || Operation::Overwrite(size, function);
-        self.note_checked((tag, Finish::replaced(name, veto)), deadline, name, bytes, overwrite);
+        self.note_checked((tag, finish), deadline, name, bytes, || operation);
     }
 
     /// Starts the operations that were noted, and passes `each` the results that have come, in the

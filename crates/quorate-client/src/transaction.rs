@@ -100,7 +100,18 @@ impl Client {
         &self,
         bytes: usize,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+        mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+    ) -> Running<Option<Committed<T>>> {
+        self.transact_annotated(bytes, keys, move |contents, _| function(contents))
+    }
+
+    /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
+    /// change those of the keys that it may write.
+    pub fn transact_annotated<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }

@@ -2,6 +2,7 @@
 
 pub(crate) use quorate_commands::{Action as KeyAction, Cell, Value, convert};
 
+use crate::order::Reach;
 use crate::resp::Reply;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -45,7 +46,7 @@ impl Method {
             (Self::Clock | Self::Call, _) | (_, Self::Call) => false,
             (Self::Get, _) | (Self::Settle, Self::Settle) => true,
             // Reads go without the writes behind them, since those may then need no consensus.
-            (Self::Settle, _) | (_, Self::Get | Self::Settle) => false,
+            (Self::Settle, _) | (_, Self::Get) => false,
             // A blind write must be saved even if it changes nothing, or the old value is unreadable.
             (Self::Overwrite, Self::Update) => false,
             (Self::Overwrite | Self::Update, _) => true,
@@ -76,6 +77,19 @@ impl Action {
 
     pub(crate) fn returns_value(&self) -> bool {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
+    }
+
+    /// Which earlier writes it ends, if it writes.
+    pub(crate) fn reach(&self) -> Option<Reach> {
+        match self {
+            Self::Settle => Some(Reach::All),
+            Self::Apply(KeyAction::Write { value, .. }) => Some(match (self.is_blind(), value) {
+                (true, None) => Reach::All,
+                (true, Some(_)) => Reach::Overdue,
+                (false, _) => Reach::GivenUp,
+            }),
+            _ => None,
+        }
     }
 
     /// The bytes of its arguments.

@@ -2,21 +2,33 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use quorate_client::Annotated;
 use smallvec::SmallVec;
 
-use crate::action::{Action, Cell, Value};
+use crate::action::{Action, Cell, convert};
 use crate::budget::{Account, Reservation};
+use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
-use crate::resp::Reply;
+use crate::steps::Outcome;
+use crate::store::Failure;
 
-/// Each action, and whether it belongs to the connection's oldest command.
-pub(crate) type Actions = SmallVec<[(Action, bool); 1]>;
-pub(crate) type Replies = SmallVec<[Reply; 1]>;
+/// A step's part in a batch.
+pub(crate) struct Item {
+    pub(crate) action: Action,
+    /// Whether it belongs to the connection's oldest command.
+    pub(crate) is_oldest: bool,
+    pub(crate) received: Received,
+    pub(crate) reach: Option<Reach>,
+}
+
+pub(crate) type Items = SmallVec<[Item; 1]>;
+pub(crate) type Replies = SmallVec<[Outcome; 1]>;
 
 /// A value's size is known only once it has been read. So a batch applies its actions only as far as
 /// their replies fit, and reserves that room before anything is written.
 pub(crate) struct Batch {
-    actions: Actions,
+    items: Items,
+    judge: Judge,
     /// Whether it writes even if it changes nothing.
     pub(crate) must_write: bool,
     reading: Option<Reading>,
@@ -30,13 +42,15 @@ struct Applied {
 
 impl Batch {
     pub(crate) fn new(
-        actions: Actions,
+        items: Items,
+        judge: Judge,
         must_write: bool,
         reading: Option<Reading>,
         account: &Account,
     ) -> Self {
         Self {
-            actions,
+            items,
+            judge,
             must_write,
             reading,
             applied: Mutex::new(Applied { replies: Replies::new(), room: account.reservation() }),
@@ -45,28 +59,45 @@ impl Batch {
 
     /// The length of the largest value that an action stores.
     pub(crate) fn size(&self) -> usize {
-        self.actions.iter().map(|(action, _)| action.size()).max().unwrap_or(0)
+        self.items.iter().map(|item| item.action.size()).max().unwrap_or(0)
     }
 
-    /// What the actions that fit make of `found`. Only the last call counts.
-    pub(crate) fn apply(&self, found: Option<Value>) -> Cell {
+    /// Applies the actions that fit, and returns whether to write the result. Only the last call counts.
+    pub(crate) fn apply(&self, key: &mut Annotated) -> bool {
         let Applied { replies, room } = &mut *self.applied();
-        let (times, mut actions) = (self.reading.as_ref().map(Reading::now), &self.actions[..]);
+        let (times, mut items) = (self.reading.as_ref().map(Reading::now), &self.items[..]);
+        let (found, before) = (key.content.take().map(convert), Cutoffs::decode(&key.annotation));
+        let is_blind = items[0].action.is_blind();
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
         // those before it run again.
         'run: loop {
-            let mut cell = Cell::new(found.clone(), times);
+            let (mut cell, mut cutoffs) = (Cell::new(found.clone(), times), before.clone());
+            // Only a new version tells a watcher that the key has been written.
+            let mut is_written = false;
             replies.clear();
             room.clear();
-            for (action, is_oldest) in actions {
+            for Item { action, is_oldest, received, reach } in items {
+                if !action.method().is_repeatable() && !self.judge.admits(*received, &before) {
+                    replies.push(Err(Failure::not_applied(SUPERSEDED)));
+                    continue;
+                } else if is_blind && !is_written && !replies.is_empty() {
+                    // An overwrite is not shown the content, so the steps behind a refused one can't use it.
+                    break;
+                }
                 let reply = action.apply(&mut cell);
                 if !room.grow(action.room_for(&reply), *is_oldest) {
-                    actions = &actions[..replies.len()];
+                    items = &items[..replies.len()];
                     continue 'run;
                 }
-                replies.push(reply);
+                replies.push(Ok(reply));
+                if std::mem::take(&mut cell.is_written) || *action == Action::Settle {
+                    is_written = true;
+                    reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
+                }
             }
-            return cell;
+            *key =
+                Annotated { content: cell.into_value().map(convert), annotation: cutoffs.encode() };
+            return is_written || self.must_write && !is_blind;
         }
     }
 

@@ -1,9 +1,12 @@
 //! The operations that span several keys, and how the library runs them.
 
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use quorate_client::{Client, TransactionId};
-use tokio::time::{Instant, timeout_at};
+use quorate_client::{Client, Declared, TransactionId};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::budget::Reservation;
 use crate::lanes::{NO_ROOM, OVERDUE};
@@ -16,6 +19,8 @@ use crate::transaction::{Transaction, Watched};
 
 /// How much the keys of a transaction may hold. It is more than fits in a reply.
 const MAX_HELD: usize = 32 << 20;
+/// How long it waits before it tries again to resolve a transaction.
+const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
 
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
@@ -57,6 +62,7 @@ impl Call {
         deadline: Instant,
         mut room: Reservation,
     ) -> Outcome {
+        let resolver = client.clone();
         let client = || client.with_timeout(deadline - Instant::now());
         let latest = deadline + (deadline - Instant::now()) / 8;
         let mut fits = move |bytes| {
@@ -72,18 +78,9 @@ impl Call {
                     transaction.set_time(by(latest, Reading::take(client(), key.clone())).await??);
                 }
                 if keys.is_empty() {
-                    transaction.run(&mut [], fits)
+                    transaction.run(&mut [], &mut [], fits)
                 } else {
-                    let run = move |contents: &mut [_]| transaction.run(contents, &mut fits);
-                    let mut running = client().transact_within(MAX_HELD, keys, run);
-                    let committed = match timeout_at(latest, &mut running).await {
-                        Ok(ended) => ended?,
-                        Err(_) => match running.give_up() {
-                            Ok(error) => return Err(error.into()),
-                            Err(running) => running.await?,
-                        },
-                    };
-                    committed.map_or(Some(Reply::NullArray), |committed| committed.value)
+                    transact((client(), resolver), (transaction, keys), latest, fits).await?
                 }
             }
             Self::Watch(keys) => {
@@ -107,6 +104,56 @@ impl Call {
             }
         };
         reply.ok_or_else(|| Failure::not_applied(NO_ROOM))
+    }
+}
+
+/// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
+async fn transact(
+    (client, resolver): (Client, Client),
+    (transaction, keys): (Box<Transaction>, Vec<Declared>),
+    latest: Instant,
+    mut fits: impl FnMut(usize) -> bool + Send + 'static,
+) -> Result<Option<Reply>, Failure> {
+    let (judge, _) = transaction.order.clone().expect("it has started");
+    let (must_resolve, leaving) = (transaction.must_resolve, &judge.sender.leaving);
+    let reply = Arc::<Mutex<Option<Reply>>>::default();
+    let own = reply.clone();
+    let run = move |contents: &mut [_], annotations: &mut [_]| {
+        *own.lock().expect("never poisoned") = transaction.run(contents, annotations, &mut fits);
+    };
+    let mut running = client.transact_annotated(MAX_HELD, keys, run);
+    let left = async {
+        sleep_until(judge.due + (judge.due - Instant::now()) / 8).await;
+        leaving.cancelled().await;
+    };
+    let ended = tokio::select! {
+        biased;
+        ended = &mut running => ended,
+        _ = timeout_at(latest, left) => match running.give_up() {
+            Ok(error) => Err(error),
+            Err(running) => running.await,
+        },
+    };
+    match ended {
+        Ok(None) => return Ok(Some(Reply::NullArray)),
+        Ok(Some(_)) => {}
+        Err(error) => {
+            let id = error.transaction().filter(|_| must_resolve).ok_or_else(|| error.clone())?;
+            if !leaving.run_until_cancelled(resolve(resolver, id)).await.ok_or(error)? {
+                return Err(Failure::not_applied(OVERDUE));
+            }
+        }
+    }
+    Ok(reply.lock().expect("never poisoned").take())
+}
+
+/// Whether a transaction has committed, however long that takes to learn.
+async fn resolve(client: Client, id: TransactionId) -> bool {
+    loop {
+        match client.resolve(id).await {
+            Ok(has_committed) => return has_committed,
+            Err(_) => sleep(RESOLVE_AGAIN).await,
+        }
     }
 }
 

@@ -13,15 +13,18 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::Strangers;
 use crate::budget::{Account, Budget};
+use crate::command::Work;
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
 use crate::input::Input;
 use crate::lanes::Lanes;
+use crate::library::Library;
 use crate::limits::{
     ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_WHILE_SCARCE,
 };
 use crate::metrics::Metrics;
+use crate::order::{Arrivals, Sender};
 use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
@@ -29,7 +32,6 @@ use crate::security::Password;
 use crate::session::{Plan, Session};
 use crate::stall::Stall;
 use crate::store::Store;
-use crate::unanswered::{Sender, UnansweredWrites};
 use crate::window::{InFlight, Window};
 
 /// Reads in one turn, before other connections get theirs.
@@ -48,7 +50,7 @@ pub(crate) struct Shared<S> {
     pub(crate) password: Option<Password>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
-    pub(crate) unanswered: Arc<UnansweredWrites>,
+    pub(crate) arrivals: Arc<Arrivals>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -68,7 +70,7 @@ pub(crate) struct Accepted {
 pub(crate) async fn serve<S: Store>(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     accepted: Accepted,
-    sender: Sender,
+    sender: Arc<Sender>,
     shared: &Shared<S>,
 ) -> io::Result<()> {
     let Accepted { id, source, heartbeat, delay } = accepted;
@@ -89,6 +91,7 @@ pub(crate) async fn serve<S: Store>(
         parser: Parser::new(),
         input: Input::new(),
         consumed: 0,
+        has_more: false,
         output: Output::default(),
         stall: Stall::default(),
     };
@@ -99,6 +102,7 @@ pub(crate) async fn serve<S: Store>(
         if !is_stopping && stopping.as_mut().poll(cx).is_ready() {
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
+            connection.pipeline.lanes.stop_waiting();
         }
         connection.poll(cx)
     }))
@@ -131,6 +135,8 @@ struct Connection<'a, T, S: Store> {
     input: Input,
     /// The input since the last request. The next one keeps it in memory, blank lines and all.
     consumed: usize,
+    /// Whether more input came with the last request.
+    has_more: bool,
     output: Output,
     /// Lasts while the connection waits for its peer to log in, end a request or take a reply.
     stall: Stall,
@@ -160,7 +166,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         if !self.input.pause.is_zero()
             && (intake != Intake::Drained || !self.parser.is_between_requests())
         {
-            self.pipeline.lanes.abandon_held();
+            self.pipeline.lanes.sender.may_hide_close();
+        }
+        if intake == Intake::Full {
+            self.input.received(&self.pipeline.lanes.sender);
         }
         let made_room = self.run(cx, arrival)?;
         if self.pipeline.is_cut() {
@@ -170,8 +179,6 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         if intake == Intake::Full && self.is_full() {
             intake = self.read_ahead(cx, sent)?;
         }
-        let has_backlog = !matches!(intake, Intake::Drained | Intake::Ended);
-        self.pipeline.lanes.sender.set_backlog(has_backlog.then_some(self.input.received));
         if intake == Intake::Jammed && self.pipeline.lanes.deadlines.must_cut_short(now) {
             self.pipeline.lanes.deadlines.cut_short();
             self.refuse_the_rest(cx);
@@ -181,6 +188,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         }
         if intake != Intake::Drained {
             self.pipeline.lanes.deadlines.left_unread();
+            self.pipeline.lanes.sender.has_read();
         }
         self.paused_before =
             (intake != Intake::Drained || !self.pipeline.is_empty()).then_some(paused);
@@ -286,8 +294,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 return Ok(Intake::TurnOver);
             }
             reads += 1;
-            let stamp = || self.pipeline.lanes.sender.stamp(false);
-            match self.input.poll_fill(cx, &mut self.socket, &self.parser, stamp)? {
+            match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
                 Poll::Ready(0) => self.session.ended = true,
                 Poll::Ready(bytes) => self.peer_moved(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
@@ -303,8 +310,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         } else {
             ANONYMOUS_BYTES
         };
-        let sender = self.session.library;
-        let refusal = |reply| Some(Plan { command: None, sender, work: Err(reply) });
+        let refusal = |reply| Some(Plan { command: None, work: Err(reply) });
         let before = self.input.buffer.len();
         let parsed = self.parser.parse(&mut self.input.buffer, room);
         self.consumed = MOST_PINNED.min(self.consumed + before - self.input.buffer.len());
@@ -328,8 +334,17 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
         };
         self.pipeline.lanes.deadlines.library = self.session.library;
-        self.pipeline.lanes.sender.receive(self.input.received, self.input.waited);
+        let had_more = std::mem::replace(&mut self.has_more, !self.input.buffer.is_empty());
         if let Some(plan) = plan {
+            let lanes = &mut self.pipeline.lanes;
+            if plan.work.as_ref().is_ok_and(|work| match work {
+                Work::Each { action, .. } => !action.is_read(),
+                Work::Call(call) => call.may_write(),
+            }) {
+                lanes.received = self.input.received(&lanes.sender);
+            }
+            lanes.is_patient =
+                self.session.library == Library::Silent && (had_more || self.has_more);
             let size = size.max(std::mem::take(&mut self.consumed));
             self.pipeline.push(plan, size, room, self.session.protocol, arrival);
         }
@@ -350,8 +365,8 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             } else if !is_needed && !self.account.may_look_out() {
                 return Ok(Intake::Full);
             }
-            let stamp = || self.pipeline.lanes.sender.stamp(true);
-            let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket, stamp)?
+            let sender = &self.pipeline.lanes.sender;
+            let Poll::Ready(bytes) = self.input.poll_read_ahead(cx, &mut self.socket, sender)?
             else {
                 if self.input.has_ended {
                     self.pipeline.lanes.abandon();

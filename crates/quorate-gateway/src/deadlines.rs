@@ -8,6 +8,9 @@
 //! There is no exception for go-redis's pipelines of writes, which have one timeout in all. Nor is there
 //! for a write whose sender may have given up and saved a newer value: one that waited through a long
 //! pause of the gateway, or that came on a shared connection, whose callers each have their own timeout.
+//!
+//! A *patient* write goes on past its timeout while the cluster stalls, since its library would hide the
+//! error. It then counts as given up, so it replaces no later write.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +18,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::library::Library;
+use crate::limits::LONGEST_STALL;
 use crate::steps::{Step, StepId};
 
 /// When input came.
@@ -98,12 +102,6 @@ impl Deadlines {
         self.timeout
     }
 
-    /// A library that may be an old go-redis gets errors for a short pipeline of writes under overload,
-    /// and is never slowed past its timeout.
-    pub(crate) fn may_take_long(&self) -> bool {
-        self.library != Library::MaybeGoRedis || !self.burst.has_writes || self.is_long()
-    }
-
     /// Whether all of the pipeline must be answered within one timeout.
     fn is_timed_whole(&self) -> bool {
         self.library == Library::GoRedis && self.burst.has_writes
@@ -177,9 +175,19 @@ impl Deadlines {
         start + self.timeout
     }
 
+    /// When a step must have ended, if its peer stays.
+    pub(crate) fn limit_of(&self, id: StepId, step: &Step) -> Instant {
+        let is_patient = step.is_patient && !self.waited_through_pause(step.arrived);
+        self.of(id, step) + if is_patient { LONGEST_STALL } else { Duration::ZERO }
+    }
+
+    fn waited_through_pause(&self, arrived: Instant) -> bool {
+        self.pause.is_some_and(|pause| arrived <= pause.began)
+    }
+
     /// Whether the sender of a command may stop waiting for it, even while replies keep coming.
     fn may_be_given_up(&self, arrived: Instant) -> bool {
-        self.pause.is_some_and(|pause| arrived <= pause.began)
+        self.waited_through_pause(arrived)
             || !self.is_long() && self.burst.whole_since.is_some_and(|since| since < arrived)
     }
 

@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
-use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
 use crate::limits::ALLOWANCE;
+use crate::order::{Received, Sender};
 use crate::resp::Parser;
 
 /// The buffer's usual size, and the most in one part of the backlog.
 const READ_BYTES: usize = 16 << 10;
 /// What the backlog spends on each part, with room to grow.
-const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Instant, Duration)>();
+const PART_OVERHEAD: usize = 2 * size_of::<(BytesMut, Received)>();
 /// The buffer for a long word grows by this factor whenever it is full, so a length that is only
 /// declared costs nothing.
 const GROWTH: usize = 4;
@@ -25,15 +25,15 @@ const GROWTH: usize = 4;
 pub(crate) struct Input {
     /// What the parser reads.
     pub(crate) buffer: BytesMut,
-    /// When the end of `buffer` was read from the socket.
-    pub(crate) received: Instant,
+    /// When the end of `buffer` was received, once that has been asked.
+    received: Option<Received>,
     /// The pause of the thread that it may have waited through.
-    pub(crate) waited: Duration,
+    waited: Duration,
     /// The same, for what is read next.
     pub(crate) pause: Duration,
     has_grown: bool,
-    /// What follows `buffer`, with those two times for each part. It is read ahead while the pipeline is full.
-    backlog: VecDeque<(BytesMut, Instant, Duration)>,
+    /// What follows `buffer`, with the time of each part. It is read ahead while the pipeline is full.
+    backlog: VecDeque<(BytesMut, Received)>,
     backlog_bytes: usize,
     /// The room for the backlog's next part.
     spare: BytesMut,
@@ -46,7 +46,7 @@ impl Input {
         let (buffer, has_grown, backlog, backlog_bytes, spare, has_ended) = Default::default();
         Self {
             buffer,
-            received: Instant::now(),
+            received: None,
             waited: Duration::ZERO,
             pause: Duration::ZERO,
             has_grown,
@@ -61,21 +61,25 @@ impl Input {
         self.backlog_bytes
     }
 
-    /// Adds to the buffer, and returns how much: 0 at the end of the input. `stamp` gives the time at which
-    /// bytes from the socket count as received.
+    /// When the end of the buffer was received. Only writes need that, and it takes a system call. So ask
+    /// in the turn that read it, if it may hold one.
+    pub(crate) fn received(&mut self, sender: &Sender) -> Received {
+        *self.received.get_or_insert_with(|| sender.receive(self.waited))
+    }
+
+    /// Adds to the buffer, and returns how much: 0 at the end of the input.
     pub(crate) fn poll_fill(
         &mut self,
         cx: &mut Context,
         socket: impl AsyncRead + Unpin,
         parser: &Parser,
-        stamp: impl FnOnce() -> Instant,
     ) -> Poll<io::Result<usize>> {
         if self.has_grown && parser.is_between_requests() {
             (self.buffer, self.has_grown) = (BytesMut::new(), false);
         }
-        if let Some((part, received, waited)) = self.backlog.pop_front() {
+        if let Some((part, received)) = self.backlog.pop_front() {
             self.backlog_bytes -= part.len() + PART_OVERHEAD;
-            (self.received, self.waited) = (received, waited);
+            self.received = Some(received);
             self.make_room(part.len(), parser.wanted());
             self.buffer.extend_from_slice(&part);
             return Poll::Ready(Ok(part.len()));
@@ -89,7 +93,7 @@ impl Input {
         let least = if missing > 0 { missing.min(READ_BYTES / 8) } else { READ_BYTES / 8 };
         self.make_room(least, parser.wanted());
         let read = ready!(poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer));
-        (self.received, self.waited) = (stamp(), self.pause);
+        (self.received, self.waited) = (None, self.pause);
         Poll::Ready(read)
     }
 
@@ -98,7 +102,7 @@ impl Input {
         &mut self,
         cx: &mut Context,
         mut socket: impl AsyncRead + Unpin,
-        stamp: impl FnOnce() -> Instant,
+        sender: &Sender,
     ) -> Poll<io::Result<usize>> {
         if self.has_ended {
             return Poll::Pending;
@@ -111,7 +115,7 @@ impl Input {
         if self.has_ended {
             return Poll::Pending;
         }
-        self.backlog.push_back((self.spare.split(), stamp(), self.pause));
+        self.backlog.push_back((self.spare.split(), sender.receive(self.pause)));
         self.backlog_bytes += length + PART_OVERHEAD;
         Poll::Ready(Ok(length))
     }

@@ -4,11 +4,11 @@
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
 mod mends;
-mod remedies;
+mod waits;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,15 +19,15 @@ use tokio::time::Instant;
 use self::mends::Rider;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
-use crate::batch::Batch;
+use crate::batch::{Batch, Item};
 use crate::budget::Account;
 use crate::call::Call;
 use crate::deadlines::Deadlines;
+use crate::order::{Judge, Received, Sender, Ticket};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
-use crate::unanswered::Sender;
-use crate::window::{Verdict, Window};
+use crate::window::Window;
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
 const EXPIRED: &str = "the timeout passed before the gateway could start the command";
@@ -45,7 +45,14 @@ pub(crate) struct Lanes<S: Store> {
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
     window: Window,
-    pub(crate) sender: Sender,
+    pub(crate) sender: Arc<Sender>,
+    /// When the next writes were received, and whether they may wait out a stall.
+    pub(crate) received: Received,
+    pub(crate) is_patient: bool,
+    /// Of the connection's task.
+    waker: Waker,
+    /// Those of the updates that the store has yet to be handed.
+    starting: Vec<Ticket>,
     /// The first steps of the lanes that wait for another connection's write.
     waiting: Vec<StepId>,
     /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
@@ -76,7 +83,7 @@ struct Join {
 }
 
 impl<S: Store> Lanes<S> {
-    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window, sender: Sender) -> Self {
+    pub(crate) fn new(store: S, deadlines: Deadlines, window: Window, sender: Arc<Sender>) -> Self {
         let (queue, ended, steps, waiting, unsettled, idle, fences, no_room_before, joins, alarm) =
             Default::default();
         Self {
@@ -87,6 +94,10 @@ impl<S: Store> Lanes<S> {
             deadlines,
             window,
             sender,
+            received: Received::default(),
+            is_patient: false,
+            waker: Waker::noop().clone(),
+            starting: Vec::new(),
             waiting,
             unsettled,
             idle,
@@ -102,10 +113,17 @@ impl<S: Store> Lanes<S> {
         let (id, lane) = (self.steps.ids().end, self.steps.lane_of(key));
         let (key, state, is_fenced) =
             (key.clone(), State::Waiting, self.fences.contains_key(&lane));
+        let may_write = !action.is_read() && action != Action::Join;
+        let is_write = may_write && action != Action::Settle;
+        let ticket = is_write.then(|| self.sender.enter(&key, self.received).into());
         if self.steps.push(Step {
             key,
             lane,
-            may_write: !action.is_read() && action != Action::Join,
+            may_write,
+            received: self.received,
+            reach: action.reach(),
+            blocker: None,
+            is_patient: is_write && self.is_patient,
             needs_time: action.needs_time(),
             action,
             arrived,
@@ -115,12 +133,9 @@ impl<S: Store> Lanes<S> {
             is_fenced,
             provenance: None,
             found_bytes: 0,
-            ticket: None,
+            ticket,
         }) {
             self.idle.push_back(id);
-        }
-        if self.steps[id].may_write {
-            self.enter(id);
         }
     }
 
@@ -131,12 +146,43 @@ impl<S: Store> Lanes<S> {
         keys.resize(keys.len().max(1), Bytes::new());
         keys.iter().for_each(|key| self.push(key, Action::Join, arrived));
         let (may_write, end, missing) = (call.may_write(), self.steps.ids().end, keys.len());
-        for id in (first..end).filter(|_| may_write) {
-            self.steps[id].may_write = true;
-            self.enter(id);
+        if let (Call::Transact(transaction), true) = (&call, may_write) {
+            for id in first..end {
+                let step = &mut self.steps[id];
+                let (is_written, reach) = transaction.part(&step.key);
+                (step.may_write, step.is_patient, step.reach) = (true, self.is_patient, reach);
+                step.ticket =
+                    is_written.then(|| self.sender.enter(&step.key, step.received).into());
+            }
         }
         self.joins.insert(first, Join { call: Some(call), may_write, end, missing, riders: None });
         missing
+    }
+
+    /// Call it once the peer has closed.
+    pub(crate) fn abandon(&mut self) {
+        if !self.sender.leaving.is_cancelled() {
+            self.stop_waiting();
+        }
+        self.sender.end();
+    }
+
+    /// Has the patient steps look whether they should go on.
+    pub(crate) fn stop_waiting(&mut self) {
+        if self.steps.len() > 0 {
+            self.alarm.ring_by(Instant::now());
+            self.waker.wake_by_ref();
+        }
+    }
+
+    /// When a step must have ended.
+    fn limit(&self, id: StepId) -> Instant {
+        match &self.steps[id] {
+            step if step.is_patient && !self.sender.leaving.is_cancelled() => {
+                self.deadlines.limit_of(id, step)
+            }
+            step => self.deadlines.of(id, step),
+        }
     }
 
     /// Whether a step could start if there were room for it.
@@ -147,8 +193,10 @@ impl<S: Store> Lanes<S> {
     /// Hands the new operations to the store, and ends the steps of those that it has finished.
     /// Returns whether there were any.
     pub(crate) fn exchange(&mut self, cx: &mut Context, account: &mut Account) -> bool {
+        self.waker.clone_from(cx.waker());
         let Some(queue) = &mut self.queue else { return false };
         queue.poll(cx.waker(), &mut self.ended);
+        self.starting.clear();
         if self.ended.is_empty() {
             return false;
         }
@@ -182,8 +230,7 @@ impl<S: Store> Lanes<S> {
     /// oldest command, and the peer is ready for its reply.
     pub(crate) fn start(&mut self, account: &Account, oldest_end: StepId) {
         self.window.synchronize();
-        let waited = std::mem::take(&mut self.waiting);
-        waited.iter().for_each(|id| self.resume(Some(*id)));
+        std::mem::take(&mut self.waiting).into_iter().for_each(|id| self.resume(Some(id)));
         if self.idle.is_empty() {
             return;
         }
@@ -206,18 +253,13 @@ impl<S: Store> Lanes<S> {
             let room =
                 if step.action.returns_value() && id >= oldest_end { room } else { usize::MAX };
             let may_renew = self.may_renew(id);
-            let verdict =
-                self.window.judge(step.method(), may_renew, room, self.deadlines.is_long());
-            if verdict != Verdict::Open {
-                if verdict == Verdict::Full || self.deadlines.may_take_long() {
-                    self.deadlines.hold_back(self.steps.ids().end);
-                }
-                self.alarm.ring_by(self.deadlines.of(id, step) - self.deadlines.margin());
+            if !self.window.admits(step.method(), may_renew, room, self.deadlines.is_long()) {
+                self.deadlines.hold_back(self.steps.ids().end);
+                self.alarm.ring_by(self.limit(id) - self.deadlines.margin());
                 self.idle.push_front(id);
-                self.withdraw(waited.iter().filter(|waiter| **waiter >= id));
                 break;
             }
-            if !self.clear_way(id, began) || !self.claim_or_refuse(id) {
+            if self.waits(id, began) {
                 continue;
             }
             let deadline = self.run(id, account, oldest_end, (began, hurried));
@@ -267,7 +309,7 @@ impl<S: Store> Lanes<S> {
             }
             let next = self.steps.end(id, std::mem::replace(&mut outcome, Ok(Reply::Null)));
             // Calls on one key take turns, so a pipeline of them may need more than one timeout.
-            if next.is_some() && self.deadlines.may_take_long() {
+            if next.is_some() {
                 self.deadlines.hold_back(self.steps.ids().end);
             }
             self.resume(next);
@@ -305,12 +347,12 @@ impl<S: Store> Lanes<S> {
         } else if id < self.no_room_before {
             Some(NO_ROOM)
         } else {
-            (self.deadlines.of(id, step) <= hurried).then_some(EXPIRED)
+            (self.limit(id) <= hurried).then_some(EXPIRED)
         }
     }
 
     /// Starts the cheapest operation that serves a lane's first step, with all the steps that can ride
-    /// on it. Returns its deadline.
+    /// on it. Returns when its timeout ends.
     fn run(
         &mut self,
         id: StepId,
@@ -320,8 +362,9 @@ impl<S: Store> Lanes<S> {
     ) -> Instant {
         let first = &self.steps[id];
         let (method, reading) = (first.method(), first.reading.as_deref().copied());
-        let (mut last, mut deadline, mut size) =
-            (id, self.deadlines.of(id, first), first.action.size());
+        let (mut last, mut size, mut writes) = (id, first.action.size(), !method.is_repeatable());
+        let (mut due, mut deadline) = (self.deadlines.of(id, first), self.limit(id));
+        let is_patient = due < deadline;
         for (rider, step) in self.steps.lane(id).skip(1) {
             // A step that came after the reading could find a key whose deadline has passed since.
             let shares_reading = step.reading.is_some() == reading.is_some();
@@ -329,41 +372,72 @@ impl<S: Store> Lanes<S> {
                 step.key == first.key && shares_reading && step.method().can_ride_on(method);
             if !can_ride
                 || self.obstacle(rider, hurried).is_some()
-                || method != Method::Clock && !self.claim_rider(rider, began)
+                || is_patient && step.may_write && !step.is_patient
+                || method != Method::Clock && self.must_stay_behind(&self.steps[last], step)
             {
                 break;
             }
             (last, size) = (rider, size.max(step.action.size()));
-            deadline = deadline.min(self.deadlines.of(rider, step));
+            writes |= !step.method().is_repeatable();
+            if step.may_write || !is_patient {
+                due = due.min(self.deadlines.of(rider, step));
+                deadline = deadline.min(self.limit(rider));
+            }
         }
+        let method = if method == Method::Settle && writes { Method::Update } else { method };
         let must_write =
             self.unsettled.len() == MAX_UNSETTLED || self.unsettled.contains(&first.lane);
+        let judge = || Judge { sender: self.sender.clone(), due };
         let mut batch = None;
         let mut make_batch = || {
             let served = self.steps.lane(id).take_while(|(served, _)| *served <= last);
-            let actions = served.map(|(id, step)| (step.action.clone(), id < oldest_end));
-            batch
-                .insert(Arc::new(Batch::new(actions.collect(), must_write, reading, account)))
-                .clone()
+            let items = served.map(|(id, step)| Item {
+                action: step.action.clone(),
+                is_oldest: id < oldest_end,
+                received: step.received,
+                reach: self.reach(step),
+            });
+            let new = Batch::new(items.collect(), judge(), must_write, reading, account);
+            batch.insert(Arc::new(new)).clone()
         };
         let operation = match method {
             Method::Get => Operation::Get,
-            Method::Settle => Operation::Settle,
             Method::Clock => Operation::Clock,
-            Method::Call => {
-                let call = self.joins.get_mut(&id).and_then(|join| join.call.take());
-                Operation::Call(call.expect("a call starts once"), account.reservation())
-            }
+            Method::Settle => Operation::Settle(make_batch()),
             Method::Overwrite => Operation::Overwrite(make_batch()),
             Method::Update => Operation::Update(make_batch()),
+            Method::Call => {
+                let call = self.joins.get_mut(&id).and_then(|join| join.call.take());
+                let mut call = call.expect("a call starts once");
+                if let Call::Transact(transaction) = &mut call {
+                    transaction.order = Some((judge(), first.received));
+                }
+                Operation::Call(call, account.reservation())
+            }
         };
         let counted = if self.may_renew(id) { Method::Call } else { method };
         let queue = self.queue.get_or_insert_with(|| self.store.queue());
         queue.push(id * METHODS + counted as u64, &first.key, operation, deadline);
         self.window.started(counted, size);
+        self.advance_in_line(id, last, method);
         self.steps[id].state =
-            State::Running(Run { last, method, oldest_end, batch, began, deadline });
-        deadline
+            State::Running(Run { last, method, oldest_end, batch, began, due, deadline });
+        due
+    }
+
+    /// Tells the gateway's line of an operation that serves a lane's steps from `first` to `last`.
+    fn advance_in_line(&mut self, first: StepId, last: StepId, method: Method) {
+        if method == Method::Call {
+            for id in first..self.joins[&first].end {
+                self.steps[id].ticket.iter_mut().for_each(|ticket| ticket.transact());
+            }
+        } else if !method.is_repeatable() {
+            let mut next = Some(first);
+            while let Some(id) = next.filter(|id| *id <= last) {
+                self.starting.extend(self.steps[id].ticket.take().map(|ticket| *ticket));
+                next = self.steps[id].next;
+            }
+        }
     }
 
     /// Ends the steps whose replies fit. The others wait for another operation.
@@ -384,10 +458,11 @@ impl<S: Store> Lanes<S> {
             // A `TTL` went without the time, and needs that after all.
             return self.resume_reads(first, true);
         }
-        if !matches!(run.method, Method::Get) && self.unsettled.len() < MAX_UNSETTLED {
+        let applied = run.batch.map(|batch| batch.conclude(account));
+        if applied.iter().flatten().any(Result::is_ok) && self.unsettled.len() < MAX_UNSETTLED {
             self.unsettled.remove(&self.steps[first].lane);
         }
-        let mut applied = run.batch.map(|batch| batch.conclude(account).into_iter());
+        let mut applied = applied.map(IntoIterator::into_iter);
         let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
         let (mut cell, mut next) = (Cell::new(found, times), Some(first));
         while let Some(id) = next.filter(|id| *id <= run.last) {
@@ -395,10 +470,10 @@ impl<S: Store> Lanes<S> {
             let reply = match &mut applied {
                 Some(replies) => replies.next(),
                 None => Some(action.apply(&mut cell))
-                    .filter(|reply| account.take(action.room_for(reply), is_oldest)),
+                    .filter(|reply| account.take(action.room_for(reply), is_oldest))
+                    .map(Ok),
             };
             let Some(reply) = reply else {
-                self.release(id, run.last);
                 if is_oldest {
                     self.no_room_before = self.no_room_before.max(run.oldest_end);
                 } else {
@@ -408,14 +483,14 @@ impl<S: Store> Lanes<S> {
             };
             let step = &mut self.steps[id];
             (step.provenance, step.found_bytes) = (provenance, found_bytes);
-            step.ticket.iter().for_each(|ticket| ticket.confirm());
-            next = self.steps.end(id, Ok(reply));
+            next = self.steps.end(id, reply);
         }
         self.resume(next);
     }
 
-    fn fail(&mut self, first: StepId, run: Run, failure: Failure, now: Instant) {
-        let is_overdue = run.deadline <= now + self.deadlines.margin();
+    fn fail(&mut self, first: StepId, run: Run, mut failure: Failure, now: Instant) {
+        failure.outcome_unknown &= run.method != Method::Settle;
+        let is_overdue = run.due <= now + self.deadlines.margin();
         if is_overdue {
             self.deadlines.timed_out(self.steps.ids().end);
         }
@@ -430,11 +505,15 @@ impl<S: Store> Lanes<S> {
         if failure.outcome_unknown {
             self.fence(first, run.last);
         }
-        // The steps that only shared a reading of the time may still run.
-        let last = if run.method == Method::Clock { first } else { run.last };
+        // The steps that only shared a reading of the time may still run, and so may an overwrite whose
+        // settle could not read the key.
+        let is_own = run.method == Method::Clock
+            || self.steps[first].action == Action::Settle && !failure.outcome_unknown;
+        let last = if is_own { first } else { run.last };
         let mut next = Some(first);
         while let Some(id) = next.filter(|id| *id <= last) {
-            let outcome_unknown = failure.outcome_unknown && !self.steps[id].action.is_read();
+            let is_write = !self.steps[id].action.method().is_repeatable();
+            let outcome_unknown = failure.outcome_unknown && is_write;
             next = self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
         self.resume(next);
@@ -465,15 +544,17 @@ impl<S: Store> Lanes<S> {
             return false;
         }
         let (now, margin) = (Instant::now(), self.deadlines.margin());
+        let is_leaving = self.sender.leaving.is_cancelled();
+        let end = |run: &Run| (if is_leaving { run.due } else { run.deadline }) + margin;
         for id in self.steps.ids() {
             if matches!(&self.steps[id].state, State::Running(run) if run.method == Method::Call) {
                 continue;
             }
-            if let Some(run) = self.steps.take_run(id, |run| run.deadline + margin <= now) {
+            if let Some(run) = self.steps.take_run(id, |run| end(run) <= now) {
                 let outcome_unknown = !run.method.is_repeatable();
                 self.fail(id, run, Failure { outcome_unknown, cause: OVERDUE.into() }, now);
             } else if let State::Running(run) = &self.steps[id].state {
-                self.alarm.ring_by(run.deadline + margin);
+                self.alarm.ring_by(end(run));
             }
         }
         true
@@ -502,5 +583,12 @@ impl<S: Store> Lanes<S> {
         self.ended.shrink_to(steps);
         self.fences.shrink_to(0);
         self.queue.take_if(|_| self.window.is_empty());
+    }
+}
+
+impl<S: Store> Drop for Lanes<S> {
+    /// The operations of a connection that fails run on.
+    fn drop(&mut self) {
+        self.sender.end();
     }
 }

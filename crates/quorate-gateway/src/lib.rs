@@ -6,7 +6,7 @@
 //! `clients`, unless `forward` hands the gets to other gateways.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
-//! `unanswered` orders a settle or an overwrite after other connections' earlier writes.
+//! `order` keeps a write that was given up from taking effect after another connection's later one.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -38,6 +38,7 @@ mod limits;
 mod listener;
 mod mend;
 mod metrics;
+mod order;
 mod output;
 mod pipeline;
 mod probe;
@@ -54,7 +55,6 @@ mod store;
 mod tests;
 mod threads;
 mod transaction;
-mod unanswered;
 mod window;
 
 pub use args::{Args, Listen};

@@ -8,6 +8,9 @@ pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long the least patient of those clients waits.
 pub(crate) const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How long the writes of a pipeline wait past their timeout, if their library would hide their errors.
+pub(crate) const LONGEST_STALL: Duration = Duration::from_secs(60);
+
 pub(crate) const MAX_CONNECTIONS: usize = 16_384;
 /// With this many unanswered commands, or keys in them, a connection's later commands wait.
 pub(crate) const MAX_DEPTH: usize = 4096;

@@ -11,7 +11,6 @@ use crate::call::Call;
 use crate::command::{Gather, Work, may_tear};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
-use crate::library::Library;
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
 use crate::mend::Mend;
 use crate::metrics::Metrics;
@@ -34,7 +33,7 @@ pub(crate) struct Pipeline<S: Store> {
     request_bytes: usize,
     /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
     refusals: Option<u64>,
-    /// Whether a reply has broken off. All later ones are left out, and the connection closes.
+    /// Whether a reply could not be given. All later ones are left out too, and the connection closes.
     is_cut: bool,
 }
 
@@ -44,7 +43,8 @@ struct Slot {
     reply: Result<Shape, Reply>,
     /// For an `EXEC`, how many commands were queued.
     queued: Option<usize>,
-    sender: Library,
+    /// Whether its caller could mistake the error of an unknown outcome.
+    must_resolve: bool,
     protocol: Protocol,
     bytes: usize,
     began: Instant,
@@ -121,7 +121,7 @@ impl<S: Store> Pipeline<S> {
         if self.is_refusing() {
             return self.refuse();
         }
-        let Plan { command, sender, mut work } = plan;
+        let Plan { command, mut work } = plan;
         let mut more = match &work {
             Ok(Work::Each { keys, gather, .. }) if may_tear(*gather, keys) => {
                 2 * keys.len() * OVERHEAD
@@ -133,10 +133,12 @@ impl<S: Store> Pipeline<S> {
         if more > room {
             (work, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0);
         }
-        let queued = match &work {
-            Ok(Work::Call(Call::Transact(transaction))) => transaction.queued(),
-            _ => None,
+        let (queued, must_resolve) = match &work {
+            Ok(Work::Call(Call::Transact(it))) => (it.queued(), it.must_resolve),
+            _ => (None, false),
         };
+        // Every library shows that an `EXEC` has failed.
+        self.lanes.is_patient &= queued.is_none();
         let reply = work.map(|work| match work {
             Work::Each { keys, action, gather } => {
                 let arrived =
@@ -160,7 +162,7 @@ impl<S: Store> Pipeline<S> {
         let bytes = size + more + OVERHEAD;
         self.request_bytes += bytes;
         let began = arrival.read;
-        self.slots.push_back(Slot { command, reply, queued, sender, protocol, bytes, began });
+        self.slots.push_back(Slot { command, reply, queued, must_resolve, protocol, bytes, began });
     }
 
     /// Starts what can start. The oldest command gets more room than the others only if the peer
@@ -196,12 +198,16 @@ impl<S: Store> Pipeline<S> {
                 Err(reply) => Ok(reply),
             };
             metrics.record(slot.command, &outcome, now.read - slot.began);
-            let reply = match (outcome, slot.queued) {
-                (outcome, Some(commands)) => {
-                    slot.sender.exec_reply(slot.protocol, commands, outcome)
-                }
-                (outcome, _) => outcome.unwrap_or_else(Failure::into_reply),
+            // The connection ends with no reply, as it would in a crash.
+            let is_unresolved =
+                slot.must_resolve && outcome.as_ref().is_err_and(|it| it.outcome_unknown);
+            let reply = match (outcome.unwrap_or_else(Failure::into_reply), slot.queued) {
+                (reply, Some(commands)) => self.lanes.deadlines.library.exec_reply(commands, reply),
+                (reply, None) => reply,
             };
+            if is_unresolved {
+                (self.is_cut, self.refusals) = (true, None);
+            }
             if !self.is_cut {
                 self.is_cut = matches!(reply, Reply::Broken(_));
                 self.refusals = self.refusals.filter(|_| !self.is_cut);

@@ -11,6 +11,7 @@ use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
 use quorate_client::keys::Access;
+use quorate_protocol::time::Now;
 use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -29,11 +30,11 @@ use crate::forward::{Agent, Lease, Origin, Settings};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
 use crate::metrics::Metrics;
+use crate::order::Arrivals;
 use crate::probe::{Probe, Readings};
 use crate::reload::{Files, load_config};
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::Threads;
-use crate::unanswered::Sender;
 use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
@@ -99,7 +100,7 @@ async fn serve(
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
-        unanswered: Arc::default(),
+        arrivals: Arrivals::new(limit, || Now::read().wall).context("can't watch for closes")?,
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),
@@ -244,7 +245,7 @@ async fn converse(
     accepted: Accepted,
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
-    let sender = Sender::new(shared.unanswered.clone());
+    let sender = shared.arrivals.sender(&shared.stopping);
     sender.watch(descriptor(&stream))?;
     if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));

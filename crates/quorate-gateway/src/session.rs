@@ -42,8 +42,6 @@ pub(crate) struct Session {
     pub(crate) authenticated: bool,
     pub(crate) protocol: Protocol,
     pub(crate) library: Library,
-    /// The library that may have sent the last command.
-    sender: Library,
     /// Set once no further request may be read.
     pub(crate) ended: bool,
 }
@@ -52,7 +50,6 @@ pub(crate) struct Session {
 pub(crate) struct Plan<'a> {
     /// Its place in [`COMMANDS`].
     pub(crate) command: Option<usize>,
-    pub(crate) sender: Library,
     /// Work for the cluster, or else the reply.
     pub(crate) work: Result<Work<'a>, Reply>,
 }
@@ -73,7 +70,6 @@ impl Session {
             wants_tracking: false,
             protocol: Protocol::default(),
             library: Library::default(),
-            sender: Library::default(),
             ended: false,
         }
     }
@@ -82,10 +78,6 @@ impl Session {
     pub(crate) fn interpret<'a>(&mut self, words: &'a [Bytes]) -> Option<Plan<'a>> {
         let (name, arguments) = words.split_first()?;
         self.note_intent(name, arguments);
-        if self.library == Library::Unnamed && name.first().is_some_and(u8::is_ascii_lowercase) {
-            self.library = Library::MaybeGoRedis;
-        }
-        self.sender = self.library.of_command(name);
         let command = command::find(name);
         let work = match command {
             Some(index) => self.run(&COMMANDS[index], arguments),
@@ -97,17 +89,17 @@ impl Session {
             }
             None if self.authenticated
                 && !self.in_transaction
-                && self.sender.hides_refusal_of(words) =>
+                && self.library.hides_refusal_of(words) =>
             {
                 tracing::warn!(connection = self.id, cause = NO_SCRIPTS, "closing a connection");
                 self.ended = true;
                 Err(Reply::Broken(NO_SCRIPTS.into()))
             }
             None => {
-                Err(self.refuse(self.sender.unsupported(self.protocol, command::unknown(name))))
+                Err(self.refuse(self.library.unsupported(self.protocol, command::unknown(name))))
             }
         };
-        Some(Plan { command, sender: self.sender, work })
+        Some(Plan { command, work })
     }
 
     /// Passes over a request that is refused unread, but keeps what it means for later ones.
@@ -218,7 +210,7 @@ impl Session {
             }
             _ => return Ok(()),
         };
-        Err(self.sender.unsupported(self.protocol, format_args!("not executed: {cause}")))
+        Err(self.library.unsupported(self.protocol, format_args!("not executed: {cause}")))
     }
 
     /// Adds a command to the transaction. As in Redis, a bad argument fails only its own command.
@@ -406,7 +398,8 @@ impl Session {
             return Err(Reply::error("EXEC without MULTI"));
         }
         let is_spoiled = self.is_spoiled || self.transaction.check_size().is_err();
-        let transaction = self.end_transaction();
+        let mut transaction = self.end_transaction();
+        transaction.must_resolve = self.library.may_hide_errors(self.protocol);
         if is_spoiled {
             return Err(Reply::Error(
                 "EXECABORT Transaction discarded because of previous errors.".into(),

@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use crate::action::{Action, Method};
 use crate::batch::Batch;
+use crate::order::{Blocker, Reach, Received, Ticket};
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::store::Failure;
-use crate::unanswered::Ticket;
 
 /// Numbers a connection's steps from 0.
 pub(crate) type StepId = u64;
@@ -30,6 +30,14 @@ pub(crate) struct Step {
     pub(crate) arrived: Instant,
     /// Whether its action or its call may change the key.
     pub(crate) may_write: bool,
+    /// When the gateway received it, if it may write.
+    pub(crate) received: Received,
+    /// Which earlier writes its action or its call ends.
+    pub(crate) reach: Option<Reach>,
+    /// What it last waited for.
+    pub(crate) blocker: Option<Blocker>,
+    /// Whether it is a write that may wait out a stall of the cluster.
+    pub(crate) is_patient: bool,
     /// Whether it reads the clocks first, for itself or for the steps that will ride on it.
     pub(crate) needs_time: bool,
     /// The clocks, if they were read for it or for a step just before it, after both had arrived.
@@ -43,7 +51,7 @@ pub(crate) struct Step {
     pub(crate) provenance: Option<Provenance>,
     /// The length of that value.
     pub(crate) found_bytes: usize,
-    /// Present in a write or a settle, until it ends.
+    /// A write's place in the gateway's line.
     pub(crate) ticket: Option<Box<Ticket>>,
 }
 
@@ -72,6 +80,9 @@ pub(crate) struct Run {
     /// Present if the replies' room had to be reserved before a write.
     pub(crate) batch: Option<Arc<Batch>>,
     pub(crate) began: Instant,
+    /// When its timeout ends.
+    pub(crate) due: Instant,
+    /// The same, unless it is patient.
     pub(crate) deadline: Instant,
 }
 

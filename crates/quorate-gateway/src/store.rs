@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Content, Error, Provenance};
+use quorate_client::{Client, Error, Provenance, Rewrite};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -34,7 +34,8 @@ pub(crate) enum Done {
 
 pub(crate) enum Operation {
     Get,
-    Settle,
+    /// Like an update, for a batch that changes no value. A full disk does not refuse it.
+    Settle(Arc<Batch>),
     /// Like an update, for a batch that begins with a blind write. It is never sent as a put, which
     /// could take effect after a settle. See journal/bug-unknown-set-outlives-settle.md.
     Overwrite(Arc<Batch>),
@@ -120,23 +121,14 @@ impl Queue for ClientQueues {
         };
         // All calls go to one client, which merges the transactions that wait for a hot key.
         let client = || self.current.borrow().all[0].clone();
+        let mut write = |kind, batch: Arc<Batch>| {
+            queue.rewrite(tag, deadline.into(), key, kind, move |found| batch.apply(found));
+        };
         let call = match operation {
             Operation::Get => return queue.get(tag, deadline.into(), key),
-            Operation::Settle => return queue.settle(tag, deadline.into(), key),
-            Operation::Overwrite(batch) => {
-                let (size, content) = (batch.size(), move || batch.apply(None).into_value());
-                return queue.overwrite(tag, deadline.into(), key, size, content);
-            }
-            Operation::Update(batch) => {
-                let apply = move |content: &mut Option<Content>| {
-                    let cell = batch.apply(content.take().map(convert));
-                    // Only a new version tells a watcher that the key has been written.
-                    let must_write = batch.must_write || cell.is_written;
-                    *content = cell.into_value().map(convert);
-                    must_write
-                };
-                return queue.update_or_rewrite(tag, deadline.into(), key, apply);
-            }
+            Operation::Settle(batch) => return write(Rewrite::Settle, batch),
+            Operation::Overwrite(batch) => return write(Rewrite::Overwrite(batch.size()), batch),
+            Operation::Update(batch) => return write(Rewrite::Update, batch),
             Operation::Clock => {
                 let client = client().with_timeout(deadline - Instant::now());
                 Reading::take(client, key.clone()).map_ok(Done::Reading).err_into().boxed()

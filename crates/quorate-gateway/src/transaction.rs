@@ -5,10 +5,11 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
-use quorate_commands::Effect;
+use quorate_commands::{Action as KeyAction, Effect};
 
 use crate::action::{Cell, convert};
 use crate::command::Gather;
+use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::store::Failure;
@@ -29,11 +30,18 @@ pub(crate) struct Transaction {
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
     is_bare: bool,
+    /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
+    /// error or lost connection for a transaction that did not run.
+    pub(crate) must_resolve: bool,
+    /// Present once it has started.
+    pub(crate) order: Option<(Judge, Received)>,
 }
 
 struct Key {
     name: Bytes,
     may_write: bool,
+    /// Whether writing it ends the earlier writes that were given up.
+    may_replace: bool,
     watched: Option<Watched>,
 }
 
@@ -89,7 +97,22 @@ impl Transaction {
     pub(crate) fn add(&mut self, keys: &[Bytes], effect: Effect) {
         let place = |(position, key)| self.place(key, effect.writes(position));
         let (places, bytes) = (keys.iter().enumerate().map(place).collect(), effect.size());
+        self.note_replaced(keys, &effect);
         self.push(Command::Data(places, effect), bytes);
+    }
+
+    fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {
+        if matches!(effect, Effect::Each(KeyAction::Write { .. }, _) | Effect::Joint(_)) {
+            for (position, key) in keys.iter().enumerate() {
+                self.keys[self.places[key]].may_replace |= effect.writes(position);
+            }
+        }
+    }
+
+    /// Whether it may write a key, and which earlier writes that ends.
+    pub(crate) fn part(&self, key: &Bytes) -> (bool, Option<Reach>) {
+        let key = &self.keys[self.places[key]];
+        (key.may_write, key.may_replace.then_some(Reach::GivenUp))
     }
 
     pub(crate) fn add_reply(&mut self, reply: Reply) {
@@ -113,7 +136,7 @@ impl Transaction {
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
     pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
-        let declare = |Key { name, may_write, watched }: &Key| {
+        let declare = |Key { name, may_write, watched, .. }: &Key| {
             let required = match watched {
                 Some(version) => Some(*version.get()?),
                 None => None,
@@ -123,13 +146,19 @@ impl Transaction {
         self.keys.iter().map(declare).collect()
     }
 
-    /// Applies the commands to `contents`, which are in the order of its keys. It changes nothing and
+    /// Applies the commands to `contents` and `annotations`, which are in the order of its keys. It changes nothing and
     /// returns `None` unless the size of the reply `fits`.
     pub(crate) fn run(
         &self,
         contents: &mut [Option<Content>],
+        annotations: &mut [Vec<u8>],
         mut fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
+        let (judge, received) = self.order.as_ref().expect("it has started");
+        let mut written = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
+        if !written.all(|(_, annotation)| judge.admits(*received, &Cutoffs::decode(annotation))) {
+            return Some(Failure::not_applied(SUPERSEDED).into_reply());
+        }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
         let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
@@ -147,6 +176,13 @@ impl Transaction {
                     format!("the transaction would make a value longer than {MAX_VALUE} bytes");
                 return Failure::not_applied(&cause).into_reply();
             }
+            for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
+                if key.may_replace && cell.is_written {
+                    let mut cutoffs = Cutoffs::decode(annotation);
+                    judge.raise(*received, Reach::GivenUp, &mut cutoffs);
+                    *annotation = cutoffs.encode();
+                }
+            }
             values = cells.drain(..).map(Cell::into_value).collect();
             if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)
         });
@@ -160,7 +196,12 @@ impl Transaction {
     fn place(&mut self, name: &Bytes, may_write: bool) -> usize {
         self.bytes += OVERHEAD + name.len();
         let place = *self.places.entry(name.clone()).or_insert_with(|| {
-            self.keys.push(Key { name: name.clone(), may_write, watched: None });
+            self.keys.push(Key {
+                name: name.clone(),
+                may_write,
+                may_replace: false,
+                watched: None,
+            });
             self.keys.len() - 1
         });
         self.keys[place].may_write |= may_write;

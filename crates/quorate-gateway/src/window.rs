@@ -86,7 +86,7 @@ pub(crate) struct Window {
     /// The connection's parts of the pools of bytes and of load, and its limits in them.
     parts: (usize, usize),
     limits: (usize, usize),
-    /// Whether its last verdict was for lack of room in the pool of load.
+    /// Whether it last refused an operation for lack of room in the pool of load.
     wants_load: bool,
     /// What it has yet to add to the shared limit on load.
     growth: isize,
@@ -96,16 +96,6 @@ pub(crate) struct Window {
     assumed: usize,
     /// For a long pipeline. Each quick operation adds one, and each slow one takes one away.
     width: usize,
-}
-
-/// Whether one more operation may start.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Verdict {
-    Open,
-    /// Not until one of the others has ended.
-    Crowded,
-    /// Not until there is memory for its value.
-    Full,
 }
 
 impl Window {
@@ -127,37 +117,27 @@ impl Window {
         }
     }
 
-    pub(crate) fn running(&self) -> usize {
-        self.running
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
         self.running == 0
     }
 
-    /// Judges one more operation, if its reply and those of the running ones have `room` bytes. A
+    /// Whether one more operation may start, if its reply and those of the running ones have `room` bytes. A
     /// connection's first operation is never crowded out.
-    pub(crate) fn judge(
+    pub(crate) fn admits(
         &mut self,
         method: Method,
         may_renew: bool,
         room: usize,
         is_long: bool,
-    ) -> Verdict {
+    ) -> bool {
         let copies = if may_renew { RENEWAL_COPIES } else { 1 };
         let (count, size) = (self.running + 1, self.recent.max(self.assumed));
         let overruns = |size: usize| count > 1 && count * size.max(LEAST_BYTES) > self.limits.0;
         self.wants_load = count > 1 && self.load + load(method) > self.limits.1;
-        if count * size > room || (self.recent > LEAST_BYTES && overruns(self.recent)) {
-            Verdict::Full
-        } else if overruns(size.max(copies * self.recent))
-            || self.wants_load
-            || (is_long && count > self.width)
-        {
-            Verdict::Crowded
-        } else {
-            Verdict::Open
-        }
+        count * size <= room
+            && !overruns(size.max(copies * self.recent))
+            && !self.wants_load
+            && (!is_long || count <= self.width)
     }
 
     pub(crate) fn saw(&mut self, size: usize) {

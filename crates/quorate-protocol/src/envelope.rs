@@ -4,8 +4,8 @@
 //! The value comes first so that a read can hand over the decrypted buffer without moving it. Version
 //! 1, which is still read, is the value, the name, the name's length, a delete flag and the version.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,10 +20,14 @@ const TRAILER: usize = 10;
 const DEADLINE: u8 = 1;
 const MARK: u8 = 2;
 const INTENT: u8 = 4;
+const ANNOTATION: u8 = 8;
+
+/// The most bytes in a key's [annotation](Annotated::annotation).
+pub const MAX_ANNOTATION: usize = 127;
 
 /// Every plaintext is at least this long, so that deletes and short values look alike.
 const SMALLEST: usize = 128;
-const LARGEST: usize = MAX_NAME + MAX_VALUE + 64;
+const LARGEST: usize = MAX_NAME + MAX_VALUE + 64 + 1 + MAX_ANNOTATION;
 
 /// The set of names that a key belongs to. Only [`Space::User`] is open to applications.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +74,45 @@ impl<B: AsRef<[u8]>> Content<B> {
     /// The same content, copied.
     pub fn owned(&self) -> Content {
         Content { kind: self.kind, deadline: self.deadline, bytes: self.bytes.as_ref().to_vec() }
+    }
+}
+
+/// A key's content, and what its writers keep beside that.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Annotated {
+    /// `None` for an absent key.
+    pub content: Option<Content>,
+    /// Up to [`MAX_ANNOTATION`] bytes that no read shows, and that outlast a delete or an expiry. A write
+    /// that gives none keeps the key's.
+    pub annotation: Vec<u8>,
+}
+
+impl From<Option<Content>> for Annotated {
+    fn from(content: Option<Content>) -> Self {
+        Self { content, annotation: Vec::new() }
+    }
+}
+
+/// Status records of 0.3.0 have the content alone, whose first byte is 0 or 1.
+const ANNOTATED: u8 = 2;
+
+impl BorshSerialize for Annotated {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.annotation.is_empty() {
+            (ANNOTATED, &self.annotation).serialize(writer)?;
+        }
+        self.content.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Annotated {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            ANNOTATED => <_>::deserialize_reader(reader)
+                .map(|(annotation, content)| Self { content, annotation }),
+            first => Option::deserialize_reader(&mut io::Read::chain(&[first][..], reader))
+                .map(Self::from),
+        }
     }
 }
 
@@ -123,6 +166,8 @@ pub struct Envelope<'a> {
     pub mark: Option<Nonce>,
     /// The transaction that has locked the key.
     pub intent: Option<TransactionId>,
+    /// See [`Annotated::annotation`].
+    pub annotation: &'a [u8],
 }
 
 /// Rounds up to one of eight classes for each doubling, and to a multiple of 32.
@@ -135,7 +180,13 @@ impl<'a> Envelope<'a> {
     /// What a put writes: a string that never expires, or a delete.
     pub fn plain(name: &'a [u8], value: Option<&'a [u8]>) -> Self {
         let content = value.map(Content::string);
-        Self { space: Space::User, name, content, mark: None, intent: None }
+        Self { space: Space::User, name, content, mark: None, intent: None, annotation: &[] }
+    }
+
+    /// The same, with this `annotation` unless that is empty.
+    #[must_use]
+    pub fn annotated(self, annotation: &'a [u8]) -> Self {
+        if annotation.is_empty() { self } else { Self { annotation, ..self } }
     }
 
     /// The content's bytes.
@@ -143,7 +194,7 @@ impl<'a> Envelope<'a> {
         self.content.map(|content| content.bytes)
     }
 
-    /// The caller has checked the lengths of the name and the value.
+    /// The caller has checked the lengths of the name, the value and the annotation.
     pub fn encode(self) -> Vec<u8> {
         let (mut fields, mut flags) = (Vec::new(), 0);
         let mut add = |flag, field: Option<Vec<u8>>| {
@@ -154,6 +205,8 @@ impl<'a> Envelope<'a> {
         add(DEADLINE, deadline.as_ref().map(crate::crypto::encode));
         add(MARK, self.mark.as_ref().map(crate::crypto::encode));
         add(INTENT, self.intent.as_ref().map(crate::crypto::encode));
+        let counted = || [&[self.annotation.len() as u8], self.annotation].concat();
+        add(ANNOTATION, (!self.annotation.is_empty()).then(counted));
 
         let value = self.value().unwrap_or_default();
         let length = padded(value.len() + self.name.len() + fields.len() + TRAILER);
@@ -175,7 +228,10 @@ impl<'a> Envelope<'a> {
             _ => None,
         }?;
         let value = envelope.value().unwrap_or_default();
-        (envelope.name.len() <= MAX_NAME && value.len() <= MAX_VALUE).then_some(envelope)
+        let fits = envelope.name.len() <= MAX_NAME
+            && value.len() <= MAX_VALUE
+            && envelope.annotation.len() <= MAX_ANNOTATION;
+        fits.then_some(envelope)
     }
 
     fn decode_version_1(plaintext: &'a [u8]) -> Option<Self> {
@@ -198,14 +254,16 @@ impl<'a> Envelope<'a> {
         let (name, mut rest) = rest.split_at_checked(u16::from_le_bytes([low, high]).into())?;
         let deadline = field(flags & DEADLINE, &mut rest)?;
         let (mark, intent) = (field(flags & MARK, &mut rest)?, field(flags & INTENT, &mut rest)?);
+        let length: Option<u8> = field(flags & ANNOTATION, &mut rest)?;
+        let annotation = rest.get(..length.unwrap_or(0).into())?;
         let space = *[Space::User, Space::Status, Space::Receipt].get(usize::from(space))?;
         let content = match kind {
-            _ if flags & !(DEADLINE | MARK | INTENT) != 0 => return None,
+            _ if flags & !(DEADLINE | MARK | INTENT | ANNOTATION) != 0 => return None,
             0 if bytes.is_empty() && deadline.is_none() => None,
             1 => Some(Content { kind: Kind::String, deadline, bytes }),
             _ => return None,
         };
-        Some(Self { space, name, content, mark, intent })
+        Some(Self { space, name, content, mark, intent, annotation })
     }
 
     /// The envelope of the key `name` in `space`, given its record's plaintext if it has a record.
@@ -218,7 +276,8 @@ impl<'a> Envelope<'a> {
 
 /// Decodes a plaintext only if it has a deadline, a mark or an intent. For any other it reads two bytes.
 pub fn unless_plain(plaintext: &[u8]) -> Option<Envelope<'_>> {
-    matches!(plaintext, [.., 1..=u8::MAX, FORMAT]).then(|| Envelope::decode(plaintext)).flatten()
+    let has_fields = matches!(plaintext, [.., flags, FORMAT] if flags & !ANNOTATION != 0);
+    has_fields.then(|| Envelope::decode(plaintext)).flatten()
 }
 
 /// The value of `name`, given its record's plaintext if it has a record. Any intent has been resolved.
@@ -263,7 +322,8 @@ mod tests {
 
     fn with_every_field<'a>(name: &'a [u8], bytes: &'a [u8]) -> Envelope<'a> {
         let content = Some(Content { deadline: Some(3), ..Content::string(bytes) });
-        Envelope { space: Space::Receipt, name, content, mark: Some(4), intent: Some(ID) }
+        let (mark, intent) = (Some(4), Some(ID));
+        Envelope { space: Space::Receipt, name, content, mark, intent, annotation: &[] }
     }
 
     #[test]
@@ -278,8 +338,22 @@ mod tests {
         let id = "0506000000070000000000000008000000000000000900";
         let start = format!("76766b03000000000000000400000000000000{id}");
         pin(with_every_field(b"k", b"vv"), &start, "02000000010002010702");
+        let annotated = with_every_field(b"k", b"vv").annotated(b"abc");
+        pin(annotated, &format!("{start}03616263"), "02000000010002010f02");
         assert_eq!((ID.to_string().as_str(), id.parse()), (id, Ok(ID)));
         assert_eq!(id[2..].parse::<TransactionId>(), Err(BadTransactionId));
+    }
+
+    #[test]
+    fn a_content_with_no_annotation_is_stored_as_it_was() {
+        for content in [None, Some(Content::string(vec![1]))] {
+            let old = crate::crypto::encode(&content);
+            assert_eq!(borsh::from_slice(&old).ok(), Some(Annotated::from(content.clone())));
+            let annotated = Annotated { content, annotation: vec![7] };
+            let new = crate::crypto::encode(&annotated);
+            assert_eq!(new, [&[2, 1, 0, 0, 0, 7], &old[..]].concat());
+            assert_eq!(borsh::from_slice(&new).ok(), Some(annotated));
+        }
     }
 
     #[test]
@@ -299,7 +373,9 @@ mod tests {
             Ok(Some(vec![]))
         );
         assert!((256..=LARGEST).all(|length| (length..=length * 9 / 8).contains(&padded(length))));
-        let largest = with_every_field(&[0; MAX_NAME], &vec![0; MAX_VALUE]).encode();
+        let value = vec![0; MAX_VALUE];
+        let largest =
+            with_every_field(&[0; MAX_NAME], &value).annotated(&[0; MAX_ANNOTATION]).encode();
         assert!(largest.len() == LARGEST && LARGEST + 40 <= MAX_CIPHERTEXT);
     }
 
@@ -322,7 +398,7 @@ mod tests {
             plaintext[SMALLEST - from_end] = byte;
             plaintext
         };
-        let trailers = [(1, 3), (2, 8), (3, 2), (3, 0), (4, 1), (4, 3), (5, 1), (7, 1)];
+        let trailers = [(1, 3), (2, 16), (3, 2), (3, 0), (4, 1), (4, 3), (5, 1), (7, 1)];
         let others = [Envelope { name: b"other", ..good }, Envelope { intent: Some(ID), ..good }];
         let short = [&b""[..], b"k\x01\0\0\x02", b"k\x09\0\0\x01", b"vk\x01\0\x01\x01"];
         let trailers = trailers.into_iter().map(|(from_end, byte)| with(from_end, byte));

@@ -13,7 +13,7 @@ pub const MAX_NAME: usize = 1 << 10;
 /// The longest value, in bytes.
 pub const MAX_VALUE: usize = 1 << 20;
 /// The longest ciphertext: a name, a value, and room for the nonce, tag and lengths.
-pub const MAX_CIPHERTEXT: usize = MAX_NAME + MAX_VALUE + 128;
+pub const MAX_CIPHERTEXT: usize = MAX_NAME + MAX_VALUE + 256;
 
 byte_string!(
     /// Names a namespace. The operator picks it at random.

@@ -8,7 +8,6 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, Peer, each};
-use crate::unanswered::Sender;
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -16,7 +15,7 @@ impl Gateway {
     /// A connection, and both ends of a socket that stands for it in the kernel. Its task never reads their close.
     fn connect_watched(&self) -> (Peer, UnixStream, UnixStream) {
         let ((own, peers), sender) =
-            (UnixStream::pair().unwrap(), Sender::new(self.0.unanswered.clone()));
+            (UnixStream::pair().unwrap(), self.0.arrivals.sender(&self.0.stopping));
         sender.watch(own.as_fd()).unwrap();
         (self.connect_as(sender), own, peers)
     }
@@ -42,7 +41,7 @@ async fn a_set_ends_the_writes_of_a_connection_whose_close_is_still_unread() {
 #[tokio::test(start_paused = true)]
 async fn a_set_finds_one_close_among_many_and_waits_for_no_open_connection() {
     let gateway = Gateway::new();
-    gateway.script([Fate::After(100), Fate::After(1000)]);
+    gateway.script([Fate::After(100), Fate::Overtaken(1000)]);
     let mut all = Vec::from_iter((0..130).map(|_| gateway.connect_watched()));
     let (mut open, _own, _peers) = gateway.connect_watched();
     all[129].0.send("SET k old\n").await;

@@ -184,7 +184,7 @@ async fn http_closes_the_connection_before_its_body() {
 #[tokio::test(start_paused = true)]
 async fn errors_escape_what_they_quote_and_quote_no_value() {
     let replies = Gateway::new().connect().ask(r#""a\r\n+OK\x1b\xff" secret"#).await;
-    assert_eq!(replies, r"-ERR unknown command 'a\r\n+OK\x1b\xff'|");
+    assert_eq!(replies, r"-UNSUPPORTED unknown command 'a\r\n+OK\x1b\xff'|");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! Overwrites of one key that wait for each other are saved together, and keep their order.
+//! Overwrites of one key from many connections keep their order, and refuse none of each other.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ const MOMENT: Duration = Duration::from_millis(5);
 
 impl Gateway {
     /// Sends commands on a new connection, and closes its sending side.
-    async fn send_and_close(&self, commands: &str) -> Peer {
+    pub(super) async fn send_and_close(&self, commands: &str) -> Peer {
         let mut peer = self.connect();
         peer.send(commands.replace('|', "\n") + "\n").await;
         peer.stream.shutdown().await.unwrap();
@@ -76,16 +76,18 @@ async fn an_erase_that_has_waited_does_not_take_effect_after_a_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overwrite_runs_itself_if_the_one_that_ran_in_its_place_fails() {
+async fn an_overwrite_is_saved_although_a_later_one_fails() {
     for fate in [Fate::NotApplied, Fate::Unknown] {
         let gateway = Gateway::new();
-        gateway.script([Fate::After(100), fate]);
+        gateway.script([Fate::After(100), Fate::After(1), fate]);
         let _running = gateway.send_and_close("SET k 1").await;
         let mut earlier = gateway.send_and_close("SET k 2").await;
         let mut later = gateway.send_and_close("SET k 3").await;
         assert!(later.replies().await.starts_with('-'));
         assert_eq!(earlier.replies().await, "+OK|");
-        assert_eq!(gateway.connect().ask("GET k").await, "$1|2|");
+        let is_applied = matches!(fate, Fate::Unknown);
+        let value = gateway.connect().ask("GET k").await;
+        assert!(value == "$1|2|" || is_applied && value == "$1|3|", "{value}");
     }
 }
 
@@ -130,14 +132,17 @@ async fn a_set_behind_a_slow_mget_ends_an_overdue_write() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write of the crowd was refused")]
-async fn known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns() {
-    let gateway = Gateway::new();
-    gateway.state().usual_fate = Some(Fate::After(50));
-    let mut crowd = Vec::new();
-    for _ in 0..50 {
-        crowd.push(gateway.send_and_close("SET k 1|MSET k 2 j 2").await);
+async fn a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused() {
+    for commands in ["SET k #|MSET k # j 2", "INCR k|SET k #", "MSET k # j 2|SET k #"] {
+        let gateway = Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(50));
+        let mut crowd = Vec::new();
+        for turn in 0..50 {
+            crowd.push(gateway.send_and_close(&commands.replace('#', &turn.to_string())).await);
+        }
+        sleep(Duration::from_secs(10)).await;
+        let replies = join_all(crowd.iter_mut().map(Peer::replies)).await;
+        assert!(replies.iter().all(|it| it.ends_with("|+OK|") && !it.contains('-')), "{replies:?}");
+        assert_eq!(gateway.connect().ask("GET k").await, "$2|49|");
     }
-    let replies = join_all(crowd.iter_mut().map(Peer::replies)).await;
-    assert!(replies == ["+OK|+OK|"; 50], "a write of the crowd was refused");
 }

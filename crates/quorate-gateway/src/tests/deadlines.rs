@@ -93,10 +93,10 @@ async fn short_pipelines_see_no_error_under_overload() {
         let gateway = Gateway::new();
         gateway.state().usual_fate = Some(Fate::Queued(100));
         let (began, mut loaders) = (Instant::now(), JoinSet::new());
-        for _ in 0..connections {
+        for name in ["INCR", "incr"].into_iter().cycle().take(connections) {
             let mut peer = gateway.connect();
             loaders.spawn(async move {
-                peer.send(each("INCR", depth)).await;
+                peer.send(each(name, depth)).await;
                 count(&peer.first_lines(depth).await, ":")
             });
         }
@@ -186,10 +186,11 @@ async fn redis_py_may_load_any_amount_with_plain_sets() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn short_pipelines_of_writes_are_answered_in_time_under_overload() {
+async fn short_pipelines_of_go_redis_are_answered_in_time_under_overload() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::Queued(50));
-    join_all((0..40).map(|_| answered_in_time(&gateway, each("incr", 3000)))).await;
+    let commands = format!("client setinfo LIB-NAME {GO_REDIS}\n{}", each("incr", 3000));
+    join_all((0..40).map(|_| answered_in_time(&gateway, commands.clone()))).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,17 +15,18 @@ async fn failed_exec(hello: &str, fate: Fate) -> (String, Peer) {
     (replies.strip_prefix(QUEUED).unwrap().into(), peer)
 }
 
+/// The scripted store gives no id, so this is a transaction that the gateway has failed to resolve.
 #[tokio::test(start_paused = true)]
-async fn a_caller_that_may_be_phpredis_gets_a_broken_reply_to_an_unknown_exec() {
+async fn a_caller_with_no_name_gets_no_reply_to_an_exec_that_stays_unknown() {
     for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis", "erase k"] {
         let (replies, peer) = failed_exec(hello, Fate::Unknown).await;
-        assert!(
-            replies.starts_with("*68|?UNKNOWN ") && replies.matches('|').count() == 2,
-            "{replies}"
-        );
+        assert_eq!(replies, "");
         peer.closed().await.unwrap();
         assert_eq!(failed_exec(hello, Fate::NotApplied).await.0, "-NOTAPPLIED no  quorum|+PONG|");
     }
+    let gateway = Gateway::new();
+    gateway.script([Fate::Unknown]);
+    assert_eq!(gateway.connect().ask(&format!("{}|PING", PAYMENT.to_lowercase())).await, QUEUED);
 }
 
 #[tokio::test(start_paused = true)]
@@ -68,10 +69,6 @@ async fn other_callers_get_one_error() {
         let (replies, _) = failed_exec(hello, Fate::Unknown).await;
         assert!(replies.starts_with("-UNKNOWN ") && replies.ends_with("|+PONG|"), "{replies}");
     }
-    let gateway = Gateway::new();
-    gateway.script([Fate::Unknown]);
-    let replies = gateway.connect().ask(&format!("{}|PING", PAYMENT.to_lowercase())).await;
-    assert!(replies.contains("|-UNKNOWN ") && replies.ends_with("|+PONG|"), "{replies}");
 }
 
 #[test]

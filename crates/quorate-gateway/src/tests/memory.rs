@@ -10,6 +10,8 @@ use super::{Fate, Gateway, request};
 use crate::call::Call;
 use crate::command::Work;
 use crate::guesses::Source;
+use crate::limits::DEFAULT_TIMEOUT;
+use crate::order::Judge;
 use crate::session::Session;
 
 /// Gives the session each line's words as slices of one buffer, and returns that.
@@ -35,12 +37,16 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
         interpret(&mut session, line);
     }
     let exec = ["EXEC".into()];
-    let Ok(Work::Call(Call::Transact(transaction))) = session.interpret(&exec).unwrap().work else {
+    let Ok(Work::Call(Call::Transact(mut transaction))) = session.interpret(&exec).unwrap().work
+    else {
         panic!("it is no transaction")
     };
     let (before, mut most) = ([Some(Content::string(vec![0; 100_000]))], 0);
     let mut contents = before.clone();
-    let reply = transaction.run(&mut contents, |bytes| {
+    let sender = super::arrivals(DEFAULT_TIMEOUT, 0).sender(&Default::default());
+    let received = sender.receive(Default::default());
+    transaction.order = Some((Judge { sender, due: tokio::time::Instant::now() }, received));
+    let reply = transaction.run(&mut contents, &mut [Vec::new()], |bytes| {
         most = bytes;
         bytes < 1_000_000
     });

@@ -3,6 +3,7 @@
 mod closes;
 mod commands;
 mod crowds;
+mod cutoffs;
 mod deadlines;
 mod failed_exec;
 mod given_up;
@@ -16,6 +17,7 @@ mod pacing;
 mod pauses;
 mod refusals;
 mod remedies;
+mod stalls;
 mod transactions;
 mod turns;
 
@@ -26,14 +28,16 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_client::Provenance;
+use quorate_client::{Annotated, Provenance};
 use quorate_protocol::client::{Success, Times};
+use quorate_protocol::time::{Micros, SECOND};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::action::{Value, convert};
 use crate::budget::Budget;
@@ -44,10 +48,10 @@ use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::mend;
 use crate::metrics::Metrics;
+use crate::order::{Arrivals, Sender};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
-use crate::unanswered::Sender;
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -66,6 +70,8 @@ fn each(command: &str, keys: usize) -> String {
 enum Fate {
     /// It takes effect after this many milliseconds.
     After(u64),
+    /// The same, and later operations of its key don't wait for it, as when it has met a lock.
+    Overtaken(u64),
     NotApplied,
     /// It takes effect, and is reported as unknown.
     Unknown,
@@ -89,6 +95,9 @@ fn reading() -> Reading {
 #[derive(Default)]
 struct State {
     values: Values,
+    annotations: HashMap<Bytes, Vec<u8>>,
+    /// Is cancelled when the last update of a key has ended, or with `true` its last transaction.
+    last: HashMap<(Bytes, bool), CancellationToken>,
     /// For the next operations to start.
     fates: VecDeque<Fate>,
     /// For those after them, which otherwise take a millisecond.
@@ -109,31 +118,41 @@ impl Memory {
     fn run(
         &self,
         kind: &'static str,
-        key: &[u8],
+        written: Vec<Bytes>,
         deadline: Instant,
-        effect: impl FnOnce(&mut Values, Bytes) -> Done + Send + 'static,
+        effect: impl FnOnce(&mut State) -> Done + Send + 'static,
     ) -> BoxFuture<'static, Found> {
-        let (memory, key) = (self.clone(), Bytes::copy_from_slice(key));
+        let memory = self.clone();
         let mut state = self.0.lock().unwrap();
         state.started.push(kind);
         state.in_flight += 1;
         state.most_in_flight = state.most_in_flight.max(state.in_flight);
         let fate = state.fates.pop_front().or(state.usual_fate).unwrap_or(Fate::After(1));
         let queue = state.in_flight as u64;
+        // Like a client, it keeps the order of a key's updates, and lets no transaction pass anything.
+        let (ended, mut ahead, is_call) = (CancellationToken::new(), Vec::new(), kind == "call");
+        for key in written.into_iter().filter(|_| matches!(fate, Fate::After(_) | Fate::Unknown)) {
+            ahead.extend(state.last.get(&(key.clone(), false)).cloned());
+            ahead.extend(state.last.insert((key, is_call), ended.clone()));
+        }
         let operation = tokio::spawn(async move {
+            let _ended = ended.drop_guard();
             match fate {
-                Fate::After(delay) => sleep(Duration::from_millis(delay)).await,
+                Fate::After(delay) | Fate::Overtaken(delay) => {
+                    sleep(Duration::from_millis(delay)).await
+                }
                 Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
                 Fate::Queued(each) => sleep(Duration::from_micros(each * queue)).await,
                 Fate::Stalled => sleep_until(deadline).await,
                 Fate::Hung => std::future::pending().await,
             }
+            join_all(ahead.iter().map(CancellationToken::cancelled)).await;
             let mut state = memory.0.lock().unwrap();
             state.in_flight -= 1;
-            let apply = || effect(&mut state.values, key);
+            let apply = || effect(&mut state);
             let unknown = Failure { outcome_unknown: true, cause: "deadline".into() };
             match fate {
-                Fate::After(_) | Fate::Queued(_) => Ok(apply()),
+                Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) => Ok(apply()),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();
@@ -160,7 +179,7 @@ impl Queue for Calls {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         let kind = match operation {
             Operation::Get => "get",
-            Operation::Settle => "settle",
+            Operation::Settle(_) => "settle",
             Operation::Overwrite(_) => "overwrite",
             Operation::Update(ref batch) if batch.must_write => "rewrite",
             Operation::Update(_) => "update",
@@ -174,42 +193,58 @@ impl Queue for Calls {
         let replaced_bytes = self.0.0.lock().unwrap().expired_bytes;
         let success = Success { replaced_bytes, ..Success::default() };
         let provenance = (replaced_bytes > 0).then(|| Provenance::of(&success));
-        let call = self.0.run(kind, key, deadline, move |values, key| {
-            let found = values.get(&key).cloned().flatten();
-            match operation {
-                Operation::Get | Operation::Settle => {}
-                Operation::Overwrite(batch) => {
-                    _ = values.insert(key, batch.apply(None).into_value())
-                }
-                Operation::Update(batch) => {
-                    _ = values.insert(key, batch.apply(found.clone()).into_value())
-                }
-                Operation::Clock => return Done::Reading(reading()),
-                Operation::Call(Call::Transact(mut transaction), _) => {
-                    transaction.set_time(reading());
-                    let read = |key| values.get(key).cloned().flatten().map(convert);
-                    let mut contents: Vec<_> = transaction.keys().map(read).collect();
-                    let reply = transaction.run(&mut contents, |_| true).unwrap();
-                    values.extend(
-                        transaction
-                            .keys()
-                            .cloned()
-                            .zip(contents.into_iter().map(|it| it.map(convert))),
-                    );
-                    return Done::Reply(reply);
-                }
-                Operation::Call(Call::Mend(mends), _) => {
-                    let read = |key| values.get(key).cloned().flatten().map(|it| it.bytes);
-                    let results = mends.iter().map(|mend| {
-                        let kept = |bytes| if mend.wants_values { bytes } else { Bytes::new() };
-                        Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
-                    });
-                    return Done::Reply(mend::reply(&mends, results).unwrap());
-                }
-                Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
+        let written = match &operation {
+            Operation::Call(Call::Transact(transaction), _) => {
+                transaction.keys().cloned().collect()
             }
-            Done::Value(found, provenance)
-        });
+            Operation::Get | Operation::Clock | Operation::Call(..) => Vec::new(),
+            _ => vec![key.clone()],
+        };
+        let key = key.clone();
+        let call =
+            self.0.run(kind, written, deadline, move |State { values, annotations, .. }| {
+                let found = values.get(&key).cloned().flatten();
+                let annotation_of = |key: &Bytes| annotations.get(key).cloned().unwrap_or_default();
+                match operation {
+                    Operation::Get => {}
+                    Operation::Settle(batch)
+                    | Operation::Overwrite(batch)
+                    | Operation::Update(batch) => {
+                        let content = found.clone().filter(|_| kind != "overwrite").map(convert);
+                        let mut new = Annotated { content, annotation: annotation_of(&key) };
+                        if batch.apply(&mut new) {
+                            values.insert(key.clone(), new.content.map(convert));
+                            annotations.insert(key, new.annotation);
+                        }
+                    }
+                    Operation::Clock => return Done::Reading(reading()),
+                    Operation::Call(Call::Transact(mut transaction), _) => {
+                        transaction.set_time(reading());
+                        let read = |key| values.get(key).cloned().flatten().map(convert);
+                        let mut contents: Vec<_> = transaction.keys().map(read).collect();
+                        let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
+                        let reply = transaction.run(&mut contents, &mut new, |_| true).unwrap();
+                        annotations.extend(transaction.keys().cloned().zip(new));
+                        values.extend(
+                            transaction
+                                .keys()
+                                .cloned()
+                                .zip(contents.into_iter().map(|it| it.map(convert))),
+                        );
+                        return Done::Reply(reply);
+                    }
+                    Operation::Call(Call::Mend(mends), _) => {
+                        let read = |key| values.get(key).cloned().flatten().map(|it| it.bytes);
+                        let results = mends.iter().map(|mend| {
+                            let kept = |bytes| if mend.wants_values { bytes } else { Bytes::new() };
+                            Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
+                        });
+                        return Done::Reply(mend::reply(&mends, results).unwrap());
+                    }
+                    Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
+                }
+                Done::Value(found, provenance)
+            });
         self.1.push(call.map(move |found| (tag, found)).boxed());
     }
 
@@ -218,6 +253,16 @@ impl Queue for Calls {
             ended.push(one);
         }
     }
+}
+
+/// Its wall clock follows the virtual time.
+fn arrivals(timeout: Duration, millis_ahead: i64) -> Arc<Arrivals> {
+    thread_local!(static EPOCH: Instant = Instant::now());
+    let (epoch, origin) = (EPOCH.with(|it| *it), 1_800_000_000 * SECOND);
+    let wall = move || {
+        (origin + epoch.elapsed().as_micros() as Micros).saturating_add_signed(1000 * millis_ahead)
+    };
+    Arrivals::new(timeout, wall).unwrap()
 }
 
 struct Gateway(Arc<Shared<Memory>>, Arc<Heartbeat>);
@@ -233,14 +278,22 @@ impl Gateway {
             timeout: DEFAULT_TIMEOUT,
             password: None,
             in_flight: Arc::default(),
-            unanswered: Arc::default(),
+            arrivals: arrivals(DEFAULT_TIMEOUT, 0),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),
             stopping: Default::default(),
         };
         configure(&mut shared);
+        shared.arrivals = arrivals(shared.timeout, 0);
         Self(Arc::new(shared), Heartbeat::start(&tokio::runtime::Handle::current()))
+    }
+
+    /// Another gateway of its cluster, whose clock is ahead by so many milliseconds.
+    fn sibling(&self, ahead: i64) -> Self {
+        let mut sibling = Self::with(|shared| shared.store = self.0.store.clone());
+        Arc::get_mut(&mut sibling.0).unwrap().arrivals = arrivals(DEFAULT_TIMEOUT, ahead);
+        sibling
     }
 
     /// For tests whose operations take seconds.
@@ -268,10 +321,10 @@ impl Gateway {
     }
 
     fn connect(&self) -> Peer {
-        self.connect_as(Sender::new(self.0.unanswered.clone()))
+        self.connect_as(self.0.arrivals.sender(&self.0.stopping))
     }
 
-    fn connect_as(&self, sender: Sender) -> Peer {
+    fn connect_as(&self, sender: Arc<Sender>) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         let shared = self.0.clone();
         let accepted = Accepted {

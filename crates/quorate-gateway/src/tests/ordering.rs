@@ -28,7 +28,11 @@ async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
     let gateway = Gateway::new();
     let replies = gateway.connect().ask("GET k|SETTLE k|INCR k|SETTLE k|DEL k|ERASE k|GET k").await;
     assert_eq!(replies, "$-1|$-1|:1|$1|1|:1|+OK|$-1|");
-    assert_eq!(gateway.started(), ["get", "settle", "update", "settle", "update", "overwrite"]);
+    assert_eq!(gateway.started(), ["get", "update"]);
+    let replies = gateway.connect().ask("SETNX k 1|SETTLE k|GET k").await;
+    assert_eq!((&replies[..], gateway.started()), (":1|$1|1|$1|1|", vec!["update", "settle"]));
+    assert_eq!(gateway.connect().ask("DEL k|ERASE k").await, ":1|+OK|");
+    assert_eq!(gateway.started(), ["update", "overwrite"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use super::{Gateway, request};
 const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
 
 #[tokio::test(start_paused = true)]
-async fn a_caller_that_may_be_phpredis_gets_a_code_that_it_raises() {
+async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
     let gateway = Gateway::new();
     for (hello, code) in [
         ("PING", "-UNSUPPORTED"),
@@ -15,10 +15,9 @@ async fn a_caller_that_may_be_phpredis_gets_a_code_that_it_raises() {
     ] {
         let mut peer = gateway.connect();
         peer.ask(hello).await;
-        for name in ["EVAL", "FLUSHDB"] {
+        for name in ["KEYS", "keys"] {
             assert_eq!(peer.ask(name).await, format!("{code} unknown command '{name}'|"));
         }
-        assert_eq!(peer.ask("eval").await, "-ERR unknown command 'eval'|");
         peer.ask("SELECT 1").await;
         assert!(peer.ask("INCR k").await.starts_with(&format!("{code} not executed")));
     }

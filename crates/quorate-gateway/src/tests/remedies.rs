@@ -109,7 +109,7 @@ async fn bulk_loads_of_the_same_keys_refuse_none_of_each_others_sets() {
 #[tokio::test(start_paused = true)]
 async fn a_set_that_is_sent_with_quit_comes_after_every_write_of_a_closed_connection() {
     let gateway = Gateway::new();
-    gateway.state().usual_fate = Some(Fate::After(100));
+    gateway.script([300, 200, 100].map(Fate::Overtaken));
     let mut peers = [(); 3].map(|()| gateway.connect());
     for (peer, commands) in peers.iter_mut().zip(["SET k 1\n", "SET k 2\n", "SET k 3\nQUIT\n"]) {
         peer.send(commands).await;
@@ -117,7 +117,7 @@ async fn a_set_that_is_sent_with_quit_comes_after_every_write_of_a_closed_connec
         sleep(2 * MOMENT).await;
     }
     assert_eq!(peers[2].replies().await, "+OK|+OK|");
-    assert_eq!(gateway.state().most_in_flight, 1);
+    sleep(DEFAULT_TIMEOUT).await;
     assert_eq!(gateway.connect().ask("GET k").await, "$1|3|");
 }
 

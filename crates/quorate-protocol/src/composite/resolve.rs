@@ -14,7 +14,7 @@ use super::expiry;
 use super::transaction::intent::{self, intent_of};
 use super::transaction::renewal;
 use crate::client::{Cause, Failure, Growth, Operation, Success, Times};
-use crate::envelope::{self, Content, Envelope, Nonce, Space, TransactionId};
+use crate::envelope::{Annotated, Content, Envelope, Nonce, Space, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, Version};
 use crate::time::{Micros, Now};
@@ -28,14 +28,21 @@ pub struct Seen {
     pub mark: Option<Nonce>,
     /// No other content of the key ever has this version. A content that is not saved yet has none.
     pub version: Option<Version>,
+    /// See [`Annotated::annotation`].
+    pub annotation: Vec<u8>,
 }
 
 impl Seen {
     /// Ignores any intent.
     pub(super) fn new(name: &[u8], success: &Success) -> Result<Self, Error> {
         let envelope = Envelope::of(Space::User, name, success.found.as_deref());
-        let Envelope { content, mark, .. } = envelope.map_err(Error::NotApplied)?;
-        Ok(Self { content: content.map(|content| content.owned()), mark, version: success.version })
+        let Envelope { content, mark, annotation, .. } = envelope.map_err(Error::NotApplied)?;
+        let content = content.map(|content| content.owned());
+        Ok(Self { content, mark, version: success.version, annotation: annotation.into() })
+    }
+
+    pub(super) fn holds(&self, new: &Annotated) -> bool {
+        self.content == new.content && self.annotation == new.annotation
     }
 }
 
@@ -74,6 +81,13 @@ impl Sequel {
         let (deadline, latest) = (*deadlines.start(), *deadlines.end());
         let (rest, latest) = match operation {
             Operation::Admitted(operation) => return Self::of(now, id, operation, deadlines),
+            Operation::Overdraw(growth, operation) => {
+                let sequel = Self::of(now, id, operation, deadlines)?;
+                if let Rest::Update(update) | Rest::Overwrite(update) = &sequel.rest {
+                    update.lock().growth = *growth;
+                }
+                return Some(sequel);
+            }
             Operation::Get => (Rest::Get, deadline),
             Operation::Settle(_) => (Rest::Settle, latest),
             Operation::Delete(plaintext) => (Rest::Delete(plaintext.clone()), deadline),
@@ -196,6 +210,7 @@ struct Update(Arc<Mutex<Function>>);
 
 struct Function {
     operation: Operation,
+    growth: Growth,
     /// Whether its last result was not written because that would have renewed the key.
     is_renewal: bool,
 }
@@ -215,14 +230,14 @@ impl Function {
 
 impl Update {
     fn new(operation: Operation) -> Self {
-        Self(Arc::new(Mutex::new(Function { operation, is_renewal: false })))
+        Self(Arc::new(Mutex::new(Function { operation, growth: Growth::None, is_renewal: false })))
     }
 
     fn lock(&self) -> MutexGuard<'_, Function> {
         self.0.lock().expect("its function catches panics")
     }
 
-    /// An operation like it, which writes nothing over an intent and keeps the key's mark. Unless it is
+    /// An operation like it, which writes nothing over an intent and keeps the key's mark and annotation. Unless it is
     /// an overwrite, it writes over a deadline only if `times` are before that, and never renews a key.
     fn guarded(&self, times: Option<Times>) -> Operation {
         self.over(None, times)
@@ -234,13 +249,18 @@ impl Update {
         let quick = |update: Self| {
             Box::new(move |found: Option<&[u8]>| at_once(update.call(found, lost, times)))
         };
-        match &self.lock().operation {
+        let function = self.lock();
+        let operation = match &function.operation {
             Operation::Poll(_) => {
                 Operation::Poll(Box::new(move |found| update.call(found, lost, times)))
             }
             Operation::Swap(swap) => Operation::Swap(Box::new((swap.0, quick(update)))),
             Operation::Overwrite(size, _) => Operation::Overwrite(*size, quick(update)),
             _ => Operation::Update(quick(update)),
+        };
+        match function.growth {
+            Growth::None => operation,
+            growth => Operation::Overdraw(growth, operation.into()),
         }
     }
 
@@ -250,7 +270,7 @@ impl Update {
         lost: Option<TransactionId>,
         times: Option<Times>,
     ) -> Poll<Option<Vec<u8>>> {
-        let old = found.and_then(envelope::unless_plain);
+        let old = found.and_then(Envelope::decode);
         let mut function = self.lock();
         function.is_renewal = false;
         let is_blind = matches!(function.operation, Operation::Overwrite(..));
@@ -265,8 +285,18 @@ impl Update {
         if function.is_renewal {
             return Poll::Ready(None);
         }
+        let written = written.map(|new| with_annotation(old, new));
         let Some(mark) = old.and_then(|old| old.mark) else { return Poll::Ready(written) };
         let new = written.as_deref().and_then(Envelope::decode);
         Poll::Ready(new.map(|new| Envelope { mark: Some(mark), ..new }.encode()))
+    }
+}
+
+/// A write that gives no annotation keeps that of the record before it.
+fn with_annotation(old: Option<Envelope>, written: Vec<u8>) -> Vec<u8> {
+    let kept = old.map(|old| old.annotation).filter(|it| !it.is_empty());
+    match kept.and_then(|kept| Some((kept, Envelope::decode(&written)?))) {
+        Some((kept, new)) if new.annotation.is_empty() => new.annotated(kept).encode(),
+        _ => written,
     }
 }

@@ -20,7 +20,7 @@ use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
 use crate::composite::held::{FIRST_WAVE, Held};
 use crate::composite::resolve::{self, Seen};
-use crate::envelope::{Content, Envelope, Space, TransactionId};
+use crate::envelope::{Annotated, Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
 use crate::map::GroupId;
 use crate::record::Id;
@@ -151,9 +151,10 @@ fn deadline_of(content: &Option<Content>) -> Option<Micros> {
 }
 
 /// The deadlines that a member gives to more than one key.
-fn shared_deadlines(claims: &[Claim], contents: &[Option<Content>]) -> BTreeSet<Micros> {
+fn shared_deadlines(claims: &[Claim], contents: &[Annotated]) -> BTreeSet<Micros> {
     let (written, mut all) = (claims.iter().zip(contents), BTreeSet::new());
-    let deadlines = written.filter(|(claim, _)| claim.may_write).filter_map(|it| deadline_of(it.1));
+    let deadlines =
+        written.filter(|(claim, _)| claim.may_write).filter_map(|it| deadline_of(&it.1.content));
     deadlines.filter(|&deadline| !all.insert(deadline)).collect()
 }
 
@@ -246,7 +247,7 @@ impl Attempt {
         let claimed = self.claimed();
         for (&id, _) in self.keys.iter().filter(|(id, key)| key.has_expired && claimed.contains(id))
         {
-            self.writes.entry(id).or_insert(None);
+            self.writes.entry(id).or_default();
         }
         if !self.oversized.is_empty() {
             return self.write_oversized(id).await;
@@ -382,9 +383,8 @@ impl Attempt {
                 Ok(_) if key.claim.required.is_some() => Some(Halt::Changed),
                 Ok(_) if !key.claim.locks => Some(Halt::Expired),
                 Ok(_) => {
-                    let mark = key.claim.seen.as_ref().and_then(|seen| seen.mark);
-                    (key.claim.seen, key.has_expired) =
-                        (Some(Seen { mark, ..Seen::default() }), true);
+                    let absent = |seen| Seen { content: None, version: None, ..seen };
+                    (key.claim.seen, key.has_expired) = (key.claim.seen.take().map(absent), true);
                     None
                 }
             };
@@ -511,8 +511,9 @@ impl Attempt {
                 self.writes.get(&claim.id),
                 &self.keys[&claim.id].claim.seen,
             ) {
-                (Some(content), _) => {
-                    Seen { content: content.clone(), mark: Some(id.nonce), version: None }
+                (Some(written), _) => {
+                    let Annotated { content, annotation } = written.clone();
+                    Seen { content, mark: Some(id.nonce), version: None, annotation }
                 }
                 (None, seen) => seen.clone().expect("every key has been read or locked"),
             };
@@ -525,7 +526,7 @@ impl Attempt {
                     Ok(None)
                 }
             };
-            let contents = match decision {
+            let mut contents = match decision {
                 Ok(Some(contents)) => contents,
                 other => {
                     let withdrawn = other.map(|_| Ending::Withdrawn(member.seniority));
@@ -533,19 +534,24 @@ impl Attempt {
                     continue;
                 }
             };
+            for (new, seen) in contents.iter_mut().zip(&seen) {
+                if new.annotation.is_empty() {
+                    new.annotation.clone_from(&seen.annotation);
+                }
+            }
             let shared = shared_deadlines(&member.claims, &contents);
             let changes = member.claims.iter().zip(seen).zip(contents);
             // Only marks tell a multi-get of keys that expire together.
-            let changes = changes.filter(|((claim, seen), content)| {
-                let is_shared = deadline_of(content).is_some_and(|it| shared.contains(&it));
-                seen.content != *content
+            let changes = changes.filter(|((claim, seen), new)| {
+                let is_shared = deadline_of(&new.content).is_some_and(|it| shared.contains(&it));
+                !seen.holds(new)
                     || is_shared && claim.may_write && claim.locks && seen.mark.is_none()
             });
             let changes = Vec::from_iter(changes);
             let mut refusal = None;
-            for ((claim, seen), content) in &changes {
+            for ((claim, seen), new) in &changes {
                 refusal = refusal.or(self
-                    .check_room(claim, (&seen.content, content), &mut shortages)
+                    .check_room(claim, (&seen.content, &new.content), &mut shortages)
                     .await
                     .err());
             }
@@ -555,7 +561,7 @@ impl Attempt {
             }
             let changes =
                 Vec::from_iter(changes.into_iter().map(|((claim, _), new)| (claim.id, new)));
-            match changes.iter().map(|(_, content)| size(content)).sum::<usize>() {
+            match changes.iter().map(|(_, new)| size(&new.content)).sum::<usize>() {
                 bytes if bytes > MAX_TRANSACTION_BYTES && member.turn == Turn::Renewal => {
                     if self.members.is_empty() && self.keys.len() == 1 {
                         self.members.push((member, true));
@@ -586,7 +592,7 @@ impl Attempt {
         began: Now,
         known: &mut Option<Option<Times>>,
     ) -> bool {
-        let deadline = |claim: &Claim| deadline_of(self.writes.get(&claim.id)?);
+        let deadline = |claim: &Claim| deadline_of(&self.writes.get(&claim.id)?.content);
         let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));
         let Some((soonest, key)) = deadlines.min() else { return false };
         if known.is_none() {

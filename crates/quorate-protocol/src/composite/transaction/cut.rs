@@ -131,7 +131,7 @@ impl Decisions {
             let &[number] = name else { return Err(Reason::Malformed) };
             let status = Status::decode(number, found).map_err(|_| Reason::Malformed)?;
             let writes = status.entries.iter().flat_map(|entry| entry.writes.iter().flatten());
-            self.note_deadlines(writes.filter_map(|(_, content)| content.as_ref()?.deadline));
+            self.note_deadlines(writes.filter_map(|(_, new)| new.content.as_ref()?.deadline));
             let nonces = status.entries.iter().map(|entry| entry.id.nonce);
             let rounds =
                 nonces.map(|nonce| (nonce, *known.get(&nonce).unwrap_or(&round))).collect();

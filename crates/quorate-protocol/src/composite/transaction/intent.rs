@@ -8,7 +8,7 @@ use super::status::{self, Entry, Listed, Status, Writes};
 use crate::client::{Growth, Operation, Success};
 use crate::composite::executor::{Handle, all};
 use crate::composite::expiry;
-use crate::envelope::{self, Envelope, Space, TransactionId};
+use crate::envelope::{self, Annotated, Envelope, Space, TransactionId};
 use crate::error::Error;
 use crate::record::{Id, Version};
 use crate::time::Micros;
@@ -33,11 +33,13 @@ pub(super) fn put_of(version: Option<Version>) -> Option<Version> {
 }
 
 /// The plaintext that replaces an intent, given the key's new content if it has one.
-fn replacement(locked: Envelope, written: Option<&Option<envelope::Content>>) -> Vec<u8> {
+fn replacement(locked: Envelope, written: Option<&Annotated>) -> Vec<u8> {
     let old = Envelope { intent: None, ..locked };
     let Some(new) = written else { return old.encode() };
-    let content = new.as_ref().map(|content| content.borrowed());
-    Envelope { content, mark: locked.intent.map(|id| id.nonce), ..old }.encode()
+    let content = new.content.as_ref().map(|content| content.borrowed());
+    Envelope { content, mark: locked.intent.map(|id| id.nonce), ..old }
+        .annotated(&new.annotation)
+        .encode()
 }
 
 /// A read's result without its intent, if it has one. `writes` are given if that has committed.

@@ -159,7 +159,7 @@ impl Transaction {
             let mut claims = Vec::from_iter(keys.into_iter().zip(&run).map(claim));
             claims.iter_mut().for_each(|claim| claim.locks |= locks_reads);
             let mut last = Some(run);
-            let function: Function = Box::new(move |seen| {
+            let function: Function<_> = Box::new(move |seen| {
                 let is_same = |((read, _), now): (&(Option<Seen>, _), &Seen)| {
                     read.as_ref().is_none_or(|read| read.content == now.content)
                 };

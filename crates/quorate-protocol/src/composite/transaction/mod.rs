@@ -40,7 +40,7 @@ use self::status::{Status, Statuses};
 use super::executor::{Handle, Spawned, Spawner};
 use super::resolve::Seen;
 use crate::certificate::Certificate;
-use crate::envelope::{Content, Nonce, TransactionId};
+use crate::envelope::{Annotated, Content, MAX_ANNOTATION, Nonce, TransactionId};
 use crate::error::{Error, Reason};
 use crate::record::{Id, MAX_NAME, Version};
 use crate::time::{MILLISECOND, Micros};
@@ -113,17 +113,17 @@ impl Spawner {
         &self,
         deadline: Micros,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+        mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
-        self.transact_revocably(deadline, keys, function).0
+        self.transact_revocably(deadline, keys, move |contents, _| function(contents)).0
     }
 
-    /// The same, with the means to give it up.
+    /// The same, with the means to give it up. `function` may also change the keys' annotations.
     pub fn transact_revocably<T: Send + 'static>(
         &self,
         deadline: Micros,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
+        function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + Send + 'static,
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let commitment = Commitment::default();
         let own = commitment.clone();
@@ -188,7 +188,7 @@ impl Spawner {
 async fn declared<T: 'static>(
     handle: Handle,
     (keys, commitment): (Vec<Declared>, Commitment),
-    mut function: impl FnMut(&mut [Option<Content>]) -> T + 'static,
+    mut function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + 'static,
 ) -> Result<Option<Committed<T>>, Error> {
     check_names(keys.iter().map(|key| &key.name))?;
     if BTreeSet::from_iter(keys.iter().map(|key| &key.name)).len() < keys.len() {
@@ -198,10 +198,17 @@ async fn declared<T: 'static>(
     let (own, may_write) = (last.clone(), Vec::from_iter(keys.iter().map(|key| key.may_write)));
     let mut run = move |seen: Vec<Seen>| {
         let mut contents = Vec::from_iter(seen.iter().map(|seen| seen.content.clone()));
-        let value = catch_unwind(AssertUnwindSafe(|| function(&mut contents)));
+        let mut annotations = Vec::from_iter(seen.iter().map(|seen| seen.annotation.clone()));
+        let value = catch_unwind(AssertUnwindSafe(|| function(&mut contents, &mut annotations)));
         *own.borrow_mut() = Some(value.map_err(|_| Reason::Panicked)?);
-        let is_allowed = |at: usize| may_write[at] || contents[at] == seen[at].content;
-        if (0..seen.len()).all(is_allowed) { Ok(Some(contents)) } else { Err(Reason::Undeclared) }
+        let written = contents.into_iter().zip(annotations);
+        let written =
+            Vec::from_iter(written.map(|(content, annotation)| Annotated { content, annotation }));
+        if let Some(long) = written.iter().find(|new| new.annotation.len() > MAX_ANNOTATION) {
+            return Err(Reason::ValueTooLong(long.annotation.len()));
+        }
+        let is_allowed = |at: usize| may_write[at] || seen[at].holds(&written[at]);
+        if (0..seen.len()).all(is_allowed) { Ok(Some(written)) } else { Err(Reason::Undeclared) }
     };
     let certificates = if keys.iter().any(|key| key.may_write) {
         let function: Function = Box::new(move |seen| future::ready(run(seen)).boxed_local());

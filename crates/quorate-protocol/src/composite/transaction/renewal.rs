@@ -13,7 +13,7 @@ use super::scheduler::{self, Claim, Ending, Turn};
 use crate::client::Success;
 use crate::composite::executor::Handle;
 use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Envelope};
+use crate::envelope::{Annotated, Content, Envelope};
 use crate::error::Error;
 
 /// Applies the `function` of an update that has written nothing, and has ended with `found`.
@@ -29,13 +29,17 @@ pub(in crate::composite) async fn renew(
     let last = Rc::new(Cell::new(Success::default()));
     let own = last.clone();
     let run = move |mut seen: Vec<Seen>| {
-        let Seen { content, mark, version } = seen.remove(0);
+        let Seen { content, mark, version, annotation } = seen.remove(0);
         let old = content.as_ref().map(Content::borrowed);
-        let found = Some(Envelope { content: old, mark, ..Envelope::plain(&name, None) }.encode());
+        let found = Envelope { content: old, mark, ..Envelope::plain(&name, None) };
+        let found = Some(found.annotated(&annotation).encode());
         let written = function(found.as_deref());
         own.set(Success { found, version, ..Success::default() });
         let new = written.as_deref().and_then(Envelope::decode);
-        let new = new.map_or(content, |new| new.content.map(|content| content.owned()));
+        let new = new.map_or(content.into(), |new| Annotated {
+            content: new.content.map(|content| content.owned()),
+            annotation: new.annotation.into(),
+        });
         future::ready(Ok(Some(vec![new]))).boxed_local()
     };
     let (claims, run) = (vec![Claim::new(handle, key, None)], Box::new(run));

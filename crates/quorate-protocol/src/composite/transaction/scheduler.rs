@@ -16,7 +16,7 @@ use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Space};
+use crate::envelope::{Annotated, Space};
 use crate::error::{Error, Reason};
 use crate::map::GroupId;
 use crate::record::{Id, Version};
@@ -29,8 +29,9 @@ const MAX_WAITING: usize = 1 << 14;
 const CONTENDED: Micros = SECOND;
 
 /// Maps what a member's keys hold to their new contents, or to `None` if it needs other keys.
-pub(super) type Function = Box<dyn FnMut(Vec<Seen>) -> LocalBoxFuture<'static, Decision>>;
-pub(super) type Decision = Result<Option<Vec<Option<Content>>>, Reason>;
+pub(super) type Function<T = Annotated> =
+    Box<dyn FnMut(Vec<Seen>) -> LocalBoxFuture<'static, Decision<T>>>;
+pub(super) type Decision<T> = Result<Option<Vec<T>>, Reason>;
 
 /// A key of a member.
 #[derive(Clone)]
@@ -264,12 +265,16 @@ impl Scheduler {
 }
 
 /// Makes attempts at a transaction until one ends it, or the deadline does.
-pub(super) async fn submit(
+pub(super) async fn submit<T: Into<Annotated> + 'static>(
     handle: &Handle,
     claims: Vec<Claim>,
-    (function, turn): (Function, Turn),
+    (mut function, turn): (Function<T>, Turn),
     (mut seniority, commitment): (Seniority, Commitment),
 ) -> Result<Ending, Error> {
+    let function: Function = Box::new(move |seen| {
+        let decision = function(seen);
+        Box::pin(async { Ok(decision.await?.map(|new| new.into_iter().map(T::into).collect())) })
+    });
     if seniority.birth == 0 {
         seniority.birth = handle.now().wall;
     }

@@ -18,7 +18,7 @@ use crate::client::{Cause, Growth, Operation};
 use crate::composite::calls::Need;
 use crate::composite::executor::Handle;
 use crate::crypto::encode;
-use crate::envelope::{Content, Envelope, Nonce, Space, TransactionId};
+use crate::envelope::{Annotated, Envelope, Nonce, Space, TransactionId};
 use crate::error::Error;
 use crate::map::GroupId;
 use crate::record::{Id, MAX_VALUE, Version};
@@ -38,7 +38,7 @@ const SHUNNED: Micros = 10 * SECOND;
 const ANCIENT: Micros = 60 * SECOND;
 
 /// The new contents of the keys that a transaction changes.
-pub(super) type Writes = BTreeMap<Id, Option<Content>>;
+pub(super) type Writes = BTreeMap<Id, Annotated>;
 
 /// The value of a status record.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -423,7 +423,10 @@ fn the_format_is_pinned() {
     let id = TransactionId { status: 1, aborts: 2, nonce: 3, birth: 4, patience: 5 };
     let version = Some(Version { generation: 6, counter: 7, tag: 8, step: 9 });
     let keys = vec![Listed { id: Id([10; 16]), is_locked: true, version }];
-    let writes = Some(Writes::from([(Id([10; 16]), Some(Content::string(vec![11])))]));
+    let writes = Some(Writes::from([(
+        Id([10; 16]),
+        Some(crate::envelope::Content::string(vec![11])).into(),
+    )]));
     let status = Status { aborts: 2, entries: vec![Entry { id, keys, writes }] };
     let key = "0a".repeat(16);
     let version = "06000000070000000000000008000000000000000900000000000000";

@@ -2,6 +2,8 @@
 //!
 //! A proposal that found no room would leave its outcome unknown, so the client refuses it unsigned.
 
+use std::borrow::Cow;
+
 use super::{Function, Updates};
 use crate::client::context::Context;
 use crate::client::jobs::Completion;
@@ -17,6 +19,13 @@ impl<C: Cipher> Context<C> {
     }
 }
 
+/// An annotation counts as no growth, or a write of the same size could be refused. It has a limit, so
+/// the overdraft bears it.
+fn unannotated(plaintext: &[u8]) -> Cow<'_, [u8]> {
+    let annotated = Envelope::decode(plaintext).filter(|it| !it.annotation.is_empty());
+    annotated.map_or(plaintext.into(), |it| Envelope { annotation: &[], ..it }.encode().into())
+}
+
 impl Updates {
     /// If `plaintext` in place of `ciphertext` grows a full namespace, this fails the updates that may
     /// not cause that. If there are any, it gives the plaintext on which the others must run again.
@@ -29,7 +38,8 @@ impl Updates {
         let overhead = cx.cipher.overhead();
         // The delete of an unpadded record can be the longer of the two, but only by a size class, and once.
         let is_delete = |new: &[u8]| {
-            Envelope::decode(new).is_some_and(|it| it == Envelope::plain(it.name, None))
+            Envelope::decode(new)
+                .is_some_and(|it| it == Envelope::plain(it.name, None).annotated(it.annotation))
         };
         let needed = |old: Option<usize>, new: &[u8]| match old {
             None => Growth::Create,
@@ -46,8 +56,8 @@ impl Updates {
         let (mut next, mut refused, mut first) = (plaintext, Vec::new(), None);
         for update in self.batched.iter().rev().filter(|it| !matches!(it.function, Function::Read))
         {
-            let found = update.found.as_ref().map(Vec::len);
-            if update.wrote && needed(found.map(|it| it + overhead), next) > update.growth {
+            let found = update.found.as_deref().map(|it| unannotated(it).len() + overhead);
+            if update.wrote && needed(found, &unannotated(next)) > update.growth {
                 refused.push(update.job);
             }
             (next, first) = (update.found.as_deref().unwrap_or_default(), Some(&update.found));

@@ -1,0 +1,215 @@
+//! The order in which commands reach the gateway, and which of their senders have gone.
+//!
+//! A runtime serves ready sockets in any order, and on several threads. So a `SET` that was sent after
+//! a close can be read before the closed connection's last writes. Only the kernel knows of the close by
+//! then, so the gateway asks it before it gives out a time. All of a closed connection's input counts as
+//! received when the kernel told of the close.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use quorate_protocol::time::Micros;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::Received;
+use super::cutoffs::{Source, Write};
+use super::line::Line;
+
+const EVENTS_AT_ONCE: usize = 64;
+const OPEN: Micros = Micros::MAX;
+
+/// What all connections share.
+pub(crate) struct Arrivals {
+    /// Names this run of the gateway in its cutoffs.
+    gateway: u32,
+    pub(super) timeout: Micros,
+    wall: Box<dyn Fn() -> Micros + Send + Sync>,
+    started: Instant,
+    /// The time at `started`. It follows the wall clock forward and never back, so that no step of that
+    /// changes the order of two commands.
+    origin: AtomicU64,
+    /// Reports each socket once, when its peer has closed or reset it.
+    epoll: OwnedFd,
+    state: Mutex<State>,
+    pub(super) line: Line,
+}
+
+#[derive(Default)]
+struct State {
+    last_time: Micros,
+    last_id: u64,
+    watched: HashMap<u64, Weak<Closing>>,
+    /// The connections that have closed and are about to read their last input, by the time of the close.
+    unread: BTreeSet<(Micros, u64)>,
+}
+
+/// When the gateway learned that a connection had ended.
+type Closing = AtomicU64;
+
+impl Arrivals {
+    /// `wall` gives the time since the Unix epoch.
+    pub(crate) fn new(
+        timeout: Duration,
+        wall: impl Fn() -> Micros + Send + Sync + 'static,
+    ) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            gateway: (RandomState::new().hash_one(std::process::id()) as u32).max(1),
+            timeout: timeout.as_micros() as Micros,
+            origin: wall().into(),
+            wall: Box::new(wall),
+            started: Instant::now(),
+            epoll: epoll::create(CreateFlags::CLOEXEC)?,
+            state: Mutex::default(),
+            line: Line::default(),
+        }))
+    }
+
+    /// A new connection's part.
+    pub(crate) fn sender(self: &Arc<Self>, stopping: &CancellationToken) -> Arc<Sender> {
+        let mut state = self.state();
+        state.last_id += 1;
+        Arc::new(Sender {
+            all: self.clone(),
+            id: state.last_id,
+            closed: Arc::new(OPEN.into()),
+            is_read: false.into(),
+            may_hide_close: false.into(),
+            leaving: stopping.child_token(),
+        })
+    }
+
+    fn now(&self) -> Micros {
+        self.origin.load(Relaxed) + self.started.elapsed().as_micros() as Micros
+    }
+
+    /// A time that is later than all that it has given.
+    fn tick(&self, state: &mut State) -> Micros {
+        let (wall, elapsed) = ((self.wall)(), self.started.elapsed().as_micros() as Micros);
+        self.origin.fetch_max(wall.saturating_sub(elapsed), Relaxed);
+        state.last_time = (self.origin.load(Relaxed) + elapsed).max(state.last_time + 1);
+        state.last_time
+    }
+
+    /// Gives each connection that has closed a time of its own, in the order of their closes.
+    fn learn_of_closes(&self, state: &mut State) {
+        let mut buffer = [MaybeUninit::uninit(); EVENTS_AT_ONCE];
+        loop {
+            let (events, room) = epoll::wait(&self.epoll, &mut buffer, Some(&Timespec::default()))
+                .expect("it does not sleep, so no signal interrupts it");
+            for id in events.iter().map(|event| event.data.u64()) {
+                if let Some(closed) = state.watched.remove(&id).and_then(|it| it.upgrade()) {
+                    let time = self.tick(state);
+                    closed.store(time, Relaxed);
+                    state.unread.insert((time, id));
+                }
+            }
+            if !room.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("never poisoned")
+    }
+}
+
+/// One connection, for as long as any of its writes may run.
+pub(crate) struct Sender {
+    pub(super) all: Arc<Arrivals>,
+    pub(super) id: u64,
+    closed: Arc<Closing>,
+    /// Whether it has taken what it can of its input since it closed.
+    is_read: AtomicBool,
+    /// Whether a pause has left it more input than it takes at once.
+    may_hide_close: AtomicBool,
+    /// Cancelled once nothing should wait past its timeout: the peer has closed, or the gateway is stopping.
+    pub(crate) leaving: CancellationToken,
+}
+
+impl Sender {
+    /// Lets other connections learn from the kernel that the peer of `socket` has closed.
+    pub(crate) fn watch(&self, socket: BorrowedFd) -> io::Result<()> {
+        let (flags, mut state) = (EventFlags::RDHUP | EventFlags::ONESHOT, self.all.state());
+        epoll::add(&self.all.epoll, socket, EventData::new_u64(self.id), flags)?;
+        state.watched.insert(self.id, Arc::downgrade(&self.closed));
+        Ok(())
+    }
+
+    /// The time of input that has been read, and may have waited through a `pause`.
+    pub(crate) fn receive(&self, pause: Duration) -> Received {
+        let mut state = self.all.state();
+        self.all.learn_of_closes(&mut state);
+        let at = self.all.tick(&mut state).min(self.closed.load(Relaxed));
+        Received { at, earliest: at.saturating_sub(pause.as_micros() as Micros) }
+    }
+
+    /// Notes that the connection has ended, so that its writes count as given up.
+    pub(crate) fn end(&self) {
+        if !self.has_ended() {
+            let mut state = self.all.state();
+            self.all.learn_of_closes(&mut state);
+            state.watched.remove(&self.id);
+            self.closed.fetch_min(self.all.tick(&mut state), Relaxed);
+        }
+        self.leaving.cancel();
+        self.has_read();
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.closed.load(Relaxed) != OPEN
+    }
+
+    /// Notes that it has taken all the input that it can for now.
+    pub(crate) fn has_read(&self) {
+        if self.has_ended() && !self.is_read.swap(true, Relaxed) {
+            self.all.state().unread.remove(&(self.closed.load(Relaxed), self.id));
+        }
+    }
+
+    /// Notes that a pause has left input unread. The peer's close may lie behind that, so the writes that
+    /// wait through a pause count as given up.
+    pub(crate) fn may_hide_close(&self) {
+        self.may_hide_close.store(true, Relaxed);
+    }
+
+    /// Whether another connection has just closed before `time`, and has yet to read its last input.
+    pub(super) fn follows_unread(&self, time: Micros) -> bool {
+        let recent = self.all.now().saturating_sub(self.all.timeout / 4).min(time);
+        self.all.state().unread.range((recent, 0)..(time, 0)).any(|(_, id)| *id != self.id)
+    }
+
+    pub(super) fn is_given_up(&self, received: Received) -> bool {
+        self.has_ended() || received.earliest < received.at && self.may_hide_close.load(Relaxed)
+    }
+
+    pub(super) fn write(&self, received: Received) -> Write {
+        let connection = (self.id % u64::from(u32::MAX)) as u32 + 1;
+        Write {
+            source: Source { gateway: self.all.gateway, connection },
+            received,
+            is_given_up: self.is_given_up(received),
+            now: self.all.now(),
+            timeout: self.all.timeout,
+        }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        let mut state = self.all.state();
+        state.watched.remove(&self.id);
+        state.unread.remove(&(self.closed.load(Relaxed), self.id));
+    }
+}

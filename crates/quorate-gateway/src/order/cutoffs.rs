@@ -1,0 +1,199 @@
+//! The cutoffs of one key, and which writes they end. See journal/given-up-writes.md.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::MAX_ANNOTATION;
+use quorate_protocol::client::CLOCK_TOLERANCE;
+use quorate_protocol::time::{Micros, SECOND};
+use smallvec::SmallVec;
+
+use super::Received;
+
+/// A cutoff is kept this long. No write is applied after half of it.
+const KEPT: Micros = 24 * 3600 * SECOND;
+/// The cutoffs of other gateways are merged once they are this old, or too many.
+const MERGED_AFTER: Micros = 10 * SECOND;
+const CUTOFF_BYTES: usize = 20;
+const MOST: usize = MAX_ANNOTATION / CUTOFF_BYTES;
+
+/// Which of its key's earlier writes a command ends. Each ends all that those before it end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    /// Those that were given up.
+    GivenUp,
+    /// Also those that came a timeout before it.
+    Overdue,
+    All,
+}
+
+/// A gateway's run, and one of its connections. Neither is 0, which stands for several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Source {
+    pub(super) gateway: u32,
+    pub(super) connection: u32,
+}
+
+/// A command as it is about to take effect.
+#[derive(Clone, Copy)]
+pub(super) struct Write {
+    pub(super) source: Source,
+    pub(super) received: Received,
+    pub(super) is_given_up: bool,
+    pub(super) now: Micros,
+    pub(super) timeout: Micros,
+}
+
+impl Write {
+    /// The time before which it ends the writes that were given up, or the others.
+    pub(super) fn ends_before(&self, reach: Reach, is_given_up: bool) -> Micros {
+        match reach {
+            Reach::GivenUp if !is_given_up => 0,
+            Reach::Overdue if !is_given_up => self.received.at.saturating_sub(self.timeout),
+            _ => self.received.at,
+        }
+    }
+}
+
+/// The latest cutoffs of one gateway.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Cutoff {
+    source: Source,
+    /// It ends the writes that were received before this, and given up.
+    time: Micros,
+    /// It ends every write that was received this much earlier still. The greatest stands for none.
+    lag: u32,
+}
+
+impl Cutoff {
+    fn time_for(&self, is_given_up: bool) -> Micros {
+        match self.lag {
+            _ if is_given_up => self.time,
+            u32::MAX => 0,
+            lag => self.time.saturating_sub(lag.into()),
+        }
+    }
+
+    /// A cutoff for all that is over an hour behind the other is rounded up to that.
+    fn raise(&mut self, given_up: Micros, all: Micros) {
+        let all = all.max(self.time_for(false));
+        self.time = self.time.max(given_up);
+        let lag = (self.time - all).min(Micros::from(u32::MAX - 1)) as u32;
+        self.lag = if all == 0 { u32::MAX } else { lag };
+    }
+
+    /// Another gateway's clock may be ahead, and must not fail a write that has only just come. So that
+    /// gateway's cutoff holds only for a write that has waited, and one that is far ahead only for a write
+    /// that was given up too. A merged cutoff may be the gateway's own.
+    fn binds(&self, write: &Write) -> bool {
+        let has_waited = write.received.earliest + write.timeout / 4 <= write.now;
+        if self.source.gateway == write.source.gateway {
+            self.source != write.source
+        } else if self.time > write.now + CLOCK_TOLERANCE {
+            has_waited && write.is_given_up
+        } else {
+            has_waited || self.source == Source::default()
+        }
+    }
+}
+
+/// What a key's annotation holds.
+#[derive(Clone, Default)]
+pub(crate) struct Cutoffs(SmallVec<[Cutoff; MOST + 2]>);
+
+impl Cutoffs {
+    pub(crate) fn decode(annotation: &[u8]) -> Self {
+        let each = annotation.chunks_exact(CUTOFF_BYTES);
+        Self(each.flat_map(borsh::from_slice).collect())
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut annotation = Vec::with_capacity(self.0.len() * CUTOFF_BYTES);
+        self.0.iter().for_each(|it| it.serialize(&mut annotation).expect("memory takes any write"));
+        annotation
+    }
+
+    pub(super) fn end(&self, write: &Write) -> bool {
+        let earliest = write.received.earliest;
+        let ends = |it: &Cutoff| earliest < it.time_for(write.is_given_up) && it.binds(write);
+        earliest + KEPT / 2 < write.now || self.0.iter().any(ends)
+    }
+
+    pub(super) fn raise(&mut self, write: &Write, reach: Reach) {
+        let gateway = write.source.gateway;
+        let mut own = self.take(gateway);
+        // A cutoff spares a connection's later writes only if no other connection's would end them.
+        let is_sole = own.source == write.source || own.time <= write.received.earliest;
+        own.source = if is_sole { write.source } else { Source { gateway, connection: 0 } };
+        own.raise(write.ends_before(reach, true), write.ends_before(reach, false));
+
+        self.0.retain(|it| it.time.abs_diff(write.now) < KEPT);
+        let mut merged = self.take(0);
+        self.0.sort_unstable_by_key(|it| std::cmp::Reverse(it.time));
+        while let Some(&oldest) = self.0.last()
+            && (self.0.len() > MOST - 2 || oldest.time + MERGED_AFTER < write.now)
+        {
+            merged.raise(oldest.time, oldest.time_for(false));
+            self.0.pop();
+        }
+        self.0.extend([merged, own].into_iter().filter(|it| it.time > 0));
+    }
+
+    fn take(&mut self, gateway: u32) -> Cutoff {
+        let place = self.0.iter().position(|it| it.source.gateway == gateway);
+        place.map(|place| self.0.remove(place)).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const START: Micros = 1_800_000_000 * SECOND;
+
+    fn write(gateway: u32, connection: u32, at: Micros, is_given_up: bool) -> Write {
+        let (source, received) = (Source { gateway, connection }, Received { at, earliest: at });
+        Write { source, received, is_given_up, now: at, timeout: SECOND }
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let mut cutoffs = Cutoffs::default();
+        cutoffs.raise(&write(1, 2, SECOND + 3, false), Reach::Overdue);
+        let pinned = [[1, 0, 0, 0], [2, 0, 0, 0], [67, 66, 15, 0], [0; 4], [64, 66, 15, 0]];
+        assert_eq!(cutoffs.encode(), pinned.concat());
+    }
+
+    #[test]
+    fn a_write_is_refused_before_the_cutoffs_that_end_it_are_forgotten() {
+        let (old, mut cutoffs) = (write(1, 1, START, false), Cutoffs::default());
+        cutoffs.raise(&write(2, 1, START + 1, false), Reach::All);
+        cutoffs.raise(&write(3, 1, START + 2 * KEPT, false), Reach::GivenUp);
+        assert_eq!(cutoffs.encode().len(), CUTOFF_BYTES);
+        assert!(cutoffs.end(&Write { now: START + 2 * KEPT, ..old }));
+    }
+
+    proptest! {
+        /// The other gateways' clocks are wrong by up to an hour, either way.
+        #[test]
+        fn no_other_gateway_weakens_a_cutoff(
+            reach in prop::sample::select(vec![Reach::GivenUp, Reach::Overdue, Reach::All]),
+            skew in 0..7200 * SECOND,
+            others in prop::collection::vec((2..12u32, 0..SECOND), 0..30),
+        ) {
+            let mut cutoffs = Cutoffs::default();
+            cutoffs.raise(&write(1, 2, START + 2 * SECOND, false), reach);
+            let mut now = START + 2 * SECOND;
+            for (gateway, later) in others {
+                now += later;
+                // Only a write that was given up is ended whatever the clocks show.
+                let skew = if reach == Reach::GivenUp { skew } else { skew.min(3600 * SECOND) };
+                cutoffs.raise(&write(gateway, 1, now + skew - 3600 * SECOND, false), Reach::GivenUp);
+                prop_assert!(cutoffs.encode().len() <= MAX_ANNOTATION);
+                cutoffs = Cutoffs::decode(&cutoffs.encode());
+            }
+            let old = Write { now, ..write(1, 1, START, reach == Reach::GivenUp) };
+            prop_assert!(cutoffs.end(&old));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The pipelines of libraries that raise none of their errors, while the cluster stalls.
+
+use std::time::Duration;
+
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep};
+
+use super::{Fate, Gateway, Peer, each};
+use crate::limits::DEFAULT_TIMEOUT;
+
+const STALL: Duration = Duration::from_secs(5);
+
+/// Sends `commands` as `library`. The operations that start at once take as long as the stall.
+async fn stalled(library: &str, commands: &str) -> (Gateway, Peer) {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    peer.ask(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+    gateway.state().usual_fate = Some(Fate::Overtaken(STALL.as_millis() as u64));
+    peer.send(commands).await;
+    sleep(Duration::from_millis(5)).await;
+    gateway.state().usual_fate = None;
+    (gateway, peer)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_whose_errors_would_be_hidden_waits_out_a_stall() {
+    for library in ["jedis", "ioredis"] {
+        for shape in ["SET # 1\n", "INCR #\nGET #\n", "SET # 1 EX 100\n", "MSET # 1 j 1\n"] {
+            let commands =
+                String::from_iter((0..3000).map(|it| shape.replace('#', &it.to_string())));
+            let (gateway, mut peer) = stalled(library, &commands).await;
+            sleep(STALL).await;
+            let replies = peer.first_lines(commands.lines().count()).await;
+            let mut writes = replies.iter().step_by(shape.lines().count());
+            assert_eq!(writes.find(|reply| reply.starts_with('-')), None, "{shape}");
+            assert!(gateway.state().values.values().flatten().count() >= 3000);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
+    let (gateway, mut peer) = stalled("ioredis", "SET k old\nSET j old\n").await;
+    assert_eq!(gateway.sibling(0).connect().ask("MSET k new i 1").await, "+OK|");
+    sleep(STALL).await;
+    let replies = peer.ask("MGET k j").await;
+    assert!(replies.starts_with("-NOTAPPLIED") && replies.ends_with("|+OK|*2|$3|new|$3|old|"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_write_and_other_libraries_keep_their_timeout() {
+    for (library, commands) in [("jedis", "SET k 1\n"), ("redis-py", "SET k 1\nSET j 1\n")] {
+        let (_gateway, mut peer) = stalled(library, commands).await;
+        assert!(peer.first_lines(1).await[0].starts_with("-UNKNOWN"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_ends_with_its_connection_or_its_gateway_and_nothing_lands_afterwards() {
+    for is_stopping in [false, true] {
+        let (gateway, mut peer) = stalled("jedis", &each("INCR", 1000)).await;
+        sleep(2 * DEFAULT_TIMEOUT).await;
+        match is_stopping {
+            true => gateway.0.stopping.cancel(),
+            false => peer.stream.shutdown().await.unwrap(),
+        }
+        let left = Instant::now();
+        assert!(peer.first_lines(1000).await.iter().all(|reply| reply.starts_with('-')));
+        assert!(left.elapsed() < DEFAULT_TIMEOUT);
+        sleep(STALL).await;
+        assert!(gateway.state().values.is_empty());
+    }
+}
