@@ -99,8 +99,8 @@ pub enum WriteStep {
         /// Whether it must also pass the highest signed ceiling that a member has shown.
         passes_ceiling: bool,
     },
-    /// Send the prepare to this member again.
-    Remind(usize),
+    /// Send the prepare again.
+    Remind(To),
     /// The caller must now write, repeat the parent, or end the call.
     Offer(Parent),
     /// A promise has been handed back, so the last offer is void. Another will follow.

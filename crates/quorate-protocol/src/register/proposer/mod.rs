@@ -160,7 +160,7 @@ impl Proposer {
                 out.push(WriteStep::Send(To::Member(member), Ask::HandBack(recall)));
             }
             Verdict::Lapsed if !self.promises.has_promised(member) => {
-                out.push(WriteStep::Remind(member))
+                out.push(WriteStep::Remind(To::Member(member)))
             }
             _ => {}
         }
@@ -418,11 +418,11 @@ impl Proposer {
             // So any key can be overwritten, whatever its members hold.
             return self.offer(Base { candidate: None, trail: Trail::default(), write: None }, out);
         }
-        if parent.is_none() && self.promises.is_doubted() && !self.promises.is_queued() {
+        if self.promises.is_doubted() && !self.promises.is_queued() {
             return self.prepare_again(true, out);
         }
-        let members = 0..=3 * cx.faults().0;
-        out.extend(members.filter(|it| !self.promises.has_promised(*it)).map(WriteStep::Remind));
+        // Even a member that has promised may since have been passed, and have lost the parent's value.
+        out.push(WriteStep::Remind(To::All));
         if has_quorum {
             let wants_value = self.asked.value.is_some();
             out.push(WriteStep::Send(To::All, Ask::Read { round: cx.next_round(), wants_value }));

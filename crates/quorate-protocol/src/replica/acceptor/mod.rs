@@ -170,7 +170,13 @@ impl Acceptor {
         pending.fold(self.minimum.min(self.ceilings.durable()), Ballot::min)
     }
 
-    /// The top that the store shows. If there is none here, that is final and below the minimum.
+    /// A ballot above every top that is not in its table. It may exceed the minimum that it shows.
+    pub fn unlisted_bound(&self) -> Ballot {
+        self.minimum
+    }
+
+    /// The top that the store shows. If there is none here, that is final and below the
+    /// [bound](Acceptor::unlisted_bound).
     pub fn durable_top(&self, id: &Id) -> Option<Top> {
         match self.active.get(id) {
             Some(active) if active.staged > 0 => active.durable,
@@ -181,6 +187,12 @@ impl Acceptor {
     /// The top that the store will show once everything staged is on disk.
     pub fn latest_top(&self, id: &Id) -> Option<Top> {
         self.tops.get(id)
+    }
+
+    /// The top that the store shows, if it was accepted so lately that it is still in memory. Sending
+    /// it with a promise saves the next writer in a queue a round.
+    pub fn durable_write(&self, id: &Id) -> Option<Held> {
+        self.tops.write(id).filter(|_| self.active.get(id).is_none_or(|it| it.staged == 0))
     }
 
     /// The open tops below the minimum ballot, lowest first. A watermark may not pass one.

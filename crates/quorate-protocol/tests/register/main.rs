@@ -1,0 +1,9 @@
+//! The register that ballots make: its formats and rules, the acceptor, and whole groups with liars.
+
+mod acceptor;
+mod formats;
+mod group;
+mod histories;
+mod hot_keys;
+mod rules;
+mod samples;
