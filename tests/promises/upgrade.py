@@ -136,6 +136,14 @@ def interrupt_rotation(cluster: Cluster) -> None:
         rotation.kill()
 
 
+def check_refused(cluster: Cluster, earlier: Path) -> None:
+    """The earlier release's command says why it can't write, and changes nothing."""
+    command = [str(earlier / "quorate"), *config("kept"), "put", "key/first", "stale"]
+    put = subprocess.run(command, cwd=cluster.root, capture_output=True, text=True, check=False)
+    require(put.returncode == 3, f"the earlier release's put exited with {put.returncode}")
+    require("another release" in put.stderr, f"it does not name the cause: {put.stderr}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("earlier", type=Path)
@@ -154,6 +162,7 @@ def main() -> None:
         with running(binaries, root, *OPTIONS) as cluster:
             took = wait_until("updates work", lambda: updates_work(cluster), RECOVERY_LIMIT)
             print(f"updates worked {took:.1f} s after the upgrade")
+            check_refused(cluster, earlier)
             tenant.check(cluster, "after the upgrade")
             restore(cluster, "again", "--allow-unsigned")
             require(exported(cluster, "again") == tenant.backed_up, "the backup restores wrongly")
