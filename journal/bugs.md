@@ -91,7 +91,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - Wholly full disks once ignored a peer's copy of a revocation for 33 s.
-- A slow reader checks a locked key's current deadline, so a renewal that commits meanwhile may let it return another key's old value. That is from reading only.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
 - When the delay to the servers jumps from 0 to 70 ms, a running gateway fails most pipelines of `MGET`s with over 2,000 keys for tens of seconds.

@@ -158,3 +158,50 @@ fn a_get_of_a_key_that_has_expired_says_how_much_it_read() {
     let sizes = (Provenance::of(&read).bytes_read(), read.found.unwrap().len());
     assert!(sizes.0 > 100_000 && sizes.1 < 1000, "{sizes:?}");
 }
+
+/// The transaction has found `lease` alive, so it precedes whoever has seen that deadline pass. The get
+/// reads the open entry, and checks `lease` only once that has been renewed and cleaned up.
+#[test]
+fn a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read() {
+    let mut world = World::new();
+    let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
+    world.wait(world.set(&writer, "lease token", (1, Some(world.time + SECOND)))).unwrap();
+    world.pass(SECOND / 2);
+    let mut keys = declare("balance lease");
+    keys[1].required = world.wait(writer.watch(world.deadline(), "lease".into())).ok();
+    let mut decisions = 0;
+    world.fate = Box::new(move |_, operation| {
+        decisions += usize::from(matches!(operation, Operation::Poll(_)));
+        if decisions > 1 && matches!(operation, Operation::Poll(_)) {
+            Fate::Waits
+        } else {
+            Fate::Runs
+        }
+    });
+    let renew = |all: &mut [Option<Content>]| {
+        all[0] = Some(Content::string(vec![2]));
+        all[1].as_mut().unwrap().deadline = None;
+    };
+    let call = writer.transact_declared(world.time + 30 * SECOND, keys, renew);
+    world.pass(SECOND);
+    let token = world.wait(reader.snapshot(world.deadline(), names("token"))).unwrap();
+    assert!(token[0].content.is_none() && world.is_locked("balance"));
+
+    let hold_lease =
+        |key, it: &Operation| key == id(Space::User, b"lease") && matches!(it, Operation::Get);
+    world.fate = Box::new(move |key, operation| {
+        if hold_lease(key, operation) || matches!(operation, Operation::Poll(_)) {
+            Fate::Waits
+        } else {
+            Fate::Runs
+        }
+    });
+    let get = reader.snapshot(world.deadline(), names("balance"));
+    world.pass(10 * MILLISECOND);
+    world.fate =
+        Box::new(move |key, it| if hold_lease(key, it) { Fate::Waits } else { Fate::Runs });
+    assert!(world.wait(call).unwrap().is_some());
+    world.pass(10 * MILLISECOND);
+    world.heal();
+    assert_eq!(world.wait(get).unwrap()[0].content, Some(Content::string(vec![2])));
+}

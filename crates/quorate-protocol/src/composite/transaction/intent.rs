@@ -170,18 +170,21 @@ async fn changed_keys(handle: &Handle, entry: &Entry) -> Result<Rc<[Id]>, Error>
             expiry::times(handle, key, began).await.is_ok_and(|times| times.is_before(deadline))
         }
     };
+    // A key with no intent has yet to be locked, unless the transaction has been decided meanwhile. Its
+    // cleanup may then have replaced the deadline that the transaction found.
+    let is_open = async || {
+        let status = status::read(handle, entry.id.status).await?;
+        Ok::<_, Error>(status.entry(entry.id).is_some_and(|entry| entry.writes.is_none()))
+    };
     let check = async |listed: &Listed| {
         let now = handle.start(listed.id, Operation::Get).await?;
-        let is_same = match listed.is_locked {
-            true => {
-                let found = now.found.as_deref();
-                (intent_of(&now) == Some(entry.id) || put_of(now.version) == put_of(listed.version))
-                    && is_alive(listed.id, found).await
-            }
-            false => {
-                now.version == listed.version && is_alive(listed.id, now.found.as_deref()).await
-            }
+        let is_as_read = match listed.is_locked {
+            _ if now.version == listed.version => true,
+            true if intent_of(&now) == Some(entry.id) => true,
+            true => put_of(now.version) == put_of(listed.version) && is_open().await?,
+            false => false,
         };
+        let is_same = is_as_read && is_alive(listed.id, now.found.as_deref()).await;
         Ok::<_, Error>((!is_same).then_some(listed.id))
     };
     Ok(all(entry.keys.iter().map(check)).await?.into_iter().flatten().collect())
