@@ -225,7 +225,8 @@ fn a_retired_segment_that_is_put_back_is_refused() {
         let (dir, mut author) = (image.restore(), Author::default());
         let mut store = open(dir.path());
         author.counter = 1000;
-        model.commit(&mut store, &puts(&mut author, 0..30, 200));
+        // Every key is replaced, since moving live records could start another segment at any time.
+        model.commit(&mut store, &puts(&mut author, 0..81, 200));
         eventually(|| !dir.path().join(retired.0).exists());
         drop(store);
         image = Image::of(dir.path());
