@@ -14,6 +14,7 @@ use crate::secrets::has_marker;
 use crate::{Cause, Error};
 
 pub(crate) const MAX_FILE: u64 = 16 << 20;
+pub(crate) const ALLOW_EXPOSED: &str = "QUORATE_ALLOW_EXPOSED_SECRETS";
 
 /// The file's text, without a byte order mark.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
@@ -28,6 +29,13 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
         Ok(Zeroizing::new(text.trim_start_matches('\u{feff}').to_owned()))
     };
     read().map_err(|cause| cause.at(path))
+}
+
+/// Fails if the secret file `path` is open to every user, unless `QUORATE_ALLOW_EXPOSED_SECRETS` is 1.
+pub fn ensure_private(path: &Path) -> Result<(), Error> {
+    let mode = path.metadata().map_err(|error| Cause::Io(error).at(path))?.permissions().mode();
+    let is_allowed = std::env::var_os(ALLOW_EXPOSED).is_some_and(|value| value == "1");
+    if mode & 0o006 == 0 || is_allowed { Ok(()) } else { Err(Cause::Exposed.at(path)) }
 }
 
 /// Creates or replaces `path` atomically and durably. Anyone may read it.
@@ -104,7 +112,16 @@ pub fn remove(path: &Path) -> io::Result<()> {
 }
 
 fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(directory(path))?.sync_all()
+    sync_directory(&File::open(directory(path))?)
+}
+
+/// Makes the names in an open directory durable. Some network shares have no such call, and change
+/// a name on their server before they answer, so that is no failure.
+pub fn sync_directory(directory: &File) -> io::Result<()> {
+    directory.sync_all().or_else(|error| match error.kind() {
+        io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported => Ok(()),
+        _ => Err(error),
+    })
 }
 
 fn staged(path: &Path, contents: &[u8], mode: u32) -> io::Result<NamedTempFile> {

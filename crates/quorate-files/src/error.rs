@@ -35,6 +35,13 @@ pub enum Cause {
     /// A secret file is in the way.
     #[error("the file exists, and a secret is never overwritten; choose another path")]
     Exists,
+    /// A secret file's mode lets every user at it.
+    #[error(
+        "every user of this machine can read or change this secret; run `chmod o-rw` on it. If no \
+         other user can reach it, as in a container, you may set {}=1 instead",
+        crate::disk::ALLOW_EXPOSED
+    )]
+    Exposed,
     /// A secret's text stands where its path belongs.
     #[error("this is a secret's text; give the path of the file that holds the key, not the key")]
     SecretAsPath,

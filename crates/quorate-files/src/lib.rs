@@ -19,7 +19,8 @@ use zeroize::Zeroizing;
 
 pub use config::{load_toml, relative_to};
 pub use disk::{
-    append, create_dir, create_private, read_text, remove, rename_new, replace, spare_secret,
+    append, create_dir, create_private, ensure_private, read_text, remove, rename_new, replace,
+    spare_secret, sync_directory,
 };
 pub use error::{Cause, Error};
 use line::Secrecy;
@@ -39,9 +40,11 @@ pub fn write_secret(path: &Path, kind: &str, payload: &impl BorshSerialize) -> R
     disk::create_private(path, line::encode(Secrecy::Secret, kind, payload).as_bytes())
 }
 
-/// Reads what [`write_secret`] wrote.
+/// Reads what [`write_secret`] wrote, if the file is [still private](ensure_private).
 pub fn read_secret<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Error> {
-    line::decode(Secrecy::Secret, kind, &disk::read_text(path)?).map_err(|cause| cause.at(path))
+    let secret = line::decode(Secrecy::Secret, kind, &disk::read_text(path)?);
+    let secret = secret.map_err(|cause| cause.at(path))?;
+    ensure_private(path).map(|()| secret)
 }
 
 /// [`write_secret`] for a signing key.

@@ -15,7 +15,7 @@ impl Lock {
 
     /// Whether somebody has the lock on `file`. Looking keeps others from taking it for a moment.
     pub fn is_held(file: File) -> bool {
-        Self(file).try_lock_shared().is_err()
+        matches!(Self(file).try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 }
 

@@ -40,6 +40,7 @@ fn main() -> anyhow::Result<ExitCode> {
     if std::env::args_os().next().is_some_and(|program| Path::new(&program).ends_with("quorate")) {
         return Ok(quorate::cli::main());
     }
+    quorate::disable_core_dumps()?;
     run(Command::parse()).map(|()| ExitCode::SUCCESS)
 }
 

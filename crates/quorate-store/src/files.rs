@@ -68,7 +68,10 @@ impl Files {
 
     /// Makes created, renamed and removed files durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.0.sync_all()
+        self.0.sync_all().map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::INVAL) => io::Error::other("its file system can't sync a directory"),
+            _ => error,
+        })
     }
 
     /// How many bytes the disk can hold.

@@ -3,6 +3,7 @@
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
+use clap::builder::{OsStringValueParser, TypedValueParser};
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{Arg, ArgMatches, Command, Error, Parser};
 use quorate_files::{Cause, holds_secret, is_word};
@@ -21,6 +22,12 @@ pub(crate) fn parse<T: Parser>() -> T {
     let parsed =
         refuse_secrets(&T::command(), &matches).and_then(|()| T::from_arg_matches(&matches));
     parsed.unwrap_or_else(|error| error.exit())
+}
+
+/// Refuses an empty argument, which is what a script's unset variable gives.
+pub(crate) fn not_empty(advice: &'static str) -> impl TypedValueParser<Value = OsString> {
+    OsStringValueParser::new()
+        .try_map(move |word| if word.is_empty() { Err(advice) } else { Ok(word) })
 }
 
 /// Help would otherwise show what each environment variable holds.

@@ -93,6 +93,7 @@ pub fn main() -> ExitCode {
     let mut log = None;
     let outcome = start_logging(&command, &global).and_then(|started| {
         log = started;
+        crate::disable_core_dumps().context("can't turn core dumps off")?;
         run(command, &global)
     });
     let exit = outcome.unwrap_or_else(|error| {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::ArgGroup;
+use clap::builder::TypedValueParser;
 use futures_executor::block_on;
 use quorate_client::{Certificate, Client, Content, MAX_VALUE};
 use quorate_protocol::time::Now;
@@ -18,13 +19,14 @@ use serde_json::{Value, json};
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::output::{note, say};
-use crate::{certificate, names};
+use crate::{arguments, certificate, names, times};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
     /// Print a key's value. Exits with 1 if it is absent
     Get {
         /// The key
+        #[arg(value_parser = key())]
         key: OsString,
         /// Print the value's exact bytes, with no newline after them
         #[arg(long)]
@@ -39,16 +41,18 @@ pub(crate) enum Command {
         #[command(flatten)]
         new: NewValue,
         /// Have the key expire after this time, such as 90s or 12h
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = times::lifetime)]
         ttl: Option<Duration>,
     },
     /// Set when a key expires. Exits with 1 if it is absent
     #[command(group = ArgGroup::new("when").required(true).args(["time", "never"]))]
+    #[command(override_usage = "quorate expire [OPTIONS] <KEY> <TIME|--never>")]
     Expire {
         /// The key
+        #[arg(value_parser = key())]
         key: OsString,
         /// The time from now, such as 90s or 12h
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = times::lifetime)]
         time: Option<Duration>,
         /// Keep the key for good
         #[arg(long)]
@@ -57,6 +61,7 @@ pub(crate) enum Command {
     /// Print the seconds until a key expires, or `never`. Exits with 1 if it is absent
     Ttl {
         /// The key
+        #[arg(value_parser = key())]
         key: OsString,
     },
     /// Delete a key
@@ -82,6 +87,7 @@ pub(crate) enum Command {
     /// unless a later one has replaced it.
     Settle {
         /// The key
+        #[arg(value_parser = key())]
         key: OsString,
         /// Print the value's exact bytes, with no newline after them
         #[arg(long)]
@@ -92,6 +98,7 @@ pub(crate) enum Command {
 #[derive(Debug, clap::Args)]
 pub(crate) struct Target {
     /// The key
+    #[arg(value_parser = key())]
     key: OsString,
     /// Save the write's certificate here, for `quorate verify`
     #[arg(long, value_name = "PATH")]
@@ -106,6 +113,26 @@ pub(crate) struct NewValue {
     /// Take the value from this file, or from standard input if it is -
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
+    /// Write an empty value if that file or input is empty, as a failed command leaves it
+    #[arg(long, requires = "file")]
+    allow_empty: bool,
+}
+
+impl NewValue {
+    fn read(self) -> anyhow::Result<Option<Vec<u8>>> {
+        let may_be_empty = self.allow_empty || self.file.is_none();
+        let value = bytes(self.value, self.file, "--file")?;
+        ensure!(
+            may_be_empty || value.as_ref().is_some_and(|value| !value.is_empty()),
+            "--file is empty, so whatever was to write it may have failed. To write an empty value, \
+             add --allow-empty"
+        );
+        Ok(value)
+    }
+}
+
+fn key() -> impl TypedValueParser<Value = OsString> {
+    arguments::not_empty("it is empty; the key whose name is empty is written `quorate-escaped:`")
 }
 
 #[derive(Debug, clap::Args)]
@@ -139,7 +166,7 @@ impl Command {
             }
             Self::Ttl { key } => return show_ttl(&client, &names::parse(&key), global),
             Self::Put { target, new, ttl } => {
-                let value = bytes(new.value, new.file, "--file")?.context("a value is needed")?;
+                let value = new.read()?.context("a value is needed")?;
                 let key = names::parse(&target.key);
                 let certificate = match ttl {
                     Some(ttl) => block_on(client.put_expiring(key, value, ttl))?,
@@ -156,7 +183,7 @@ impl Command {
                 let both_piped = files.iter().all(|file| file.as_deref().is_some_and(is_stdin));
                 ensure!(!both_piped, "only one value can come from standard input");
                 let old = bytes(expected.expect, expected.expect_file, "--expect-file")?;
-                let new = bytes(new.value, new.file, "--file")?;
+                let new = new.read()?;
                 let key = names::parse(&target.key);
                 let updated =
                     client.compare_and_swap(key, old.as_deref(), new.as_deref()).wait()?;

@@ -8,6 +8,7 @@ mod arguments;
 mod audit;
 mod bulk;
 mod certificate;
+mod core_dumps;
 mod data;
 mod exit;
 mod holders;
@@ -20,3 +21,6 @@ mod namespace;
 mod output;
 mod rotate;
 mod status;
+mod times;
+
+pub use core_dumps::disable_core_dumps;

@@ -1,7 +1,7 @@
 //! `namespace`: creating namespaces, issuing and revoking credentials, and quotas.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use quorate_client::admin::Admin;
@@ -16,7 +16,7 @@ use crate::exit::Exit;
 use crate::holders::Target;
 use crate::operator::{Home, PATIENCE, quotas, report_delivery};
 use crate::output::{note, report};
-use crate::{issued, rotate};
+use crate::{issued, rotate, times};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -38,8 +38,8 @@ pub(crate) enum Command {
         #[arg(long)]
         role: RoleName,
         /// When its sessions end, such as 90d or 12h. The default is never
-        #[arg(long, value_name = "DURATION")]
-        expires_in: Option<humantime::Duration>,
+        #[arg(long, value_name = "DURATION", value_parser = times::lifetime)]
+        expires_in: Option<Duration>,
         /// What `credentials` calls it. The default is the file's name
         #[arg(long)]
         label: Option<String>,
@@ -99,9 +99,8 @@ impl Command {
                     RoleName::Reader => Role::Reader,
                     RoleName::Writer => Role::Writer,
                 };
-                let from_now = |life: humantime::Duration| {
-                    SystemTime::now().checked_add(*life).context("--expires-in is too long")
-                };
+                let from_now =
+                    |life| SystemTime::now().checked_add(life).context("--expires-in is too long");
                 let access =
                     Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
                 access.save(&credential)?;

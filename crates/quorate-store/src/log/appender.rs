@@ -151,7 +151,7 @@ impl Appender {
         };
         appender.set_limits();
         let is_upgraded = appender.state.segments.read().order[0].name.is_log1();
-        appender.room.open(is_upgraded);
+        appender.room.open(is_upgraded)?;
         // Only a checkpoint of the new format names the older segments. If there is no room for
         // one, the first commit tries again.
         if appender.active.name.is_log1()

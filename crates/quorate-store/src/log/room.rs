@@ -36,6 +36,10 @@ pub fn is_no_space(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT))
 }
 
+fn is_unsupported(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::OPNOTSUPP | Errno::NOSYS))
+}
+
 pub fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
     Ok(retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start, end - start))?)
 }
@@ -43,6 +47,8 @@ pub fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
 pub struct Room {
     directory: Arc<Directory>,
     reserve: Option<File>,
+    /// The file system has said so. A store that was copied there may have its reserve all the same.
+    lacks_fallocate: bool,
     /// How much space the reserve has.
     held: u64,
     /// The records of a segment of the usual length.
@@ -73,6 +79,7 @@ impl Room {
         Self {
             directory,
             reserve: None,
+            lacks_fallocate: false,
             held: 0,
             for_compaction: 0,
             for_essentials: 0,
@@ -93,12 +100,21 @@ impl Room {
     /// A short reserve usually means that essential commits have had their part. They get a little in any
     /// case, or a replica could never record its recovery. But a store that `is_upgraded` from `log-1` may
     /// never have had a whole reserve, and only deletes can give compaction something to free.
-    pub fn open(&mut self, is_upgraded: bool) {
+    ///
+    /// It fails only if the file system can never set space aside.
+    pub fn open(&mut self, is_upgraded: bool) -> io::Result<()> {
         if self.refill().is_err() {
             let least = if is_upgraded { self.for_essentials / 2 } else { self.margin() };
             let usual = self.need(0, 0).min(self.held.saturating_sub(least));
             self.secured = self.secured.max(usual);
         }
+        if self.lacks_fallocate {
+            return Err(io::Error::other(
+                "its file system lacks fallocate, with which a store keeps room for deletes on a \
+                 full disk; move it to one that has the call, such as ext4 or XFS",
+            ));
+        }
+        Ok(())
     }
 
     /// Sets the usual length of a segment, and the part for essential commits, without and with headroom.
@@ -260,6 +276,7 @@ impl Room {
         let file = self.reserve.take().map_or_else(open, Ok)?;
         let file = self.reserve.insert(file);
         let allocated = allocate(file, 0, length);
+        self.lacks_fallocate |= allocated.as_ref().is_err_and(is_unsupported);
         // A copy of the file may have holes, and a failure may have allocated a part.
         let found = file.metadata()?;
         self.held = found.len().min(if allocated.is_ok() { length } else { found.blocks() * 512 });

@@ -249,7 +249,9 @@ impl Segment {
         let (mut bytes, mut at) = (Vec::new(), self.length());
         // On a full disk this fails before an older summary is cut off.
         let room = summary::size(self.count()) + TRAILER_END;
-        retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room))?;
+        let kept = retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room));
+        // NFS 4.2 has the call but not this flag. Losing an older summary costs only time.
+        kept.or_else(|error| if error == Errno::OPNOTSUPP { Ok(()) } else { Err(error) })?;
         // What a reused file held is overwritten and not cut off, which keeps its pages.
         if self.name.is_log1() || self.trailer()?.is_some() {
             self.file.set_len(at)?;

@@ -53,6 +53,7 @@ impl Opening {
         let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
             anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
         })?;
+        quorate_files::ensure_private(&self.identity)?;
         let (folder, path) = (Folder::open(directory)?, directory.join(MANIFEST));
         ensure!(
             folder.has(MANIFEST),

@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
+use quorate_files::sync_directory;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
+
+use crate::lock;
 
 /// Longer than any file of a backup.
 const MAX_FILE: usize = 64 << 20;
@@ -34,7 +37,7 @@ impl Folder {
     pub(super) fn lock(path: &Path) -> Result<Self> {
         quorate_files::create_dir(path, 0o777).with_context(|| format!("can't create {path:?}"))?;
         let handle = File::open(path)?;
-        handle.try_lock().with_context(|| format!("another backup is writing {path:?}"))?;
+        handle.try_lock().map_err(|error| lock::refusal(error, "another backup", path))?;
         Ok(Self { path: path.into(), handle })
     }
 
@@ -88,14 +91,14 @@ impl Folder {
             file.write_all(bytes)?;
             file.sync_all()?;
             rustix::fs::renameat(&self.handle, STAGED, &self.handle, name)?;
-            self.handle.sync_all()
+            sync_directory(&self.handle)
         };
         write().with_context(|| format!("can't write {path:?}"))
     }
 
     /// Removes a file durably, if it is there.
     pub(super) fn remove(&self, name: &str) -> Result<()> {
-        let removed = self.unlink(name).and_then(|()| self.handle.sync_all());
+        let removed = self.unlink(name).and_then(|()| sync_directory(&self.handle));
         removed.with_context(|| format!("can't remove {:?}", self.path.join(name)))
     }
 

@@ -8,14 +8,15 @@ use quorate_client::{Client, Entry};
 
 use super::lines;
 use super::source::Reading;
+use crate::arguments::not_empty;
 use crate::names;
 
 /// Print the name of every key, in no useful order
 #[derive(Debug, clap::Args)]
 pub(crate) struct List {
     /// Print only names that start with this. Servers don't know names, so every key is still read
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: OsString,
+    #[arg(long, value_parser = not_empty("it is empty; to list every key, leave the option out"))]
+    prefix: Option<OsString>,
     #[command(flatten)]
     reading: Reading,
 }
@@ -31,9 +32,10 @@ impl List {
 
     fn print(self, client: &Client, json: bool) -> Result<()> {
         let mut source = self.reading.scan(client, &std::env::temp_dir())?;
+        let prefix = self.prefix.unwrap_or_default();
         let mut output = BufWriter::new(io::stdout().lock());
         while let Some(Entry { name, .. }) = source.next()? {
-            match name.starts_with(self.prefix.as_encoded_bytes()) {
+            match name.starts_with(prefix.as_encoded_bytes()) {
                 false => {}
                 true if json => output.write_all(&lines::encode(name, None, None))?,
                 true => writeln!(output, "{}", names::show(&name))?,

@@ -1,12 +1,14 @@
 //! The file that an export writes, until it is whole.
 
-use std::fs::{File, Metadata};
+use std::fs::{File, Metadata, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags};
+
+use crate::lock;
 
 /// A locked file that only this user can read.
 pub(super) struct Partial {
@@ -36,11 +38,11 @@ impl Partial {
             }
             created => File::from(created.with_context(|| format!("can't create {path:?}"))?),
         };
-        let busy = || format!("another export is writing {path:?}");
-        file.try_lock().with_context(busy)?;
+        let refusal = |error| lock::refusal(error, "another export", path);
+        file.try_lock().map_err(refusal)?;
         let partial = Self { path: path.into(), output: BufWriter::new(file) };
         // The lock's last holder may have just given the file its final name.
-        ensure!(partial.has_its_name(), busy());
+        ensure!(partial.has_its_name(), refusal(TryLockError::WouldBlock));
         partial.output.get_ref().set_len(0).with_context(|| format!("can't write {path:?}"))?;
         Ok(partial)
     }

@@ -70,13 +70,13 @@ pub struct Patience {
     #[arg(long)]
     pub assume_newest: bool,
     /// Stop waiting after this long, such as 30m, and exit with 3. Running it again resumes
-    #[arg(long, value_name = "DURATION")]
-    pub timeout: Option<humantime::Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = crate::times::duration)]
+    pub timeout: Option<Duration>,
 }
 
 impl Patience {
     fn deadline(self) -> Option<Instant> {
-        Instant::now().checked_add(*self.timeout?)
+        Instant::now().checked_add(self.timeout?)
     }
 }
 

@@ -7,11 +7,12 @@ use quorate_client::ClientConfig;
 use quorate_client::admin::Admin;
 use quorate_client::keys::Access;
 use quorate_protocol::crypto::{Cluster, PublicKey};
-use quorate_protocol::map::{MapBody, Phase};
+use quorate_protocol::map::{Map, MapBody, Node, Phase};
 use quorate_protocol::placement;
 
 use super::change::DRAFT;
 use super::preview::{describe, summary};
+use super::providers::Providers;
 use super::server_list::check_server;
 use super::{Change, Home, Ledger, Outcome, Pace, Patience, ServerList, Signer, ledger, overrides};
 use crate::cli::Global;
@@ -32,13 +33,15 @@ enum Command {
     /// Show where servers.toml would put servers and data. Needs no key and no network
     Preview,
     /// Sign a new cluster's first map. Needs no network
-    Create,
+    Create(Providers),
     /// Take the cluster to servers.toml, live. Run it again to resume
     Apply {
         #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
         swap: Swap,
+        #[command(flatten)]
+        providers: Providers,
     },
     /// Call off a change that is still copying, and retire its newcomers
     Abandon(Patience),
@@ -51,6 +54,8 @@ enum Command {
         only_signer: bool,
         #[command(flatten)]
         swap: Swap,
+        #[command(flatten)]
+        providers: Providers,
     },
     /// Deliver an override that `vouch` or `declare` wrote with --out
     Deliver {
@@ -71,6 +76,14 @@ struct Swap {
     never_started: bool,
 }
 
+impl Swap {
+    /// The map that follows `map` on the way to `servers`, if there is one.
+    fn revise(&self, map: &Map, servers: &[Node]) -> Option<MapBody> {
+        let revise = if self.never_started { placement::swap_unstarted } else { placement::revise };
+        revise(map, servers).ok().flatten()
+    }
+}
+
 impl Args {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
         let (home, json) = (&self.home, global.json);
@@ -78,19 +91,25 @@ impl Args {
         let connect = || Change::connect(Ledger::open(home)?, signer(home, global)?);
         match self.command {
             Command::Preview => preview(home, &list()?, json)?,
-            Command::Create => {
-                let ledger = Ledger::create(home, &list()?, &home.read_key()?)?;
+            Command::Create(providers) => {
+                let list = list()?;
+                providers.check(None, &first_map(&list)?)?;
+                let ledger = Ledger::create(home, &list, &home.read_key()?)?;
                 report(json, summary(ledger.newest()), describe(None, ledger.newest()))?;
                 note(format_args!("\nWrote {}.", home.map_file().display()));
             }
-            Command::Apply { pace, swap } => {
+            Command::Apply { pace, swap, providers } => {
                 let apply = if swap.never_started { Change::swap_unstarted } else { Change::apply };
                 let mut change = connect()?;
                 if let Some(outcome) = change.release_pending(pace.patience)? {
                     return conclude(outcome, json);
                 }
                 // The list is read last, since each step so far may have found it stale.
-                return conclude(apply(&mut change, &list()?, pace)?, json);
+                let list = list()?;
+                if let Some(draft) = swap.revise(change.map(), &list.servers) {
+                    providers.check(Some(change.map()), &draft)?;
+                }
+                return conclude(apply(&mut change, &list, pace)?, json);
             }
             Command::Abandon(patience) => {
                 let mut change = connect()?;
@@ -108,7 +127,9 @@ impl Args {
                 note("servers.toml is now out of date; `quorate cluster show` prints a new one");
                 return conclude(outcome, json);
             }
-            Command::Sign { draft, swap, .. } => sign(home, &draft, &swap, json)?,
+            Command::Sign { draft, swap, providers, .. } => {
+                sign(home, &draft, &swap, providers, json)?
+            }
             Command::Deliver { file } => {
                 return overrides::deliver_file(admin(home, global)?, &file, json);
             }
@@ -147,6 +168,12 @@ fn admin(home: &Home, global: &Global) -> anyhow::Result<Admin> {
     signer(home, global)?.admin(home.newest_map()?)
 }
 
+/// Where a new cluster would put the listed servers.
+fn first_map(list: &ServerList) -> anyhow::Result<MapBody> {
+    let unsigned = Cluster { operator: PublicKey([0; 32]), nonce: 0 };
+    Ok(placement::first_map(unsigned, list.faults, &list.servers)?)
+}
+
 fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
     let with_changed = |map: &MapBody, is_changed: bool| {
         let mut value = summary(map);
@@ -154,8 +181,7 @@ fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
         value
     };
     let Some(map) = ledger::newest(home)? else {
-        let unsigned = Cluster { operator: PublicKey([0; 32]), nonce: 0 };
-        let first = placement::first_map(unsigned, list.faults, &list.servers)?;
+        let first = first_map(list)?;
         return Ok(report(json, with_changed(&first, true), describe(None, &first))?);
     };
     let draft = list.revise(&map)?;
@@ -174,7 +200,13 @@ fn preview(home: &Home, list: &ServerList, json: bool) -> anyhow::Result<()> {
     Ok(report(json, with_changed(draft.as_ref().unwrap_or(&map), draft.is_some()), text)?)
 }
 
-fn sign(home: &Home, path: &Path, swap: &Swap, json: bool) -> anyhow::Result<()> {
+fn sign(
+    home: &Home,
+    path: &Path,
+    swap: &Swap,
+    providers: Providers,
+    json: bool,
+) -> anyhow::Result<()> {
     let draft: MapBody = quorate_files::read_public(path, DRAFT)?;
     let mut ledger = Ledger::open(home)?;
     let last_signed =
@@ -196,14 +228,16 @@ fn sign(home: &Home, path: &Path, swap: &Swap, json: bool) -> anyhow::Result<()>
         let placed = placement::target(&draft);
         let listed = draft.nodes.iter().filter(|(id, _)| placed.group_with(**id).is_some());
         let listed: Vec<_> = listed.map(|(_, node)| node.clone()).collect();
-        let revise = if swap.never_started { placement::swap_unstarted } else { placement::revise };
-        let steps = [placement::proceed(&map), revise(&map, &listed).ok().flatten()];
-        let steps = steps.into_iter().chain([placement::abandon(&map)]);
+        let is_abandon = placement::abandon(&map).is_some_and(|step| step == draft);
+        let steps = [placement::proceed(&map), swap.revise(&map, &listed)];
         ensure!(
-            steps.flatten().any(|step| step == draft),
+            is_abandon || steps.into_iter().flatten().any(|step| step == draft),
             "the draft does not follow the last map that was signed here. If another has taken its \
              epoch, bring cluster.map from the other machine"
         );
+        if !is_abandon {
+            providers.check(Some(&map), &draft)?;
+        }
         // The other machine drafts on top of a map only once that counts.
         if ledger.pending().is_some() {
             ledger.confirm_pending()?;

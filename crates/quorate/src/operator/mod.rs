@@ -15,6 +15,7 @@ pub(crate) mod commands;
 mod ledger;
 pub(crate) mod overrides;
 mod preview;
+mod providers;
 pub(crate) mod quotas;
 mod reservation;
 mod server_list;

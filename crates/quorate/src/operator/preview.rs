@@ -6,6 +6,7 @@ use quorate_protocol::map::{GroupId, MapBody, Node, SLOTS};
 use quorate_protocol::placement::{gainers, target};
 use serde_json::json;
 
+use super::providers::shares;
 use crate::output::{count, table};
 use crate::status::phase_name;
 
@@ -46,7 +47,7 @@ fn providers(map: &MapBody) -> BTreeSet<&str> {
 }
 
 fn share(map: &MapBody, group: GroupId, provider: &str) -> usize {
-    members(map, group).filter(|node| node.provider == provider).count()
+    shares(map, group).get(provider).copied().unwrap_or(0)
 }
 
 fn slots(map: &MapBody, group: GroupId) -> usize {

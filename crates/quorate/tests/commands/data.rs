@@ -193,7 +193,7 @@ fn credentials_are_confined_and_can_be_revoked() {
     };
     let writer = issue("writer", "--role writer --expires-in 1d");
     issue("reader", "--role reader");
-    issue("expired", "--role reader --expires-in 0s");
+    issue("expired", "--role reader --expires-in 1ns");
 
     dev.run("--config writer.toml put k secret").ok();
     assert_eq!(dev.run("--config reader.toml get k").ok(), "secret");

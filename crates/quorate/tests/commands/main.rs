@@ -8,6 +8,7 @@ mod dev;
 mod forks;
 mod founding;
 mod gateway;
+mod guards;
 mod harness;
 mod json;
 mod logs;

@@ -40,6 +40,28 @@ fn the_preview_gives_shares_and_the_cost_of_an_outage() {
 }
 
 #[test]
+fn no_map_gives_a_provider_more_of_a_group_than_f_or_than_it_had_unless_the_operator_insists() {
+    let (dir, _) = directory(1, 4, 3);
+    run(dir.path(), "cluster create").fails(2, "p0 would host 2 members of group 0");
+    assert!(!dir.path().join("cluster.map").exists());
+    run(dir.path(), "cluster create --trust-providers").ok();
+
+    let sign = |edit: fn(&mut Node), options: &str| {
+        let (map, pending) =
+            quorate_files::read_map_and_pending(&dir.path().join("cluster.map")).unwrap();
+        let map = pending.map_or(map, |pending| pending.map);
+        let mut servers = Vec::from_iter(map.nodes.values().cloned());
+        servers.iter_mut().for_each(edit);
+        let draft = placement::revise(&map, &servers).unwrap().unwrap();
+        quorate_files::write_public(&dir.path().join("draft"), "map-draft", &draft).unwrap();
+        run(dir.path(), &format!("cluster sign draft {options}"))
+    };
+    sign(|node| node.provider.push('x'), "").ok();
+    sign(|node| node.provider = "one".into(), "").fails(2, "--trust-providers");
+    sign(|node| node.provider = "one".into(), "--trust-providers").ok();
+}
+
+#[test]
 fn a_mistake_in_the_list_gets_its_line_and_cause() {
     let (dir, list) = directory(1, 4, 4);
     let preview = |text: String| {

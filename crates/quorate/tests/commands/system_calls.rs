@@ -1,5 +1,6 @@
 //! What the manual pages of fsync(2) and fallocate(2) ask of their callers, checked under strace.
 
+mod file_systems;
 mod last_sync;
 mod read_errors;
 
