@@ -107,6 +107,8 @@ pub struct Standing {
     pub adopting: bool,
     /// Whether it votes but has much to fetch, so that reads are better sent elsewhere.
     pub behind: bool,
+    /// Whether it still holds keys that it has given away.
+    pub has_leftovers: bool,
     /// Those that it has on disk of its group's members, its own included.
     pub incarnations: Vec<Signed<Incarnation>>,
 }
@@ -114,7 +116,15 @@ pub struct Standing {
 impl Standing {
     pub(crate) fn of(map: &Map, condition: Condition) -> Self {
         let (epoch, map) = (map.epoch(), map.digest());
-        Self { epoch, map, condition, adopting: false, behind: false, incarnations: Vec::new() }
+        Self {
+            epoch,
+            map,
+            condition,
+            adopting: false,
+            behind: false,
+            has_leftovers: false,
+            incarnations: Vec::new(),
+        }
     }
 
     /// Whether the replica votes.

@@ -73,6 +73,7 @@ impl Stage {
             condition: Condition::Voting,
             adopting: false,
             behind: false,
+            has_leftovers: false,
             incarnations: vec![self.incarnation(member, 1)],
         };
         alter(&mut standing);

@@ -159,19 +159,24 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(crate) fn stage_map(&mut self, map: Map) {
-        let condition = self.next.identity.condition;
+        let (condition, kept) = (self.next.identity.condition, self.next.kept());
         let is_old_disk = self.next.install(map);
+        self.keep_leftovers_of(&kept);
         self.mending.is_only_loss &= !is_old_disk;
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         self.end_reservation();
-        // Until the map takes effect, reads may still need the slots that it gives up.
-        self.staging.keep_only(self.kept.union(&self.next.kept()));
+        self.staging.keep_only(self.stored_slots());
         let identity = &self.next.identity;
         let is_unnamed = identity.incarnation.is_none() || self.next.has_new_id();
         if is_unnamed || identity.condition != condition {
             self.reincarnate(0);
         }
         self.stage_state_and_loss();
+    }
+
+    /// Until a staged map takes effect, reads may still need the slots that it gives up.
+    fn stored_slots(&self) -> SlotSet {
+        self.kept.union(&self.next.kept()).union(self.leftovers.slots())
     }
 
     /// Puts into effect a state that is now on disk.
@@ -217,9 +222,9 @@ impl<S: Storage> Replica<S> {
         }
         (self.owned, self.kept) = (self.state.owned(), self.state.kept());
         self.sources = self.find_sources();
-        self.staging.keep_only(self.kept.union(&self.next.kept()));
-        let kept = self.kept.clone();
-        self.drop_proposals(|key| !kept.contains(slot(&key.id)));
+        self.staging.keep_only(self.stored_slots());
+        let held = self.kept.union(self.leftovers.slots());
+        self.drop_proposals(|key| !held.contains(slot(&key.id)));
         self.review_checkpoints();
         self.review_discarded();
         self.choose_sessions();
@@ -233,6 +238,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn announce(&mut self) {
         let mut standing = Standing::of(&self.state.map, self.state.identity.condition);
         standing.adopting = self.state.is_adopting();
+        standing.has_leftovers = self.leftovers.slots().count() > 0;
         standing.behind = self.followers.schedule.behind;
         let known = |peer| match self.facts.get(&Topic::Incarnation(peer)) {
             Some(Fact::Incarnation(signed)) => Some(signed.clone()),

@@ -124,6 +124,7 @@ pub struct Replica<S> {
     supply: Supply,
     followers: Followers,
     mending: sync::mend::Mending,
+    leftovers: sync::leftovers::Leftovers,
     /// The member of the next group to which it offers its map.
     neighbour: Option<NodeId>,
     reserved: Vec<Arc<Signed<Draft>>>,
@@ -239,6 +240,7 @@ impl<S: Storage> Replica<S> {
         // liar could have every session sent a standing with every reply.
         self.announce();
         self.acceptor.sweep(now, self.tuning.proposal_memory);
+        self.review_leftovers();
         self.review_space();
         self.review_damage();
         self.give_up_unreadable();

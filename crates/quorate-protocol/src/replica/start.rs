@@ -15,6 +15,7 @@ use super::serve::value_cache::ValueCache;
 use super::session::inbound::Inbound;
 use super::session::sessions::Sessions;
 use super::state::{Identity, Name, Notes, State};
+use super::sync::leftovers::Leftovers;
 use super::sync::mend::Mending;
 use super::sync::peers::Followers;
 use super::sync::receipts::Receipts;
@@ -128,6 +129,7 @@ impl<S: Storage> Replica<S> {
             supply: Supply::default(),
             followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
             mending: Mending::new(notes.discarded, is_only_loss),
+            leftovers: Leftovers::new(notes.leftovers),
             neighbour: None,
             reserved: Vec::new(),
             fence_allowed: BTreeMap::new(),

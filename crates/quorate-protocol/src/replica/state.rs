@@ -20,7 +20,7 @@ use crate::wire::Cursor;
 /// How many past incarnations' cursors stay valid.
 const LINEAGE: usize = 64;
 /// Copying, switching and settled.
-const MAPS_IN_A_CHANGE: Epoch = 3;
+pub(crate) const MAPS_IN_A_CHANGE: Epoch = 3;
 
 /// The name of a note. A changed format takes a new variant.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,6 +40,8 @@ pub(crate) enum Name {
     Reserved,
     /// Present if the discarded records were all that made it count as lost, when it last did.
     OnlyLoss,
+    /// The slots that it has given away and still holds, if there are any.
+    Leftovers,
 }
 
 impl Name {
@@ -254,6 +256,7 @@ pub(crate) struct Notes {
     pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
     pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
     pub(crate) discarded: BTreeSet<Key>,
+    pub(crate) leftovers: Option<SlotSet>,
     is_only_loss: bool,
 }
 
@@ -281,6 +284,7 @@ impl Notes {
                     notes.accepted.push((name, proposals));
                 }
                 Name::Discarded => notes.discarded = decode(&value)?,
+                Name::Leftovers => notes.leftovers = Some(decode(&value)?),
                 Name::OnlyLoss => notes.is_only_loss = true,
                 Name::Fact(_) => notes.facts.push(decode(&value)?),
             }

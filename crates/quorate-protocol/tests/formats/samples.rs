@@ -310,6 +310,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         condition: Condition::Unproven,
         adopting: true,
         behind: false,
+        has_leftovers: false,
         incarnations: vec![incarnation()],
     };
     let status = Status {

@@ -1,17 +1,18 @@
 //! Groups whose disks are restored from copies, by the procedure in docs/operations.md and without it.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use quorate::dev::NodeEntry;
+use quorate::dev::{NodeEntry, operator_home};
 use quorate::operator::{Home, Ledger};
 use quorate_client::admin::Admin;
 use quorate_client::{Certificate, Change, Client};
 use quorate_protocol::placement;
 use quorate_protocol::storage::{Commit, Storage};
+use rustix::process::Signal;
 
 use crate::changes::copy_directory;
-use crate::harness::{Background, Dev, empty, eventually, finish, kill};
+use crate::harness::{Background, Dev, empty, eventually, finish, kill, signal};
 
 const KEYS: usize = 40;
 const FIRST_MAP: &str = "cluster/operator/maps/000001.map";
@@ -132,6 +133,81 @@ fn a_restored_group_hears_from_the_next_that_it_gave_keys_away() {
     });
 }
 
+/// Writes `first.toml`, for a client that begins with the first map.
+fn configure_with_first_map(dev: &Dev) {
+    let config = format!(
+        "map_file = {FIRST_MAP:?}\nmap_cache_file = \"/dev/null\"\ntimeout_ms = 60000\n\
+         credential_file = \"cluster/client/dev.credential\"\n"
+    );
+    fs::write(dev.path("first.toml"), config).unwrap();
+}
+
+#[test]
+fn a_restored_group_serves_no_key_that_it_gave_away_while_another_group_runs() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    put_all(&dev, "later");
+    let (nodes, client) = (group(&dev, 0), client(&dev));
+    let map = operator_home(&dev.path("cluster")).newest_map().unwrap();
+    let mut keys = (0..KEYS).map(|key| format!("key{key}"));
+    let moved = keys.find(|key| map.layout.group_of(&client.id(key)) == 1).unwrap();
+    drop(client);
+    configure_with_first_map(&dev);
+
+    // The other group is later than its pauses between attempts to dial can make it.
+    let others = |which| group(&dev, 1).iter().for_each(|node| signal(node.pid, which));
+    others(Signal::STOP);
+    nodes.iter().for_each(|node| kill(node.pid));
+    nodes.iter().for_each(restore_disk);
+    let began = Instant::now();
+    let _running: Vec<_> = nodes.iter().map(|node| start_with_first_map(&dev, node)).collect();
+    let get = |patience| {
+        Client::open(dev.path("first.toml")).unwrap().with_timeout(patience).get(&moved).wait()
+    };
+    while began.elapsed() < Duration::from_millis(900) {
+        let found = get(Duration::from_millis(100));
+        assert!(found.is_err() || began.elapsed() >= Duration::from_secs(1), "it served {found:?}");
+    }
+    others(Signal::CONT);
+    eventually("it hears", || get(Duration::from_secs(5)) == Ok(Some(b"later".into())));
+}
+
+#[test]
+fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    put_all(&dev, "later");
+    dev.stop();
+    let (old, new) = (group(&dev, 0), group(&dev, 1));
+    old.iter().for_each(restore_disk);
+    new.iter().for_each(|node| empty(&node.data_dir));
+    let start = |nodes: &[NodeEntry]| Vec::from_iter(nodes.iter().map(|node| dev.restart(node)));
+    let all_show = |nodes: &[NodeEntry], field: &str, text: &str| {
+        nodes.iter().all(|node| dev.status_of(&node.name)[field].to_string().contains(text))
+    };
+
+    // The old owners learn the map beside lost owners, and are down when those are salvaged.
+    let (running, _new) = (start(&old), start(&new));
+    eventually("the old owners vote", || all_show(&old, "state", "voting"));
+    eventually("the new ones wait", || all_show(&new, "advice", "salvage"));
+    drop(running);
+    dev.run("salvage --group 1 --accept-loss").ok();
+    let _old = start(&old);
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    assert_eq!(count(&dev, "copied"), KEYS);
+
+    let mut admin = operator_home(&dev.path("cluster")).admin().unwrap();
+    eventually("the old owners let go", || {
+        let usages = admin.usage(None, Duration::from_secs(2));
+        let keys = usages.values().flatten().flatten().map(|usage| usage.keys as usize);
+        usages.values().all(Result::is_ok) && keys.sum::<usize>() == 4 * KEYS
+    });
+}
+
 #[test]
 fn the_manuals_procedure_brings_back_every_key_of_copies_from_before_a_change() {
     let mut dev = Dev::start("--gateways 0");
@@ -144,21 +220,13 @@ fn the_manuals_procedure_brings_back_every_key_of_copies_from_before_a_change() 
     let (old, new) = (group(&dev, 0), group(&dev, 1));
     old.iter().for_each(restore_disk);
     let running: Vec<_> = old.iter().map(|node| start_with_first_map(&dev, node)).collect();
-    let config = format!(
-        "map_file = {FIRST_MAP:?}\nmap_cache_file = \"/dev/null\"\ntimeout_ms = 60000\n\
-         credential_file = \"cluster/client/dev.credential\"\n"
-    );
-    fs::write(dev.path("first.toml"), config).unwrap();
+    configure_with_first_map(&dev);
     dev.run("backup-key key").ok();
     dev.run("--config first.toml backup rescued --recipient key.pub").ok();
     drop(running);
 
-    new.iter().for_each(|node| empty(&node.data_dir));
     let _running: Vec<_> = old.iter().chain(&new).map(|node| dev.restart(node)).collect();
-    eventually("it is salvaged", || {
-        dev.run("salvage --group 1 --accept-loss");
-        dev.run("cluster status --strict").code == 0
-    });
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert!(count(&dev, "copied") < KEYS);
     dev.run("restore rescued --identity key --overwrite").ok();
     assert_eq!(count(&dev, "copied"), KEYS);

@@ -317,7 +317,9 @@ impl<S: Storage> Replica<S> {
             follower.wake = self.now.steady + RETRY;
             return Ok(());
         }
-        if matches!(follower.step, Step::Idle | Step::Pulling) && self.ask_for_unreadable(follower)
+        if matches!(follower.step, Step::Idle | Step::Pulling)
+            && self.pulls_from(follower)
+            && self.ask_for_unreadable(follower)
         {
             return Ok(());
         }
@@ -341,7 +343,7 @@ impl<S: Storage> Replica<S> {
             return self.tell(follower, Request::Map(self.state.map.signed().clone()));
         }
         follower.wake = self.now.steady + self.tuning.pull_interval;
-        if standing.map != self.state.map.digest() {
+        if standing.map != self.state.map.digest() || !self.pulls_from(follower) {
             return;
         }
         if self.state.identity.nonce() != self.next.identity.nonce() {

@@ -138,7 +138,22 @@ impl<S: Storage> Replica<S> {
     /// The merges that keep it from voting at all.
     fn unrecovered(&self) -> Vec<Tally> {
         let tallies = self.homes().into_iter().map(|members| self.tally(&members));
-        tallies.filter(|t| t.needed > 0 && (!t.has_everyone || self.needs_salvage(t))).collect()
+        let mut open: Vec<_> = tallies.filter(|tally| tally.needed > 0).collect();
+        let lacks_voters = !open.is_empty();
+        open.retain(|t| !t.has_everyone || self.needs_salvage(t) || self.awaits_newer_map());
+        let donors =
+            self.donors().filter(|_| lacks_voters).map(|members| self.donor_tally(members));
+        open.into_iter().chain(donors.filter(|tally| tally.needed > 0)).collect()
+    }
+
+    /// How the merge of a group's leftovers stands. Its members need not vote.
+    fn donor_tally(&self, members: &[NodeId]) -> Tally {
+        let is_missing = |peer: &NodeId| {
+            !self.has_leftovers_of(*peer) && !self.followers.declared.contains(peer)
+        };
+        let missing: Vec<_> = members.iter().copied().filter(is_missing).collect();
+        let needed = missing.len().saturating_sub(self.state.map.faults());
+        Tally { needed, missing, lost: Vec::new(), has_everyone: false }
     }
 
     /// Whether 2f peers have its incarnation, less those declared faulty. Then any later merge of its
@@ -217,6 +232,7 @@ impl<S: Storage> Replica<S> {
             Remedy::Vouch if applies && self.may_vouch() => self.followers.vouched = true,
             Remedy::Salvage if applies && !self.state.is_voting() => {
                 self.followers.salvaging = true;
+                self.choose_sessions();
             }
             Remedy::Declare(faulty) if applies => {
                 let mut declared = self.followers.declared.clone();

@@ -5,6 +5,7 @@ pub(super) mod effort;
 pub(super) mod feed;
 pub(super) mod follower;
 pub(super) mod intake;
+pub(crate) mod leftovers;
 pub(super) mod mend;
 pub(super) mod merge;
 mod neighbour;

@@ -2,12 +2,16 @@
 //!
 //! A group whose disks are all restored from before a change can't tell by itself that it has given
 //! slots away. So each replica keeps a session to its *neighbour*, the member in its own place of the
-//! next group, and offers its map. Nothing waits for a neighbour.
+//! next group, and offers its map. A group that has wholly rebooted gives those offers time to arrive.
 
 use crate::map::{Node, NodeId};
 use crate::replica::{Output, Replica};
 use crate::storage::Storage;
+use crate::time::{Micros, SECOND};
 use crate::wire::Request;
+
+/// Twice the longest pause between a replica's attempts to dial its neighbour.
+const OFFER_TIME: Micros = SECOND;
 
 impl<S: Storage> Replica<S> {
     fn find_neighbour(&self) -> Option<(NodeId, Node)> {
@@ -17,6 +21,12 @@ impl<S: Storage> Replica<S> {
         let groups = &map.layout.groups;
         let (_, members) = groups.range(own..).skip(1).chain(groups.range(..own)).next()?;
         Some((members[place], map.nodes[&members[place]].clone()))
+    }
+
+    /// Whether it has voted before, and started so lately that another group may not have reached it yet.
+    pub(super) fn awaits_newer_map(&self) -> bool {
+        self.state.identity.merged.count() > 0
+            && self.now.steady < self.followers.started + OFFER_TIME
     }
 
     /// Chooses whom to follow, and its neighbour. A follower passes maps on by itself, so a peer that it

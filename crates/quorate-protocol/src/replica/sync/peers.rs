@@ -237,6 +237,8 @@ pub(crate) struct Followers {
     pub(crate) vouched: bool,
     /// Whether the operator has let it merge from what is left, in this wait.
     pub(crate) salvaging: bool,
+    /// When the replica started.
+    pub(crate) started: Micros,
     /// Whether it has heard of the [revocations](super::revocations) from before it started.
     pub(crate) is_informed: bool,
 }
@@ -262,6 +264,7 @@ impl Followers {
             skipped: Skipped::default(),
             vouched: false,
             salvaging: false,
+            started: now,
             is_informed: false,
         }
     }
@@ -322,13 +325,14 @@ impl<S: Storage> Replica<S> {
         )
     }
 
-    /// Follows its own group, and the groups that it takes slots from.
+    /// Follows its own group, the groups that it takes slots from, and those that leftovers concern.
     pub(crate) fn choose_peers(&mut self) {
         let Some(me) = self.state.me else { return };
         let (map, now) = (self.state.map.clone(), self.now.steady);
         self.followers.mates = map.mates(me).filter(|&peer| peer != me).collect();
         let mut wanted = self.followers.mates.clone();
         wanted.extend(self.sources.iter().flatten().copied().filter(|&peer| peer != me));
+        wanted.extend(self.leftover_peers().filter(|&peer| peer != me));
 
         let Followers { each, bookmarks, .. } = &mut self.followers;
         for (peer, follower) in each.extract_if(.., |peer, _| !wanted.contains(peer)) {
