@@ -1,6 +1,7 @@
 //! What a replica needs of its disk.
 
 mod held;
+pub mod writes;
 
 use std::task::Poll;
 

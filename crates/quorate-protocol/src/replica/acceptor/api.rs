@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use crate::crypto::{Digest, Verified};
 use crate::formats::ballot::{Ballot, Rank};
-use crate::formats::batch::{HashedBatch, Held};
+use crate::formats::batch::HashedBatch;
 use crate::formats::bounds::State;
 use crate::formats::messages::{Certified, Verdict};
 use crate::formats::votes::Bitmap;
-use crate::record::{Fingerprint, Id};
+use crate::record::Id;
 use crate::replica::SessionId;
+pub use crate::storage::writes::Change;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 /// A batch whose signature has been checked, and whose signer may write.
@@ -96,15 +97,6 @@ pub struct Acceptance {
     pub accepted: Bitmap,
     /// Those for whose keys a rival waits, each with the key's tail.
     pub tails: Vec<(usize, Ballot)>,
-}
-
-/// A change to one key.
-#[derive(Clone, Debug)]
-pub enum Change {
-    /// It has this top, which may be lower than the one that it replaces. `None` erases the key.
-    Top(Option<Held>, State),
-    /// Its top, which has this fingerprint, is in a new state.
-    State(Fingerprint, State),
 }
 
 /// What one commit must make durable, together or not at all.
