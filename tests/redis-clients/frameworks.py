@@ -1,12 +1,12 @@
-"""Django's cache and sessions, and Flask-Session, with their default settings.
-
-Also two frameworks that need scripts, and must raise an error.
-"""
+"""Stock caches, sessions, locks and rate limiters, with their default settings."""
 
 import os
 import subprocess
 import time
 import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 import django  # type: ignore[import-untyped]
 import flask
@@ -17,6 +17,7 @@ from django.contrib.sessions.backends.cache import SessionStore  # type: ignore[
 from django.core.cache import cache  # type: ignore[import-untyped]
 from django_redis.cache import RedisCache  # type: ignore[import-untyped]
 
+T = TypeVar("T")
 URL = f"redis://127.0.0.1:{os.environ['GATEWAY_PORT']}"
 settings.configure(
     SECRET_KEY="test",
@@ -32,8 +33,12 @@ $cache = new Illuminate\\Cache\\Repository(new Illuminate\\Cache\\RedisStore($re
 $limiter = new Illuminate\\Cache\\RateLimiter($cache);
 try { CALL; } catch (RedisException $error) { echo $error->getMessage(); }
 """
+LOCKS = """
+($a = $cache->lock("job", 60))->get(), ($b = $cache->lock("job", 60))->get(),
+$b->release(), $a->release(), $b->get()
+"""
 FAILED_MULTI = """
-try { $redis->transaction(fn ($it) => $it->hSet("h", "f", "v")); } catch (RedisException) {}
+try { $redis->transaction(fn ($it) => $it->publish("channel", "x")); } catch (RedisException) {}
 """
 
 
@@ -70,23 +75,68 @@ class Django(unittest.TestCase):
         self.assertNotIn("user", SessionStore(session.session_key))
 
 
+def together(count: int, function: Callable[[], T]) -> list[T]:
+    """Calls a function so many times, from eight threads."""
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(lambda _: function(), range(count)))
+
+
+def laravel(call: str, database: str = "0") -> str:
+    command = ["php", "-r", LARAVEL.replace("CALL", call), database]
+    return subprocess.check_output(command, text=True)
+
+
 class Scripts(unittest.TestCase):
-    def test_django_redis_confirms_no_increment(self) -> None:
+    def test_redis_pys_lock(self) -> None:
+        client = self.enterContext(redis.Redis.from_url(URL))
+        client.set("guarded", 0)
+
+        def increment() -> None:
+            with client.lock("lock", timeout=60, sleep=0.01):
+                client.set("guarded", int(client.get("guarded") or "") + 1)
+
+        together(40, increment)
+        self.assertEqual(client.get("guarded"), b"40")
+        lock, rival = (client.lock("lock", timeout=60, blocking=False) for _ in range(2))
+        self.assertEqual([lock.acquire(), rival.acquire(), lock.extend(600)], [True, False, True])
+        self.assertGreater(client.ttl("lock"), 600)
+        client.script_flush()
+        lock.reacquire()
+        self.assertLessEqual(client.ttl("lock"), 60)
+        client.delete("lock")
+        self.assertTrue(rival.acquire())
+        self.assertRaises(redis.exceptions.LockNotOwnedError, lock.release)
+        self.assertTrue(rival.owned())
+
+    def test_django_redis(self) -> None:
         other = RedisCache(URL, {})
-        other.set("attempts", 0)
-        with self.assertRaisesRegex(redis.InvalidResponse, "runs no scripts"):
-            other.incr("attempts")
-        self.assertEqual(other.get("attempts"), 0)
+        other.set("attempts", 0, timeout=600)
+        self.assertEqual(sorted(together(80, lambda: other.incr("attempts"))), [*range(1, 81)])
+        self.assertEqual(other.decr("attempts", 30), 50)
+        self.assertGreater(other.ttl("attempts"), 0)
+        self.assertRaises(ValueError, other.incr, "absent")
+        with other.lock("report", timeout=60):
+            self.assertTrue(other.has_key("report"))
+        self.assertFalse(other.has_key("report"))
+
+    def test_laravels_limiter_and_lock(self) -> None:
+        hits = together(16, lambda: int(laravel('echo $limiter->hit("login", 600)')))
+        self.assertEqual(sorted(hits), [*range(1, 17)])
+        for call, result in [
+            ('$limiter->tooManyAttempts("login", 16), $limiter->remaining("login", 20)', "[true,4]"),
+            ('$cache->add("once", 1, 60), $cache->add("once", 2, 60)', "[true,false]"),
+            (LOCKS, "[true,false,false,true,true]"),
+        ]:
+            self.assertEqual(laravel(f"echo json_encode([{call}])"), result)
 
     def test_laravel_raises_each_refusal(self) -> None:
         for database, call, cause in [
-            ("0", '$limiter->hit("login")', "unknown command 'EVAL'"),
+            ("0", "$redis->eval('redis.call(\"XLEN\", 1)', 0)", "NOTAPPLIED Unknown command"),
             ("0", "$cache->flush()", "unknown command 'FLUSHDB'"),
             ("0", FAILED_MULTI + '$cache->put("a", 1, 60)', "until DISCARD"),
             ("1", '$limiter->tooManyAttempts("login", 5)', "only database 0"),
         ]:
-            command = ["php", "-r", LARAVEL.replace("CALL", call), database]
-            self.assertIn(cause, subprocess.check_output(command, text=True))
+            self.assertIn(cause, laravel(call, database))
 
 
 class Flask(unittest.TestCase):

@@ -102,16 +102,20 @@ impl Client {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
-        self.transact_annotated(bytes, keys, move |contents, _| function(contents))
+        self.transact_annotated(bytes, keys, move |_, contents, _| Poll::Ready(function(contents)))
     }
 
     /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
-    /// change those of the keys that it may write.
+    /// change those of the keys that it may write. It can hand slow work to another thread, and be polled
+    /// again with the same contents. The keys stay locked for some 100 ms of that, and otherwise it is
+    /// called anew once it is ready.
     pub fn transact_annotated<T: Send + 'static>(
         &self,
         bytes: usize,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + Send + 'static,
+        function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+        + Send
+        + 'static,
     ) -> Running<Option<Committed<T>>> {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }

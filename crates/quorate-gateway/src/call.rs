@@ -1,11 +1,12 @@
 //! The operations that span several keys, and how the library runs them.
 
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use quorate_client::{Client, Declared, TransactionId};
+use quorate_client::{Client, Content, Declared, TransactionId};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::budget::Reservation;
@@ -13,8 +14,8 @@ use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::mend::{self, Mend, Values};
 use crate::reading::Reading;
 use crate::resp::Reply;
-use crate::steps::Outcome;
-use crate::store::Failure;
+use crate::scripts;
+use crate::store::{Done, Failure, Found};
 use crate::transaction::{Transaction, Watched};
 
 /// How much the keys of a transaction may hold. It is more than fits in a reply.
@@ -24,6 +25,9 @@ const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
 
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
+
+/// Reserves room for a reply of this size, in place of any before it, or returns false.
+pub(crate) type Fits = Box<dyn FnMut(usize) -> bool + Send>;
 
 pub(crate) enum Call {
     Transact(Box<Transaction>),
@@ -49,6 +53,11 @@ impl Call {
         matches!(self, Self::Transact(transaction) if transaction.may_write())
     }
 
+    /// Whether it should run as a barrier, since it may well use other keys.
+    pub(crate) fn is_likely_to_stray(&self) -> bool {
+        matches!(self, Self::Transact(it) if it.scripts().any(scripts::Eval::is_likely_to_stray))
+    }
+
     /// The memory that it holds beyond its own request.
     pub(crate) fn bytes(&self) -> usize {
         if let Self::Transact(transaction) = self { transaction.bytes() } else { 0 }
@@ -61,8 +70,8 @@ impl Call {
         client: Client,
         deadline: Instant,
         mut room: Reservation,
-    ) -> Outcome {
-        let resolver = client.clone();
+    ) -> Found {
+        let untimed = &client;
         let client = || client.with_timeout(deadline - Instant::now());
         let latest = deadline + (deadline - Instant::now()) / 8;
         let mut fits = move |bytes| {
@@ -72,15 +81,25 @@ impl Call {
         let reply = match self {
             Self::Transact(mut transaction) => {
                 let Some(keys) = transaction.declare() else {
-                    return Ok(Reply::Error(FAILED_WATCH.into()));
+                    return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
                 };
+                if transaction.scripts().next().is_some() {
+                    let (started, fits) = ((*transaction, keys), Box::new(fits));
+                    return scripts::run(started, untimed, (deadline, latest), fits).await;
+                }
                 if let Some(key) = transaction.timed_key() {
                     transaction.set_time(by(latest, Reading::take(client(), key.clone())).await??);
                 }
                 if keys.is_empty() {
                     transaction.run(&mut [], &mut [], fits)
                 } else {
-                    transact((client(), resolver), (transaction, keys), latest, fits).await?
+                    let transaction = Arc::<Transaction>::from(transaction);
+                    let own = transaction.clone();
+                    let run = move |_: &mut Context, contents: &mut [_], annotations: &mut [_]| {
+                        Poll::Ready(own.run(contents, annotations, &mut fits))
+                    };
+                    let ended = transact(untimed, &transaction, keys, (deadline, latest), run);
+                    ended.await?.unwrap_or(Some(Reply::NullArray))
                 }
             }
             Self::Watch(keys) => {
@@ -103,25 +122,31 @@ impl Call {
                 Some(Reply::Integer(by(latest, client().resolve(id)).await??.into()))
             }
         };
-        reply.ok_or_else(|| Failure::not_applied(NO_ROOM))
+        reply.map(Done::Reply).ok_or_else(|| Failure::not_applied(NO_ROOM))
     }
 }
 
 /// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
-async fn transact(
-    (client, resolver): (Client, Client),
-    (transaction, keys): (Box<Transaction>, Vec<Declared>),
-    latest: Instant,
-    mut fits: impl FnMut(usize) -> bool + Send + 'static,
-) -> Result<Option<Reply>, Failure> {
+/// Returns the result of the run of `function` that counts, or `None` if a watched key has changed.
+pub(crate) async fn transact<T: Send + 'static>(
+    client: &Client,
+    transaction: &Transaction,
+    keys: Vec<Declared>,
+    (deadline, latest): (Instant, Instant),
+    mut function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+    + Send
+    + 'static,
+) -> Result<Option<T>, Failure> {
     let (judge, _) = transaction.order.clone().expect("it has started");
     let (must_resolve, leaving) = (transaction.must_resolve, &judge.sender.leaving);
-    let reply = Arc::<Mutex<Option<Reply>>>::default();
+    let reply = Arc::<Mutex<Option<T>>>::default();
     let own = reply.clone();
-    let run = move |contents: &mut [_], annotations: &mut [_]| {
-        *own.lock().expect("never poisoned") = transaction.run(contents, annotations, &mut fits);
+    let run = move |context: &mut Context, contents: &mut [_], annotations: &mut [_]| {
+        let keep = |result| *own.lock().expect("never poisoned") = Some(result);
+        function(context, contents, annotations).map(keep)
     };
-    let mut running = client.transact_annotated(MAX_HELD, keys, run);
+    let timed = client.with_timeout(deadline - Instant::now());
+    let mut running = timed.transact_annotated(MAX_HELD, keys, run);
     let left = async {
         sleep_until(judge.due + (judge.due - Instant::now()) / 8).await;
         leaving.cancelled().await;
@@ -135,11 +160,11 @@ async fn transact(
         },
     };
     match ended {
-        Ok(None) => return Ok(Some(Reply::NullArray)),
+        Ok(None) => return Ok(None),
         Ok(Some(_)) => {}
         Err(error) => {
             let id = error.transaction().filter(|_| must_resolve).ok_or_else(|| error.clone())?;
-            if !leaving.run_until_cancelled(resolve(resolver, id)).await.ok_or(error)? {
+            if !leaving.run_until_cancelled(resolve(client.clone(), id)).await.ok_or(error)? {
                 return Err(Failure::not_applied(OVERDUE));
             }
         }
@@ -169,6 +194,6 @@ async fn get_all(client: Client, keys: Vec<Bytes>, mend: &Mend) -> Values {
 }
 
 /// Waits for a step that writes nothing of its caller's.
-async fn by<T>(latest: Instant, step: impl Future<Output = T>) -> Result<T, Failure> {
+pub(crate) async fn by<T>(latest: Instant, step: impl Future<Output = T>) -> Result<T, Failure> {
     timeout_at(latest, step).await.map_err(|_| Failure::not_applied(OVERDUE))
 }

@@ -9,6 +9,7 @@ pub(crate) use quorate_commands::{Gather, check_keys, is};
 use crate::action::{Action, KeyAction};
 use crate::call::Call;
 use crate::resp::{Reply, quote};
+use crate::scripts::Form;
 use crate::session::{self, Session};
 
 pub(crate) struct Command {
@@ -23,6 +24,8 @@ pub(crate) enum Handler {
     Data(&'static Spec),
     /// Does this to its key, to end the earlier writes of unknown outcome.
     Remedy(Action),
+    /// Runs a script.
+    Script(Form),
     /// May begin a call.
     Session(fn(&mut Session, &[Bytes]) -> Result<Call, Reply>),
     /// Concerns the connection alone.
@@ -51,13 +54,19 @@ const ERASE: Action = Action::Apply(KeyAction::Write {
 pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
     use Handler::{Data, Local, Remedy};
     let command = |name, arity, handler| Command { name, arity, handler };
+    let script = |by_digest, is_read_only| Handler::Script(Form { by_digest, is_read_only });
     let own = [
+        command("eval", -3, script(false, false)),
+        command("evalsha", -3, script(true, false)),
+        command("eval_ro", -3, script(false, true)),
+        command("evalsha_ro", -3, script(true, true)),
+        command("script", -2, Local(Session::script)),
         command("watch", -2, Handler::Session(Session::watch)),
         command("unwatch", 1, Local(Session::unwatch)),
         command("quorate.resolve", 2, Handler::Session(session::resolve)),
         command("settle", 2, Remedy(Action::Settle)),
         command("erase", 2, Remedy(ERASE)),
-        command("ping", -1, Local(session::ping)),
+        command("ping", -1, Local(|_, arguments| session::ping(arguments))),
         command("echo", 2, Local(|_, arguments| Reply::Bulk(arguments[0].clone()))),
         command("hello", -1, Local(Session::hello)),
         command("auth", -2, Local(Session::auth)),

@@ -28,6 +28,7 @@ use crate::order::{Arrivals, Sender};
 use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
+use crate::scripts::Scripts;
 use crate::security::Password;
 use crate::session::{Plan, Session};
 use crate::stall::Stall;
@@ -51,6 +52,7 @@ pub(crate) struct Shared<S> {
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
     pub(crate) arrivals: Arc<Arrivals>,
+    pub(crate) scripts: Arc<Scripts>,
     pub(crate) strangers: Strangers,
     pub(crate) metrics: Metrics,
     /// Once cancelled, connections answer the commands that they have taken, and close.
@@ -85,7 +87,7 @@ pub(crate) async fn serve<S: Store>(
         delay,
         paused_before: None,
         account: Account::new(shared.budget.clone()),
-        session: Session::new(id, source, shared.password.clone()),
+        session: Session::new(id, source, shared.password.clone(), shared.scripts.clone()),
         is_stranger: true,
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),

@@ -3,14 +3,13 @@
 use bytes::Bytes;
 use quorate_commands::Keys;
 use quorate_protocol::record::MAX_VALUE;
+pub(crate) use quorate_scripts::REDIS_VERSION;
 use wildmatch::WildMatch;
 
 use crate::command::{self, COMMANDS, Command, Handler, is};
 use crate::limits::MAX_CONNECTIONS;
 use crate::resp::{Reply, quote};
-
-/// Clients choose their handshake by the server's version. This is the one that ours matches.
-pub(crate) const REDIS_VERSION: &str = "7.2.0";
+use crate::scripts::split_keys;
 
 pub(crate) fn unknown_subcommand(name: &[u8]) -> Reply {
     Reply::error(format_args!("unknown subcommand {}", quote(name)))
@@ -67,6 +66,7 @@ fn keys(words: &[Bytes]) -> Reply {
             return Reply::error("Invalid number of arguments specified for command");
         }
         Handler::Data(spec) => spec.keys_of(arguments),
+        Handler::Script(_) => split_keys(arguments).map(|(keys, _)| keys.into()),
         _ => Ok(arguments.into()),
     };
     match keys {
@@ -86,6 +86,7 @@ fn entry(command: &Command) -> Reply {
             };
             (keys, Some(spec.is_read()))
         }
+        Handler::Script(form) => ([0, 0, 0], form.is_read_only.then_some(true)),
         Handler::Remedy(_) => ([1, 1, 1], Some(false)),
         Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
         Handler::Session(_) | Handler::Local(_) => ([0, 0, 0], None),

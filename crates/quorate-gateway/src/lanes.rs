@@ -3,10 +3,11 @@
 //! A key's steps form a lane, which has one operation in flight at most. The steps that wait behind it have all been sent and
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
+mod barriers;
 mod mends;
 mod waits;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -67,6 +68,8 @@ pub(crate) struct Lanes<S: Store> {
     no_room_before: StepId,
     /// The calls that have not ended, by their first steps.
     joins: BTreeMap<StepId, Join>,
+    /// Those of them that may use any key.
+    barriers: BTreeSet<StepId>,
     alarm: Alarm,
 }
 
@@ -104,6 +107,7 @@ impl<S: Store> Lanes<S> {
             fences,
             no_room_before,
             joins,
+            barriers: BTreeSet::new(),
             alarm,
         }
     }
@@ -155,6 +159,7 @@ impl<S: Store> Lanes<S> {
                     is_written.then(|| self.sender.enter(&step.key, step.received).into());
             }
         }
+        self.barriers.extend(call.is_likely_to_stray().then_some(first));
         self.joins.insert(first, Join { call: Some(call), may_write, end, missing, riders: None });
         missing
     }
@@ -218,6 +223,7 @@ impl<S: Store> Lanes<S> {
                     self.resume(Some(id));
                 }
                 (Some(_), Ok(Done::Reply(reply))) => self.end_with_riders(id, reply, account),
+                (Some(_), Ok(Done::Strayed(transaction))) => self.make_barrier(id, transaction),
                 (Some(run), Err(failure)) => self.fail(id, run, failure, now),
                 (None, _) => {}
             }
@@ -259,7 +265,7 @@ impl<S: Store> Lanes<S> {
                 self.idle.push_front(id);
                 break;
             }
-            if self.waits(id, began) {
+            if self.waits_as_barrier(id) || self.waits(id, began) {
                 continue;
             }
             let deadline = self.run(id, account, oldest_end, (began, hurried));
@@ -298,6 +304,7 @@ impl<S: Store> Lanes<S> {
     }
 
     fn end_call(&mut self, first: StepId, mut outcome: Outcome) {
+        self.barriers.remove(&first);
         let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
         let is_unknown = outcome.as_mut().is_err_and(|failure| {
             failure.outcome_unknown &= may_write;
@@ -411,6 +418,7 @@ impl<S: Store> Lanes<S> {
                 let mut call = call.expect("a call starts once");
                 if let Call::Transact(transaction) = &mut call {
                     transaction.order = Some((judge(), first.received));
+                    transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 }
                 Operation::Call(call, account.reservation())
             }

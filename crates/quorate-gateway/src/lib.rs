@@ -45,6 +45,7 @@ mod probe;
 mod reading;
 mod reload;
 mod resp;
+mod scripts;
 mod security;
 mod server;
 mod session;

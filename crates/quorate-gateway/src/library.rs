@@ -6,14 +6,9 @@
 
 use std::fmt::Display;
 
-use bytes::Bytes;
-
-use crate::command::is;
 use crate::resp::{Protocol, Reply};
 
 pub(crate) const UNSUPPORTED: &str = "UNSUPPORTED";
-/// A part of the script with which django-redis and django-valkey increment a key.
-const DJANGO_INCREMENT: &str = ".call('INCRBY', KEYS[1], ARGV[1])";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {
@@ -60,15 +55,6 @@ impl Library {
             true => Reply::Error(format!("{UNSUPPORTED} {cause}")),
             false => Reply::error(cause),
         }
-    }
-
-    /// Whether this is the script of django-redis's `incr`. After any error reply to it, that library
-    /// gets and sets the key, which loses concurrent increments.
-    pub(crate) fn hides_refusal_of(self, words: &[Bytes]) -> bool {
-        let [name, script, ..] = words else { return false };
-        matches!(self, Self::RedisPy | Self::Unnamed)
-            && is(name, "eval")
-            && str::from_utf8(script).is_ok_and(|script| script.contains(DJANGO_INCREMENT))
     }
 
     /// How it is sent the `reply` to an `EXEC` of so many `commands`.

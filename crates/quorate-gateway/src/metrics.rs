@@ -69,7 +69,7 @@ impl Metrics {
             }
         }
         let kind = match outcome {
-            Ok(Reply::Error(_) | Reply::Broken(_)) => "refused",
+            Ok(Reply::Error(_)) => "refused",
             Ok(_) => return,
             Err(Failure { outcome_unknown: false, .. }) => "not_applied",
             Err(Failure { outcome_unknown: true, .. }) => "outcome_unknown",

@@ -72,6 +72,7 @@ impl<S: Store> Pipeline<S> {
     pub(crate) fn is_full(&self, limit: usize, unsent: usize) -> bool {
         !self.is_refusing()
             && (self.slots.len().max(self.lanes.steps.len()) >= MAX_DEPTH
+                || self.lanes.has_barrier()
                 || self.request_bytes >= limit / 2
                 || self.bytes() + unsent >= limit)
     }
@@ -201,16 +202,19 @@ impl<S: Store> Pipeline<S> {
             // The connection ends with no reply, as it would in a crash.
             let is_unresolved =
                 slot.must_resolve && outcome.as_ref().is_err_and(|it| it.outcome_unknown);
+            let is_failure = outcome.is_err();
             let reply = match (outcome.unwrap_or_else(Failure::into_reply), slot.queued) {
                 (reply, Some(commands)) => self.lanes.deadlines.library.exec_reply(commands, reply),
+                // redis-py takes this code for a lost connection, which django-redis does not work around.
+                (Reply::Error(text), None) if is_failure && slot.must_resolve => {
+                    Reply::Error(format!("LOADING {text}"))
+                }
                 (reply, None) => reply,
             };
             if is_unresolved {
                 (self.is_cut, self.refusals) = (true, None);
             }
             if !self.is_cut {
-                self.is_cut = matches!(reply, Reply::Broken(_));
-                self.refusals = self.refusals.filter(|_| !self.is_cut);
                 output.push(reply, slot.protocol);
             }
         }

@@ -101,6 +101,7 @@ async fn serve(
         password: security.password,
         in_flight: Arc::default(),
         arrivals: Arrivals::new(limit, || Now::read().wall).context("can't watch for closes")?,
+        scripts: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
         metrics: Metrics::new(&mut registry),

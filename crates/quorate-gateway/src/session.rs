@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_commands::{Effect, too_distant};
@@ -13,17 +14,17 @@ use crate::describe::{REDIS_VERSION, unknown_subcommand};
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
 use crate::resp::{Protocol, Reply, integer, quote};
+use crate::scripts::{Scripts, split_keys};
 use crate::security::Password;
 use crate::transaction::Transaction;
 
 const MAX_CLIENT_NAME: usize = 1024;
-const NO_SCRIPTS: &str = "UNSUPPORTED the gateway runs no scripts, which django-redis needs to \
-                          increment a key; use Django's own RedisCache";
 
 pub(crate) struct Session {
     id: i64,
     source: Source,
     password: Option<Password>,
+    scripts: Arc<Scripts>,
     name: Option<Bytes>,
     /// The keys under WATCH, and the commands since MULTI.
     transaction: Transaction,
@@ -55,12 +56,18 @@ pub(crate) struct Plan<'a> {
 }
 
 impl Session {
-    pub(crate) fn new(id: i64, source: Source, password: Option<Password>) -> Self {
+    pub(crate) fn new(
+        id: i64,
+        source: Source,
+        password: Option<Password>,
+        scripts: Arc<Scripts>,
+    ) -> Self {
         Self {
             id,
             source,
             authenticated: password.is_none(),
             password,
+            scripts,
             name: None,
             transaction: Transaction::default(),
             in_transaction: false,
@@ -86,14 +93,6 @@ impl Session {
                 tracing::warn!(connection = self.id, "closing a connection that spoke HTTP");
                 self.ended = true;
                 return None;
-            }
-            None if self.authenticated
-                && !self.in_transaction
-                && self.library.hides_refusal_of(words) =>
-            {
-                tracing::warn!(connection = self.id, cause = NO_SCRIPTS, "closing a connection");
-                self.ended = true;
-                Err(Reply::Broken(NO_SCRIPTS.into()))
             }
             None => {
                 Err(self.refuse(self.library.unsupported(self.protocol, command::unknown(name))))
@@ -183,6 +182,8 @@ impl Session {
                 Err(error)
             }
             Handler::Session(begin) => begin(self, arguments).map(Work::Call),
+            Handler::Script(form) => Transaction::of_script(self.scripts.parse(*form, arguments)?)
+                .map(|it| Work::Call(Call::Transact(it.into()))),
             Handler::Remedy(action) => each(arguments, action.clone(), Gather::Only),
             Handler::Data(spec) => {
                 let command = spec.parse(arguments, rand::random())?;
@@ -228,9 +229,16 @@ impl Session {
         let arguments = &Vec::from_iter(arguments.iter().map(|word| Bytes::copy_from_slice(word)));
         match &command.handler {
             Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
-            Handler::Local(answer) if matches!(command.name, "ping" | "echo") => {
+            Handler::Local(answer) if matches!(command.name, "ping" | "echo" | "script") => {
                 let reply = answer(self, arguments);
                 self.transaction.add_reply(reply);
+            }
+            Handler::Script(form) => {
+                check_keys(split_keys(arguments).unwrap_or_default().0)?;
+                match self.scripts.parse(*form, arguments) {
+                    Ok(eval) => self.transaction.add_script(eval),
+                    Err(reply) => self.transaction.add_reply(reply),
+                }
             }
             // A remedy would not have its effect on earlier writes of unknown outcome.
             Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) => {
@@ -366,6 +374,10 @@ impl Session {
         }
     }
 
+    pub(crate) fn script(&mut self, arguments: &[Bytes]) -> Reply {
+        self.scripts.manage(arguments)
+    }
+
     pub(crate) fn select(&mut self, arguments: &[Bytes]) -> Reply {
         match integer(&arguments[0]) {
             Some(0) => {
@@ -383,8 +395,10 @@ impl Session {
     }
 
     pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
-        *self =
-            Self { library: self.library, ..Self::new(self.id, self.source, self.password.take()) };
+        *self = Self {
+            library: self.library,
+            ..Self::new(self.id, self.source, self.password.take(), self.scripts.clone())
+        };
         Reply::status("RESET")
     }
 
@@ -439,7 +453,7 @@ pub(crate) fn resolve(_: &mut Session, arguments: &[Bytes]) -> Result<Call, Repl
     String::from_utf8_lossy(&arguments[0]).parse().map(Call::Resolve).map_err(Reply::error)
 }
 
-pub(crate) fn ping(_: &mut Session, arguments: &[Bytes]) -> Reply {
+pub(crate) fn ping(arguments: &[Bytes]) -> Reply {
     match arguments {
         [] => Reply::status("PONG"),
         [message] => Reply::Bulk(message.clone()),

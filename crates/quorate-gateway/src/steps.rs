@@ -118,7 +118,12 @@ impl Steps {
     }
 
     pub(crate) fn lane_of(&self, key: &[u8]) -> u64 {
-        self.tails.hasher().hash_one(key)
+        self.hasher().hash_one(key)
+    }
+
+    /// What gives each key its lane.
+    pub(crate) fn hasher(&self) -> &foldhash::fast::RandomState {
+        self.tails.hasher()
     }
 
     /// Adds a step. Returns whether it is the first of its lane.

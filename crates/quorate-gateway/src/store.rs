@@ -19,6 +19,7 @@ use crate::call::Call;
 use crate::clients::Current;
 use crate::reading::Reading;
 use crate::resp::Reply;
+use crate::transaction::Transaction;
 
 const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
 
@@ -30,6 +31,8 @@ pub(crate) enum Done {
     Reading(Reading),
     /// The reply to a call.
     Reply(Reply),
+    /// A script has used a key that it did not declare. Nothing is applied, and it must run as a barrier.
+    Strayed(Box<Transaction>),
 }
 
 pub(crate) enum Operation {
@@ -133,9 +136,7 @@ impl Queue for ClientQueues {
                 let client = client().with_timeout(deadline - Instant::now());
                 Reading::take(client, key.clone()).map_ok(Done::Reading).err_into().boxed()
             }
-            Operation::Call(call, room) => {
-                call.run(client(), deadline, room).map_ok(Done::Reply).boxed()
-            }
+            Operation::Call(call, room) => call.run(client(), deadline, room).boxed(),
         };
         self.calls.push(call.map(move |found| (tag, found)).boxed());
     }

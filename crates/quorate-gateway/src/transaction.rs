@@ -12,6 +12,7 @@ use crate::command::Gather;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::resp::Reply;
+use crate::scripts::{Eval, Taken};
 use crate::store::Failure;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
@@ -21,7 +22,7 @@ const OVERHEAD: usize = 128;
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Transaction {
     keys: Vec<Key>,
     places: HashMap<Bytes, usize>,
@@ -35,19 +36,26 @@ pub(crate) struct Transaction {
     pub(crate) must_resolve: bool,
     /// Present once it has started.
     pub(crate) order: Option<(Judge, Received)>,
+    /// Present if it runs as a barrier, and so may use keys that it has not declared.
+    pub(crate) taken: Option<Taken>,
 }
 
+#[derive(Clone)]
 struct Key {
     name: Bytes,
     may_write: bool,
+    /// Whether it is declared as written. A script's key is only if the script is likely to write.
+    is_locked: bool,
     /// Whether writing it ends the earlier writes that were given up.
     may_replace: bool,
     watched: Option<Watched>,
 }
 
 /// Keys are given by their places.
+#[derive(Clone)]
 enum Command {
     Data(Vec<usize>, Effect),
+    Script(Arc<Eval>),
     Answered(Reply),
 }
 
@@ -57,6 +65,21 @@ impl Transaction {
         let mut transaction = Self { is_bare: true, ..Self::default() };
         transaction.add(keys, effect);
         transaction.check_size().map(|()| transaction)
+    }
+
+    /// One script.
+    pub(crate) fn of_script(eval: Eval) -> Result<Self, Reply> {
+        let must_resolve = eval.has_fallback();
+        let mut transaction = Self { is_bare: true, must_resolve, ..Self::default() };
+        transaction.add_script(eval);
+        transaction.check_size().map(|()| transaction)
+    }
+
+    pub(crate) fn scripts(&self) -> impl Iterator<Item = &Eval> {
+        self.commands.iter().filter_map(|command| match command {
+            Command::Script(eval) => Some(&**eval),
+            _ => None,
+        })
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -83,7 +106,7 @@ impl Transaction {
     }
 
     pub(crate) fn may_write(&self) -> bool {
-        self.keys.iter().any(|key| key.may_write)
+        self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
     }
 
     /// Returns where the key's version is to go, unless it is watched already.
@@ -101,6 +124,16 @@ impl Transaction {
         self.push(Command::Data(places, effect), bytes);
     }
 
+    pub(crate) fn add_script(&mut self, eval: Eval) {
+        for name in eval.keys() {
+            let place = self.place(name, eval.is_likely_to_write());
+            self.keys[place].may_write |= eval.may_write();
+            self.keys[place].may_replace |= eval.may_write();
+        }
+        let bytes = eval.size();
+        self.push(Command::Script(eval.into()), bytes);
+    }
+
     fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {
         if matches!(effect, Effect::Each(KeyAction::Write { .. }, _) | Effect::Joint(_)) {
             for (position, key) in keys.iter().enumerate() {
@@ -111,8 +144,9 @@ impl Transaction {
 
     /// Whether it may write a key, and which earlier writes that ends.
     pub(crate) fn part(&self, key: &Bytes) -> (bool, Option<Reach>) {
-        let key = &self.keys[self.places[key]];
-        (key.may_write, key.may_replace.then_some(Reach::GivenUp))
+        // A script that declares no key still has a step.
+        let key = self.places.get(key).map(|&place| &self.keys[place]);
+        key.map_or((false, None), |it| (it.may_write, it.may_replace.then_some(Reach::GivenUp)))
     }
 
     pub(crate) fn add_reply(&mut self, reply: Reply) {
@@ -136,12 +170,12 @@ impl Transaction {
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
     pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
-        let declare = |Key { name, may_write, watched, .. }: &Key| {
+        let declare = |Key { name, is_locked, watched, .. }: &Key| {
             let required = match watched {
                 Some(version) => Some(*version.get()?),
                 None => None,
             };
-            Some(Declared { name: name.to_vec(), may_write: *may_write, required })
+            Some(Declared { name: name.to_vec(), may_write: *is_locked, required })
         };
         self.keys.iter().map(declare).collect()
     }
@@ -152,45 +186,75 @@ impl Transaction {
         &self,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
-        mut fits: impl FnMut(usize) -> bool,
+        fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
-        let (judge, received) = self.order.as_ref().expect("it has started");
-        let mut written = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
-        if !written.all(|(_, annotation)| judge.admits(*received, &Cutoffs::decode(annotation))) {
+        let written = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
+        if !self.is_admitted(written.map(|(_, annotation)| annotation)) {
             return Some(Failure::not_applied(SUPERSEDED).into_reply());
         }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
         let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
-        // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
-        let mut bytes = 0;
-        let replies = self.commands.iter().map(|command| {
-            let reply = command.run(&mut cells);
-            bytes += size_of::<Reply>() + reply.size();
-            fits(bytes).then_some(reply)
-        });
-        let reply = replies.collect::<Option<Vec<_>>>().map(|replies| {
-            // Redis has no such limit, so a program that is right there expects no command to fail for it.
-            if cells.iter().any(|cell| cell.has_overflowed) {
-                let cause =
-                    format!("the transaction would make a value longer than {MAX_VALUE} bytes");
-                return Failure::not_applied(&cause).into_reply();
-            }
+        let outcome = self.evaluate(&mut cells, fits, |_, _| unreachable!("it has no script"));
+        if let Some(Ok(_)) = outcome {
             for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
                 if key.may_replace && cell.is_written {
-                    let mut cutoffs = Cutoffs::decode(annotation);
-                    judge.raise(*received, Reach::GivenUp, &mut cutoffs);
-                    *annotation = cutoffs.encode();
+                    self.leave_cutoff(annotation);
                 }
             }
             values = cells.drain(..).map(Cell::into_value).collect();
-            if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)
-        });
+        }
         drop(cells);
         for (content, value) in contents.iter_mut().zip(values) {
             *content = value.map(convert);
         }
-        reply
+        Some(outcome?.unwrap_or_else(|cause| Failure::not_applied(&cause).into_reply()))
+    }
+
+    /// Runs the commands on `cells`, and gives the reply, or why none of it may be applied. It gives `None`
+    /// unless the size of the reply `fits` and each `script` gives one.
+    pub(crate) fn evaluate(
+        &self,
+        cells: &mut Vec<Cell>,
+        mut fits: impl FnMut(usize) -> bool,
+        mut script: impl FnMut(&Eval, &mut Vec<Cell>) -> Option<Reply>,
+    ) -> Option<Result<Reply, String>> {
+        // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
+        let mut bytes = 0;
+        let replies = self.commands.iter().map(|command| {
+            let reply = match command {
+                Command::Data(places, effect) => effect.run(cells, places),
+                Command::Script(eval) => script(eval, cells)?,
+                Command::Answered(reply) => reply.clone(),
+            };
+            bytes += size_of::<Reply>() + reply.size();
+            fits(bytes).then_some(reply)
+        });
+        let replies = replies.collect::<Option<Vec<_>>>()?;
+        // Redis has no such limit, so a program that is right there expects no command to fail for it.
+        Some(match cells.iter().any(|cell| cell.has_overflowed) {
+            true => {
+                Err(format!("the transaction would make a value longer than {MAX_VALUE} bytes"))
+            }
+            false => Ok(if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)),
+        })
+    }
+
+    /// Whether it may write the keys that have these annotations.
+    pub(crate) fn is_admitted<'a>(
+        &self,
+        mut annotations: impl Iterator<Item = &'a Vec<u8>>,
+    ) -> bool {
+        let (judge, received) = self.order.as_ref().expect("it has started");
+        annotations.all(|annotation| judge.admits(*received, &Cutoffs::decode(annotation)))
+    }
+
+    /// Ends the earlier writes that were given up, of a key that it may have replaced.
+    pub(crate) fn leave_cutoff(&self, annotation: &mut Vec<u8>) {
+        let (judge, received) = self.order.as_ref().expect("it has started");
+        let mut cutoffs = Cutoffs::decode(annotation);
+        judge.raise(*received, Reach::GivenUp, &mut cutoffs);
+        *annotation = cutoffs.encode();
     }
 
     fn place(&mut self, name: &Bytes, may_write: bool) -> usize {
@@ -199,26 +263,19 @@ impl Transaction {
             self.keys.push(Key {
                 name: name.clone(),
                 may_write,
+                is_locked: may_write,
                 may_replace: false,
                 watched: None,
             });
             self.keys.len() - 1
         });
         self.keys[place].may_write |= may_write;
+        self.keys[place].is_locked |= may_write;
         place
     }
 
     fn push(&mut self, command: Command, bytes: usize) {
         self.bytes += OVERHEAD + bytes;
         self.commands.push(command);
-    }
-}
-
-impl Command {
-    fn run(&self, cells: &mut [Cell]) -> Reply {
-        match self {
-            Self::Data(places, effect) => effect.run(cells, places),
-            Self::Answered(reply) => reply.clone(),
-        }
     }
 }

@@ -104,10 +104,9 @@ impl Sender {
 impl Ticket {
     /// Notes that its transaction has started.
     pub(crate) fn transact(&mut self) {
-        self.change(|writes| {
-            (writes.waiting, writes.transacting) = (writes.waiting - 1, writes.transacting + 1)
-        });
-        self.is_transacting = true;
+        if !std::mem::replace(&mut self.is_transacting, true) {
+            self.change(|it| (it.waiting, it.transacting) = (it.waiting - 1, it.transacting + 1));
+        }
     }
 
     fn change(&self, change: impl FnOnce(&mut Writes)) {

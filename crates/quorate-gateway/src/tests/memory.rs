@@ -24,7 +24,7 @@ fn interpret(session: &mut Session, line: &str) -> Bytes {
 
 #[test]
 fn a_queued_command_keeps_no_input_in_memory() {
-    let mut session = Session::new(0, Source::LOCAL, None);
+    let mut session = Session::new(0, Source::LOCAL, None, Default::default());
     for line in ["MULTI", "ECHO x", "SET k v IFEQ old", "MSET a 1 b 2", "MGET c d"] {
         assert!(interpret(&mut session, line).is_unique(), "{line}");
     }
@@ -32,7 +32,7 @@ fn a_queued_command_keeps_no_input_in_memory() {
 
 #[test]
 fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing() {
-    let mut session = Session::new(0, Source::LOCAL, None);
+    let mut session = Session::new(0, Source::LOCAL, None, Default::default());
     for line in ["MULTI"].into_iter().chain(["APPEND k y", "GET k"].repeat(100)) {
         interpret(&mut session, line);
     }

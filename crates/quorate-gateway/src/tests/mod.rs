@@ -279,6 +279,7 @@ impl Gateway {
             password: None,
             in_flight: Arc::default(),
             arrivals: arrivals(DEFAULT_TIMEOUT, 0),
+            scripts: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
             metrics: Metrics::new(&mut Default::default()),

@@ -1,6 +1,6 @@
 //! A refusal that Redis would not give must not pass for an answer.
 
-use super::{Gateway, request};
+use super::{Fate, Gateway, request};
 
 const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
 
@@ -24,31 +24,21 @@ async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_increment_of_django_redis_gets_a_broken_reply_and_nothing_runs_behind_it() {
-    let gateway = Gateway::new();
-    for (hello, server) in [
-        ("PING", "redis"),
-        ("HELLO 3|CLIENT SETINFO LIB-NAME redis-py", "redis"),
-        ("CLIENT SETINFO LIB-NAME valkey-py", "server"),
+async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_from() {
+    for (script, fate, expected) in [
+        (INCREMENT, Fate::NotApplied, "-LOADING NOTAPPLIED "),
+        (&INCREMENT.replace("redis", "server"), Fate::NotApplied, "-LOADING NOTAPPLIED "),
+        (INCREMENT, Fate::Stalled, ""),
+        ("return 1", Fate::NotApplied, "-NOTAPPLIED "),
+        ("return 1", Fate::Stalled, "-UNKNOWN "),
     ] {
-        let script = INCREMENT.replace("redis", server);
+        let gateway = Gateway::new();
         let mut peer = gateway.connect();
-        peer.ask(hello).await;
-        peer.send([request(&["EVAL", &script, "1", "k", "1"]), "SET k 1\n".into()].concat()).await;
-        let replies = peer.replies().await;
-        assert!(replies.starts_with('*') && replies.contains("|?UNSUPPORTED "), "{replies}");
-        peer.closed().await.unwrap();
-        assert!(gateway.started().is_empty());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn other_scripts_get_an_error_that_their_callers_can_fall_back_from() {
-    for (library, script) in [("redis-py", "return 1"), ("ioredis", INCREMENT)] {
-        let mut peer = Gateway::new().connect();
-        peer.ask(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
-        peer.send(request(&["EVAL", script, "0"])).await;
-        assert_eq!(peer.ask("INCR k").await, "-ERR unknown command 'EVAL'|:1|");
+        gateway.script([fate]);
+        peer.send(request(&["EVAL", script, "1", "k", "1"])).await;
+        let reply = peer.replies().await;
+        assert!(reply.starts_with(expected) && reply.is_empty() == expected.is_empty(), "{reply}");
+        assert_eq!(gateway.started(), ["call"]);
     }
 }
 

@@ -14,6 +14,7 @@ mod lifetimes;
 mod privacy;
 mod recovery;
 mod resources;
+mod scripts;
 mod status;
 mod status_samples;
 mod store_files;

@@ -1,5 +1,7 @@
 //! A caller that stops waiting is told the truth, whenever it does so.
 
+use std::task::{Context, Poll};
+
 use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::Content;
@@ -13,7 +15,10 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
     for rounds in 0..12 {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
-        let write = |all: &mut [_], _: &mut [_]| all[0] = Some(Content::string(vec![1]));
+        let write = |_: &mut Context, all: &mut [_], _: &mut [_]| {
+            all[0] = Some(Content::string(vec![1]));
+            Poll::Ready(())
+        };
         let (_call, commitment) = client.transact_revocably(world.deadline(), declare("a"), write);
         world.pass(rounds * MILLISECOND);
         let error = commitment.give_up();

@@ -22,13 +22,15 @@ mod sharing;
 mod snapshot;
 mod status;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 
-use futures_util::{FutureExt, future};
+use futures_util::FutureExt;
+use futures_util::future::{self, select};
 
 pub use self::commitment::Commitment;
 pub use self::cut::{Copied, Decisions, Round, has_same_put};
@@ -115,15 +117,21 @@ impl Spawner {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
-        self.transact_revocably(deadline, keys, move |contents, _| function(contents)).0
+        self.transact_revocably(deadline, keys, move |_, contents, _| {
+            Poll::Ready(function(contents))
+        })
+        .0
     }
 
-    /// The same, with the means to give it up. `function` may also change the keys' annotations.
+    /// The same, with the means to give it up. `function` may also change the keys' annotations, and may
+    /// have to be polled again. If that takes long, the keys are unlocked until it is ready.
     pub fn transact_revocably<T: Send + 'static>(
         &self,
         deadline: Micros,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + Send + 'static,
+        function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+        + Send
+        + 'static,
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let commitment = Commitment::default();
         let own = commitment.clone();
@@ -188,7 +196,7 @@ impl Spawner {
 async fn declared<T: 'static>(
     handle: Handle,
     (keys, commitment): (Vec<Declared>, Commitment),
-    mut function: impl FnMut(&mut [Option<Content>], &mut [Vec<u8>]) -> T + 'static,
+    mut function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T> + 'static,
 ) -> Result<Option<Committed<T>>, Error> {
     check_names(keys.iter().map(|key| &key.name))?;
     if BTreeSet::from_iter(keys.iter().map(|key| &key.name)).len() < keys.len() {
@@ -196,33 +204,46 @@ async fn declared<T: 'static>(
     }
     let last = Rc::new(RefCell::new(None));
     let (own, may_write) = (last.clone(), Vec::from_iter(keys.iter().map(|key| key.may_write)));
-    let mut run = move |seen: Vec<Seen>| {
+    let poll = move |context: &mut Context, seen: &[Seen]| {
         let mut contents = Vec::from_iter(seen.iter().map(|seen| seen.content.clone()));
         let mut annotations = Vec::from_iter(seen.iter().map(|seen| seen.annotation.clone()));
-        let value = catch_unwind(AssertUnwindSafe(|| function(&mut contents, &mut annotations)));
-        *own.borrow_mut() = Some(value.map_err(|_| Reason::Panicked)?);
+        let value =
+            catch_unwind(AssertUnwindSafe(|| function(context, &mut contents, &mut annotations)));
+        *own.borrow_mut() = Some(ready!(value.map_err(|_| Reason::Panicked)?));
         let written = contents.into_iter().zip(annotations);
         let written =
             Vec::from_iter(written.map(|(content, annotation)| Annotated { content, annotation }));
         if let Some(long) = written.iter().find(|new| new.annotation.len() > MAX_ANNOTATION) {
-            return Err(Reason::ValueTooLong(long.annotation.len()));
+            return Poll::Ready(Err(Reason::ValueTooLong(long.annotation.len())));
         }
         let is_allowed = |at: usize| may_write[at] || seen[at].holds(&written[at]);
-        if (0..seen.len()).all(is_allowed) { Ok(Some(written)) } else { Err(Reason::Undeclared) }
+        let is_declared = (0..seen.len()).all(is_allowed);
+        Poll::Ready(if is_declared { Ok(Some(written)) } else { Err(Reason::Undeclared) })
+    };
+    let poll = Rc::new(RefCell::new(poll));
+    let unfinished = Rc::new(Cell::new(Vec::new()));
+    let own = unfinished.clone();
+    let run = move |seen: Vec<Seen>| {
+        let (poll, unfinished) = (poll.clone(), own.clone());
+        let poll = move |context: &mut Context| {
+            let decision = poll.borrow_mut()(context, &seen);
+            unfinished.set(if decision.is_pending() { seen.clone() } else { Vec::new() });
+            decision
+        };
+        future::poll_fn(poll).boxed_local()
     };
     let certificates = if keys.iter().any(|key| key.may_write) {
-        let function: Function = Box::new(move |seen| future::ready(run(seen)).boxed_local());
-        let claims = keys.into_iter().map(|key| Claim::new(&handle, key, None)).collect();
-        match scheduler::submit(
-            &handle,
-            claims,
-            (function, Turn::InOrder),
-            (Seniority::default(), commitment),
-        )
-        .await?
-        {
-            Ending::Committed(certificates) => certificates,
-            Ending::Changed | Ending::Withdrawn(_) => return Ok(None),
+        let claims = Vec::from_iter(keys.into_iter().map(|key| Claim::new(&handle, key, None)));
+        let mut seniority = Seniority::default();
+        loop {
+            let function: Function = Box::new(run.clone());
+            let (function, standing) = ((function, Turn::InOrder), (seniority, commitment.clone()));
+            match scheduler::submit(&handle, claims.clone(), function, standing).await? {
+                Ending::Committed(certificates) => break certificates,
+                Ending::Changed => return Ok(None),
+                Ending::Withdrawn(kept) => seniority = kept,
+            }
+            select(run(unfinished.take()), handle.sleep_until(handle.deadline)).await;
         }
     } else {
         let names = Vec::from_iter(keys.iter().map(|key| key.name.clone()));
@@ -234,7 +255,7 @@ async fn declared<T: 'static>(
         {
             return Ok(None);
         }
-        run(seen).map(|_| Vec::new()).map_err(Error::NotApplied)?
+        run(seen).await.map(|_| Vec::new()).map_err(Error::NotApplied)?
     };
     Ok(last.take().map(|value| Committed { value, certificates }))
 }

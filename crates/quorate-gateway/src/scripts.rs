@@ -1,0 +1,151 @@
+//! `EVAL` and its family.
+//!
+//! A script is a command of a [`Transaction`](crate::transaction::Transaction), and so a pure function
+//! of that transaction's keys. But only a run shows which keys it uses, whether it writes, and whether
+//! it needs the time. So a run that lacks any of those changes nothing, and the next is given them.
+//!
+//! | Part | Job |
+//! |---|---|
+//! | `cache` | Keeps the compiled scripts, and what their runs have shown |
+//! | `run` | One run, on given contents |
+//! | `runner` | Chooses the thread for a run |
+//! | `call` | Repeats runs until one counts |
+
+mod cache;
+mod call;
+mod run;
+mod runner;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_commands::{check_keys, integer, is};
+use quorate_scripts::Invocation;
+use tokio::sync::Semaphore;
+
+use self::cache::{Cache, Habits};
+pub(crate) use self::call::{Taken, run};
+use crate::describe::unknown_subcommand;
+use crate::resp::Reply;
+
+/// How many slow scripts run at once. Each takes a thread, and up to 64 MiB.
+const WORKERS: usize = 8;
+/// A part of the script with which django-redis and django-valkey increment a key.
+const DJANGO_INCREMENT: &[u8] = b".call('INCRBY', KEYS[1], ARGV[1])";
+
+/// What a gateway's connections share.
+pub(crate) struct Scripts {
+    cache: Cache,
+    workers: Arc<Semaphore>,
+}
+
+/// Which of the four commands it is.
+#[derive(Clone, Copy)]
+pub(crate) struct Form {
+    pub(crate) by_digest: bool,
+    pub(crate) is_read_only: bool,
+}
+
+/// One `EVAL` that has been parsed.
+pub(crate) struct Eval {
+    invocation: Invocation,
+    habits: Arc<Habits>,
+    is_read_only: bool,
+    workers: Arc<Semaphore>,
+}
+
+impl Default for Scripts {
+    fn default() -> Self {
+        Self { cache: Cache::default(), workers: Semaphore::new(WORKERS).into() }
+    }
+}
+
+/// The keys among the arguments of an `EVAL`, and what follows them.
+pub(crate) fn split_keys(arguments: &[Bytes]) -> Result<(&[Bytes], &[Bytes]), Reply> {
+    let count = integer(&arguments[1]).ok_or_else(Reply::not_an_integer)?;
+    let count =
+        usize::try_from(count).map_err(|_| Reply::error("Number of keys can't be negative"))?;
+    let too_many = || Reply::error("Number of keys can't be greater than number of args");
+    arguments[2..].split_at_checked(count).ok_or_else(too_many)
+}
+
+fn no_script() -> Reply {
+    Reply::Error("NOSCRIPT No matching script.".into())
+}
+
+impl Scripts {
+    pub(crate) fn parse(&self, form: Form, arguments: &[Bytes]) -> Result<Eval, Reply> {
+        let (keys, rest) = split_keys(arguments)?;
+        check_keys(keys)?;
+        let (script, habits) = match form.by_digest {
+            true => self.cache.find(&arguments[0]).ok_or_else(no_script)?,
+            false => self.cache.add(&arguments[0], false)?,
+        };
+        let is_read_only = form.is_read_only || script.is_read_only();
+        let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
+        let invocation = Invocation { script, keys, arguments, seed };
+        Ok(Eval { invocation, habits, is_read_only, workers: self.workers.clone() })
+    }
+
+    /// `SCRIPT`.
+    pub(crate) fn manage(&self, arguments: &[Bytes]) -> Reply {
+        let (word, rest) = (&arguments[0], &arguments[1..]);
+        let known = ["load", "exists", "show", "flush", "kill"];
+        match (known.into_iter().find(|name| is(word, name)), rest) {
+            (None, _) => unknown_subcommand(word),
+            (Some("load"), [source]) => match self.cache.add(source, true) {
+                Ok((script, _)) => Reply::Bulk(Bytes::copy_from_slice(script.digest())),
+                Err(error) => error,
+            },
+            (Some("exists"), [_, ..]) => {
+                let exists = |name: &Bytes| Reply::Integer(self.cache.find(name).is_some().into());
+                Reply::Array(rest.iter().map(exists).collect())
+            }
+            (Some("show"), [name]) => self
+                .cache
+                .find(name)
+                .map_or_else(no_script, |(script, _)| Reply::Bulk(script.source().clone())),
+            (Some("flush"), [] | [_])
+                if rest.iter().all(|it| is(it, "sync") || is(it, "async")) =>
+            {
+                self.cache.clear();
+                Reply::OK
+            }
+            (Some("flush"), _) => Reply::error("SCRIPT FLUSH only support SYNC|ASYNC option"),
+            // No script blocks the gateway, and each ends by its timeout.
+            (Some("kill"), []) => Reply::Error("NOTBUSY No scripts in execution right now.".into()),
+            (Some(name), _) => Reply::wrong_arity(&format!("script|{name}")),
+        }
+    }
+}
+
+impl Eval {
+    pub(crate) fn keys(&self) -> &[Bytes] {
+        &self.invocation.keys
+    }
+
+    pub(crate) fn may_write(&self) -> bool {
+        !self.is_read_only
+    }
+
+    /// Whether its first run should lock its keys. That is wasted if the run finds others.
+    pub(crate) fn is_likely_to_write(&self) -> bool {
+        self.may_write() && self.habits.writes.get() && !self.habits.strays.get()
+    }
+
+    /// Whether it may well use keys that it has not declared.
+    pub(crate) fn is_likely_to_stray(&self) -> bool {
+        self.habits.strays.get() || !self.habits.has_run.get()
+    }
+
+    /// Whether its sender takes any error for "not applied", and then writes the key by other means.
+    pub(crate) fn has_fallback(&self) -> bool {
+        memchr::memmem::find(self.invocation.script.source(), DJANGO_INCREMENT).is_some()
+    }
+
+    /// The memory of its keys and arguments.
+    pub(crate) fn size(&self) -> usize {
+        let words = self.invocation.keys.iter().chain(&self.invocation.arguments);
+        words.map(|word| size_of::<Bytes>() + word.len()).sum()
+    }
+}

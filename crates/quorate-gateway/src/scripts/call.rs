@@ -1,0 +1,234 @@
+//! Repeats the runs of a transaction that has scripts, until one counts.
+//!
+//! Only a run that has changed nothing is followed by another. Any failure of the store's ends the
+//! command, so one of unknown outcome is never run again.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use quorate_client::{Annotated, Client, Content, Declared, Rewrite};
+use quorate_commands::{Value, convert};
+use quorate_scripts::Stop;
+use tokio::time::{Instant, timeout_at};
+
+use super::run::{Ran, Scope};
+use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
+use crate::call::{Fits, by, transact};
+use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::order::SUPERSEDED;
+use crate::reading::Reading;
+use crate::resp::Reply;
+use crate::store::{Done, Failure, Found};
+use crate::transaction::Transaction;
+
+const OUT_OF_ORDER: &str =
+    "the script used a key that it had not declared, and that another command of the pipeline uses";
+const TOO_SLOW: &str = "the script was still running at the timeout, or after 5 s";
+
+/// Whether a script would break its connection's order by using a key that it has not declared.
+pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
+
+/// What the client's thread needs for the runs on one set of keys.
+struct Function {
+    runner: Runner,
+    transaction: Arc<Transaction>,
+    keys: Vec<Declared>,
+    fits: Fits,
+}
+
+/// The client turns a panic of the function into an error, which ends the command.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) async fn run(
+    (transaction, mut keys): (Transaction, Vec<Declared>),
+    client: &Client,
+    (deadline, latest): (Instant, Instant),
+    fits: Fits,
+) -> Found {
+    spare_watches(&mut keys);
+    let (transaction, declared) = (Arc::new(transaction), keys.len());
+    let runner = |keys: &[Declared], clock| {
+        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared };
+        Runner::new(scope.into(), clock, deadline.into())
+    };
+    let read_clock = async |keys: &[Declared]| {
+        let key = keys.first().map(|key| Bytes::copy_from_slice(&key.name)).unwrap_or_default();
+        let reading = Reading::take(client.with_timeout(deadline - Instant::now()), key);
+        Ok::<_, Failure>(Clock::Read(by(latest, reading).await??))
+    };
+    let needs_time = transaction.timed_key().is_some()
+        || transaction.scripts().any(|eval| eval.habits.needs_time.get());
+    let mut clock = if needs_time { read_clock(&keys).await? } else { Clock::Unread };
+    let function = Arc::new(Mutex::new(Function {
+        runner: runner(&keys, clock),
+        transaction: transaction.clone(),
+        keys: Vec::new(),
+        fits,
+    }));
+    while Instant::now() < deadline {
+        lock(&function).keys.clone_from(&keys);
+        // Only a transaction has an id to resolve, and locks a key against the connection's later commands.
+        let may_update =
+            declared == 1 && transaction.queued().is_none() && !transaction.must_resolve;
+        match commit(&function, may_update, client, (deadline, latest)).await? {
+            None => return Ok(Done::Reply(Reply::NullArray)),
+            Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
+            Some(Ran::Refused(cause)) => return Err(Failure::not_applied(&cause)),
+            Some(Ran::Stopped(stop)) => return Err(Failure::not_applied(&cause_of(stop))),
+            Some(Ran::NeedsLocks(places)) => {
+                places.into_iter().for_each(|place| keys[place].may_write = true);
+                continue;
+            }
+            Some(Ran::NeedsTime) => clock = read_clock(&keys).await?,
+            Some(Ran::NeedsKeys(next, frozen)) => {
+                let Some(is_taken) = &transaction.taken else {
+                    return Ok(Done::Strayed(Transaction::clone(&transaction).into()));
+                };
+                if next[declared..].iter().any(|key| is_taken(&key.name)) {
+                    return Err(Failure::not_applied(OUT_OF_ORDER));
+                }
+                (keys, clock) = (next, frozen.map_or(clock, Clock::Frozen));
+                spare_watches(&mut keys);
+            }
+        }
+        lock(&function).runner = runner(&keys, clock);
+    }
+    Err(Failure::not_applied(OVERDUE))
+}
+
+/// A lock changes a key's version, so a run that does not count would fail the next one's `WATCH`. Such a
+/// transaction locks nothing until a run has had all that it needs.
+fn spare_watches(keys: &mut [Declared]) {
+    if keys.iter().any(|key| key.required.is_some()) {
+        keys.iter_mut().for_each(|key| key.may_write = false);
+    }
+}
+
+fn cause_of(stop: Stop) -> String {
+    match stop {
+        Stop::Time => TOO_SLOW.into(),
+        Stop::Memory => format!("the script needs more than {} MiB", MAX_MEMORY >> 20),
+        Stop::Search => {
+            format!(
+                "the script searches a text whose length, times its pattern's, is over {MAX_SEARCH}"
+            )
+        }
+        Stop::Unsupported => "scripts have no load, loadstring, redis.acl_check_cmd, __concat or \
+                              aligned struct"
+            .into(),
+        Stop::Host => unreachable!("a run that its host stops has a cause, or needs keys"),
+    }
+}
+
+/// The result of the run that counts, or `None` if a watched key has changed.
+async fn commit(
+    function: &Arc<Mutex<Function>>,
+    may_update: bool,
+    client: &Client,
+    (deadline, latest): (Instant, Instant),
+) -> Result<Option<Ran>, Failure> {
+    let transaction = lock(function).transaction.clone();
+    let keys = lock(function).keys.clone();
+    let too_slow = || Failure::not_applied(TOO_SLOW);
+    match &keys[..] {
+        [] => {
+            let ran = poll_fn(|context| lock(function).poll(context, &mut [], &mut []));
+            return timeout_at(latest, ran).await.map(Some).map_err(|_| too_slow());
+        }
+        [Declared { may_write: true, name, .. }] if may_update => {
+            let update = || update(client, name, function.clone(), (deadline, latest));
+            if let Some(ran) = update().await? {
+                return Ok(Some(ran));
+            }
+            // A slow script runs between two updates. If the key changes meanwhile, it needs a lock.
+            _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_slow(cx))).await;
+            if lock(function).runner.is_too_slow() {
+                return Err(too_slow());
+            } else if let Some(ran) = update().await? {
+                return Ok(Some(ran));
+            }
+        }
+        _ => {}
+    }
+    let own = function.clone();
+    let poll = move |context: &mut Context, contents: &mut [_], annotations: &mut [_]| {
+        lock(&own).poll(context, contents, annotations)
+    };
+    match transact(client, &transaction, keys, (deadline, latest), poll).await {
+        Err(it) if !it.outcome_unknown && lock(function).runner.is_too_slow() => Err(too_slow()),
+        ended => ended,
+    }
+}
+
+impl Function {
+    fn poll(
+        &mut self,
+        context: &mut Context,
+        contents: &mut [Option<Content>],
+        annotations: &mut [Vec<u8>],
+    ) -> Poll<Ran> {
+        let ran = ready!(self.runner.poll(context, &values(contents)));
+        Poll::Ready(self.apply(ran, contents, annotations))
+    }
+
+    /// Makes the writes of a run that is done, unless something forbids them.
+    fn apply(
+        &mut self,
+        ran: Ran,
+        contents: &mut [Option<Content>],
+        annotations: &mut [Vec<u8>],
+    ) -> Ran {
+        let Ran::Done(reply, written) = ran else { return ran };
+        let transaction = &self.transaction;
+        if written.keys().any(|&place| !self.keys[place].may_write) {
+            return Ran::NeedsLocks(written.into_keys().collect());
+        } else if !transaction.is_admitted(written.keys().map(|&place| &annotations[place])) {
+            return Ran::Refused(SUPERSEDED.into());
+        } else if !(self.fits)(reply.size()) {
+            return Ran::Refused(NO_ROOM.into());
+        }
+        for (place, value) in written {
+            contents[place] = value.map(convert);
+            transaction.leave_cutoff(&mut annotations[place]);
+        }
+        Ran::Done(reply, Default::default())
+    }
+}
+
+fn values(contents: &[Option<Content>]) -> Vec<Option<Value>> {
+    contents.iter().map(|content| content.clone().map(convert)).collect()
+}
+
+/// Runs the function in an update of its one key. `None` says that it was too slow, and changed nothing.
+async fn update(
+    client: &Client,
+    name: &[u8],
+    function: Arc<Mutex<Function>>,
+    (deadline, latest): (Instant, Instant),
+) -> Result<Option<Ran>, Failure> {
+    let last = Arc::<Mutex<Option<Ran>>>::default();
+    let (own, mut queue) = (last.clone(), client.queue());
+    queue.rewrite(0, deadline.into(), name, Rewrite::Update, move |key: &mut Annotated| {
+        let (contents, annotations) =
+            (std::slice::from_mut(&mut key.content), std::slice::from_mut(&mut key.annotation));
+        let mut function = lock(&function);
+        let ran = function.runner.try_now(&values(contents));
+        let has_writes = matches!(&ran, Some(Ran::Done(_, written)) if !written.is_empty());
+        let ran = ran.map(|ran| function.apply(ran, contents, annotations));
+        let is_done = matches!(ran, Some(Ran::Done(..)));
+        *lock(&own) = ran;
+        has_writes && is_done
+    });
+    let ended = poll_fn(|cx| {
+        let mut ended = Poll::Pending;
+        queue.poll(cx.waker(), |_, result| ended = Poll::Ready(result));
+        ended
+    });
+    let overdue = |_| Failure { outcome_unknown: true, cause: OVERDUE.into() };
+    timeout_at(latest, ended).await.map_err(overdue)??;
+    Ok(lock(&last).take())
+}

@@ -1,0 +1,235 @@
+//! One run of a transaction that has scripts, as a pure function of what its keys hold.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use quorate_client::{Declared, MAX_TRANSACTION_KEYS};
+use quorate_commands::{Cell, Spec, Value, check_keys, find, is, quote, too_distant};
+use quorate_protocol::client::Times;
+use quorate_protocol::time::SECOND;
+use quorate_scripts::{Host, Limits, Stop};
+
+use super::Eval;
+use crate::resp::Reply;
+use crate::session;
+use crate::transaction::Transaction;
+
+/// How many commands a run may go on for, to find more keys, once it has missed one.
+const MAX_GUESSES: usize = 4 * MAX_TRANSACTION_KEYS;
+
+/// A transaction, and the keys that its runs are given.
+pub(super) struct Scope {
+    pub(super) transaction: Arc<Transaction>,
+    /// The transaction's own, and then those that the last run used besides.
+    pub(super) keys: Vec<Declared>,
+    /// How many are its own.
+    pub(super) declared: usize,
+}
+
+#[derive(Clone)]
+pub(super) enum Ran {
+    /// This counts, if the keys still hold what the run was given. It has the new content of each
+    /// key that was written.
+    Done(Reply, BTreeMap<usize, Option<Value>>),
+    /// It must run again, with these keys. It has the run's time if their names may depend on that.
+    NeedsKeys(Vec<Declared>, Option<Times>),
+    /// It writes the keys at these places, which were only read.
+    NeedsLocks(Vec<usize>),
+    NeedsTime,
+    /// It has passed a limit of its thread's, which another may not have.
+    Stopped(Stop),
+    /// It can't do what it would have done in Redis, so none of it is applied.
+    Refused(Arc<str>),
+}
+
+impl Scope {
+    pub(super) fn run(
+        &self,
+        values: &[Option<Value>],
+        times: Option<Times>,
+        limits: Limits,
+    ) -> Ran {
+        let began = Instant::now();
+        let names = self.keys.iter().map(|key| Bytes::copy_from_slice(&key.name));
+        let mut run = Run {
+            places: names.zip(0..).collect(),
+            used: BTreeMap::new(),
+            given: self.keys.len(),
+            declared: self.declared,
+            times,
+            has_told_time: false,
+            guesses: 0,
+            ending: None,
+        };
+        let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
+        let fits = |bytes| bytes <= limits.memory;
+        let reply = self.transaction.evaluate(&mut cells, fits, |eval, cells| {
+            let limits = Limits { cpu: limits.cpu.saturating_sub(began.elapsed()), ..limits };
+            run.script(eval, cells, limits)
+        });
+        let has_missed = cells.len() > self.keys.len();
+        match (run.ending.take(), reply) {
+            (Some(Ran::NeedsTime), _) => Ran::NeedsTime,
+            (Some(ending), _) if !has_missed => ending,
+            (_, None) if !has_missed => Ran::Stopped(Stop::Memory),
+            (_, Some(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
+            (_, Some(Ok(reply))) if !has_missed => {
+                let written = cells.into_iter().enumerate().filter(|(_, cell)| cell.is_written);
+                Ran::Done(reply, written.map(|(place, cell)| (place, cell.into_value())).collect())
+            }
+            _ => {
+                let times = times.filter(|_| run.has_told_time);
+                Ran::NeedsKeys(self.next_keys(&run.used, &cells), times)
+            }
+        }
+    }
+
+    /// It drops the undeclared keys that the run has not used, since their names came from stale data.
+    fn next_keys(&self, used: &BTreeMap<usize, Bytes>, cells: &[Cell]) -> Vec<Declared> {
+        let next = |place: usize| {
+            let new = || Declared { name: used[&place].to_vec(), may_write: false, required: None };
+            let mut key = self.keys.get(place).cloned().unwrap_or_else(new);
+            key.may_write |= cells[place].is_written;
+            key
+        };
+        (0..self.declared).chain(used.keys().copied()).map(next).collect()
+    }
+}
+
+struct Run {
+    /// Where each key's cell is. A key that the run was not given is taken for absent, so that one
+    /// run finds many of them.
+    places: HashMap<Bytes, usize>,
+    /// The undeclared keys that it has used, by their places.
+    used: BTreeMap<usize, Bytes>,
+    given: usize,
+    declared: usize,
+    times: Option<Times>,
+    has_told_time: bool,
+    guesses: usize,
+    ending: Option<Ran>,
+}
+
+impl Run {
+    /// `None` ends the run.
+    fn script(&mut self, eval: &Eval, cells: &mut Vec<Cell>, limits: Limits) -> Option<Reply> {
+        let seed = (eval.invocation.seed as u64) << 32;
+        let mut host = Commands { run: self, eval, cells, seed, refusal: None };
+        let ending = match (eval.invocation.run(&mut host, limits), host.refusal) {
+            (Ok(Reply::Error(_)), Some(cause)) => Ran::Refused(cause.into()),
+            (Ok(reply), _) => {
+                eval.habits.has_run.set(true);
+                return Some(reply);
+            }
+            (Err(stop), _) => Ran::Stopped(stop),
+        };
+        self.ending.get_or_insert(ending);
+        None
+    }
+
+    fn end<T>(&mut self, ending: Ran) -> Option<T> {
+        self.ending = Some(ending);
+        None
+    }
+}
+
+/// What one script's `redis.call` reaches.
+struct Commands<'a> {
+    run: &'a mut Run,
+    eval: &'a Eval,
+    cells: &'a mut Vec<Cell>,
+    /// For the next command's random choices.
+    seed: u64,
+    /// Why a command failed that Redis might have run. If the script then fails, it may be half done.
+    refusal: Option<String>,
+}
+
+impl Host for Commands<'_> {
+    fn call(&mut self, words: &[Bytes]) -> Option<Reply> {
+        self.run.guesses += usize::from(self.cells.len() > self.run.given);
+        if self.run.guesses > MAX_GUESSES {
+            return None;
+        }
+        let (name, arguments) = words.split_first()?;
+        let reply = match (find(name), arguments) {
+            (Some(spec), _) if spec.accepts(arguments.len()) => {
+                return self.on_keys(spec, arguments);
+            }
+            (None, _) if is(name, "ping") => session::ping(arguments),
+            (None, [text]) if is(name, "echo") => Reply::Bulk(text.clone()),
+            (None, [database]) if is(name, "select") && database == "0" => Reply::OK,
+            (None, [_]) if is(name, "select") => self.refuse("DB index is out of range".into()),
+            (None, []) if is(name, "time") => {
+                let now = self.times()?.later;
+                self.run.has_told_time = true;
+                let parts = [now / SECOND, now % SECOND];
+                Reply::Array(parts.map(|part| Reply::Bulk(part.to_string().into())).into())
+            }
+            (None, _) if !["echo", "select", "time"].into_iter().any(|known| is(name, known)) => {
+                self.refusal = Some(format!("Unknown command called from script: {}", quote(name)));
+                Reply::error("Unknown command called from script")
+            }
+            _ => Reply::error("Wrong number of args calling command from script"),
+        };
+        Some(reply)
+    }
+}
+
+impl Commands<'_> {
+    fn on_keys(&mut self, spec: &'static Spec, arguments: &[Bytes]) -> Option<Reply> {
+        if !spec.is_read() && self.eval.is_read_only {
+            return Some(Reply::error("Write commands are not allowed from read-only scripts."));
+        } else if !spec.is_read() {
+            self.eval.habits.writes.set(true);
+        }
+        self.seed += 1;
+        let command = match spec.parse(arguments, self.seed) {
+            Ok(command) => command,
+            Err(error) => {
+                let keys = spec.keys_of(arguments).unwrap_or_default();
+                if let Reply::Error(cause) = &error
+                    && (error == too_distant() || check_keys(keys.iter()).is_err())
+                {
+                    self.refusal = Some(cause.clone());
+                }
+                return Some(error);
+            }
+        };
+        if command.effect.needs_time() {
+            self.times()?;
+        }
+        let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
+        Some(command.effect.run(self.cells, &places?))
+    }
+
+    fn refuse(&mut self, cause: String) -> Reply {
+        Reply::error(self.refusal.insert(cause))
+    }
+
+    fn times(&mut self) -> Option<Times> {
+        self.eval.habits.needs_time.set(true);
+        self.run.times.or_else(|| self.run.end(Ran::NeedsTime))
+    }
+
+    fn place(&mut self, key: &Bytes) -> Option<usize> {
+        let run = &mut *self.run;
+        let place = run.places.get(key).copied().unwrap_or(self.cells.len());
+        if place < run.declared || run.used.contains_key(&place) {
+            return Some(place);
+        }
+        self.eval.habits.strays.set(true);
+        if run.declared + run.used.len() == MAX_TRANSACTION_KEYS {
+            let cause = format!("a script may use {MAX_TRANSACTION_KEYS} keys");
+            return run.end(Ran::Refused(cause.into()));
+        }
+        if place == self.cells.len() {
+            self.cells.push(Cell::new(None, run.times));
+            run.places.insert(key.clone(), place);
+        }
+        run.used.insert(place, key.clone());
+        Some(place)
+    }
+}

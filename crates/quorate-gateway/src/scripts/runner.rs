@@ -1,0 +1,124 @@
+//! Chooses the thread for a run.
+//!
+//! The client calls an update's or a transaction's function on its own thread, which serves every
+//! connection. Most scripts take microseconds, less than a handover would. So a run begins there, under
+//! tight limits, and one that passes them begins again on a worker.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
+use quorate_commands::Value;
+use quorate_protocol::client::Times;
+use quorate_scripts::{Limits, Stop};
+use tokio::runtime::Handle;
+
+use super::run::{Ran, Scope};
+use crate::reading::Reading;
+
+const QUICK_CPU: Duration = Duration::from_micros(500);
+const QUICK_MEMORY: usize = 1 << 20;
+const QUICK_SEARCH: u64 = 1 << 20;
+const MAX_CPU: Duration = Duration::from_secs(5);
+pub(super) const MAX_MEMORY: usize = 64 << 20;
+pub(super) const MAX_SEARCH: u64 = 1 << 32;
+
+/// Where each run gets its one time.
+#[derive(Clone, Copy)]
+pub(super) enum Clock {
+    Unread,
+    Read(Reading),
+    /// Keys are named by this time. A later one would name others, for ever.
+    Frozen(Times),
+}
+
+/// Runs one scope, as often as the client asks.
+pub(super) struct Runner {
+    scope: Arc<Scope>,
+    clock: Clock,
+    deadline: Instant,
+    runtime: Handle,
+    /// The last run that was too slow, after what it was given.
+    slow: Option<(Vec<Option<Value>>, SlowRun)>,
+}
+
+/// It begins when it is first polled.
+type SlowRun = MaybeDone<BoxFuture<'static, Ran>>;
+
+impl Runner {
+    pub(super) fn new(scope: Arc<Scope>, clock: Clock, deadline: Instant) -> Self {
+        Self { scope, clock, deadline, runtime: Handle::current(), slow: None }
+    }
+
+    /// The result for `values`, if it is quick or known. Otherwise [`Self::poll_slow`] makes it known.
+    pub(super) fn try_now(&mut self, values: &[Option<Value>]) -> Option<Ran> {
+        if let Some((_, run)) = self.slow.as_mut().filter(|(given, _)| given == values) {
+            return std::pin::Pin::new(run).output_mut().cloned();
+        }
+        let (scope, deadline) = (self.scope.clone(), self.deadline);
+        if !scope.transaction.scripts().any(|eval| eval.habits.is_slow.get()) {
+            let limits =
+                Limits { deadline, cpu: QUICK_CPU, memory: QUICK_MEMORY, search: QUICK_SEARCH };
+            match scope.run(values, self.clock.now(), limits) {
+                Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
+                ran => return Some(ran),
+            }
+        }
+        let run = on_worker(scope, values.into(), (self.clock, deadline), self.runtime.clone());
+        self.slow = Some((values.into(), maybe_done(run.boxed())));
+        None
+    }
+
+    pub(super) fn poll_slow(&mut self, context: &mut Context) -> Poll<()> {
+        self.slow.as_mut().map_or(Poll::Ready(()), |(_, run)| run.poll_unpin(context))
+    }
+
+    /// Whether the deadline has passed while a run was on a worker, or waited for one.
+    pub(super) fn is_too_slow(&self) -> bool {
+        let is_late = |run: &_| {
+            matches!(run, MaybeDone::Future(_) | MaybeDone::Done(Ran::Stopped(Stop::Time)))
+        };
+        self.deadline <= Instant::now() && self.slow.as_ref().is_some_and(|(_, run)| is_late(run))
+    }
+
+    /// The result for `values`, from whichever thread it needs.
+    pub(super) fn poll(&mut self, context: &mut Context, values: &[Option<Value>]) -> Poll<Ran> {
+        loop {
+            match self.try_now(values) {
+                Some(ran) => return Poll::Ready(ran),
+                None => ready!(self.poll_slow(context)),
+            }
+        }
+    }
+}
+
+impl Clock {
+    fn now(self) -> Option<Times> {
+        match self {
+            Self::Unread => None,
+            Self::Read(reading) => Some(reading.now()),
+            Self::Frozen(times) => Some(times),
+        }
+    }
+}
+
+async fn on_worker(
+    scope: Arc<Scope>,
+    values: Vec<Option<Value>>,
+    (clock, deadline): (Clock, Instant),
+    runtime: Handle,
+) -> Ran {
+    let workers = scope.transaction.scripts().next().expect("it has a script").workers.clone();
+    let permit = workers.acquire_owned().await;
+    let run = runtime.spawn_blocking(move || {
+        let (_permit, began) = (permit, Instant::now());
+        let limits = Limits { deadline, cpu: MAX_CPU, memory: MAX_MEMORY, search: MAX_SEARCH };
+        let ran = scope.run(&values, clock.now(), limits);
+        let is_slow = began.elapsed() > QUICK_CPU;
+        scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
+        ran
+    });
+    run.await.unwrap_or_else(|_| Ran::Refused("the script's interpreter failed".into()))
+}

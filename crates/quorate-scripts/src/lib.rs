@@ -1,0 +1,38 @@
+//! A sandbox for the Lua scripts that Redis clients send.
+//!
+//! A [`Script`] is compiled once, and any thread can [run](Invocation::run) it. It sees Lua 5.1's
+//! pure functions, `cjson`, `cmsgpack`, `bit`, `struct` and the `redis` table, whose `call` goes to
+//! a [`Host`]. It reaches nothing else, leaves nothing for the next run, and keeps to its [`Limits`].
+//!
+//! ```
+//! # use std::time::{Duration, Instant};
+//! use bytes::Bytes;
+//! use quorate_commands::Reply;
+//! use quorate_scripts::{Host, Invocation, Limits, Script};
+//!
+//! struct Echo;
+//!
+//! impl Host for Echo {
+//!     fn call(&mut self, words: &[Bytes]) -> Option<Reply> {
+//!         words.last().cloned().map(Reply::Bulk)
+//!     }
+//! }
+//!
+//! let script = Script::compile(b"return redis.call('ECHO', ARGV[1] .. '!')").unwrap();
+//! let (keys, arguments) = (vec![], vec!["hello".into()]);
+//! let invocation = Invocation { script: script.into(), keys, arguments, seed: 0 };
+//! let cpu = Duration::from_secs(60);
+//! let limits = Limits { deadline: Instant::now() + cpu, cpu, memory: 1 << 20, search: 1 << 20 };
+//! assert_eq!(invocation.run(&mut Echo, limits), Ok(Reply::text("hello!")));
+//! ```
+
+mod dialect;
+mod libraries;
+mod meter;
+mod replies;
+mod sandbox;
+mod script;
+
+pub use meter::{Limits, Stop};
+pub use sandbox::{Host, Invocation, REDIS_VERSION};
+pub use script::{Digest, MAX_SOURCE, Script, digest_of};

@@ -1,0 +1,202 @@
+//! `cjson`.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use mlua::{Error, Function, Lua, LuaString, Result, Table, Value};
+
+use super::decode::{Builder, MAX_DEPTH};
+use super::{add, as_array, number};
+use crate::meter::Meter;
+
+/// A string of Lua's may hold any bytes, and one of `serde_json`'s only UTF-8. So a byte that is not
+/// ASCII passes through that library as the private character this far above it.
+const HIGH_BYTES: u32 = 0x10_fe00;
+/// An array up to this length may have any number of holes, and a longer one half.
+const SPARSE_LENGTH: usize = 10;
+
+/// What a script has chosen. In Redis a choice outlasts the script, and here it ends with the run.
+pub(crate) type Settings = Rc<[Cell<usize>; SETTINGS.len()]>;
+
+/// The function that sets each, its default and its maximum. A switch is 0 or 1.
+const SETTINGS: [(&str, usize, usize); 6] = [
+    ("encode_max_depth", MAX_DEPTH, MAX_DEPTH),
+    ("decode_max_depth", MAX_DEPTH, MAX_DEPTH),
+    ("encode_number_precision", 14, 14),
+    ("encode_invalid_numbers", 0, 1),
+    ("encode_sparse_array", 0, 1),
+    ("encode_keep_buffer", 1, 1),
+];
+
+pub(crate) fn reset(settings: &Settings) {
+    settings.iter().zip(SETTINGS).for_each(|(setting, (_, default, _))| setting.set(default));
+}
+
+pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Result<Table> {
+    let library = lua.create_table()?;
+    for (at, (name, _, maximum)) in SETTINGS.into_iter().enumerate() {
+        let settings = settings.clone();
+        add(lua, (&library, name), move |_, (choice, more): (Value, Value)| {
+            let setting = &settings[at];
+            setting.set(match (&choice, choice.as_usize(), maximum) {
+                _ if !more.is_nil() => return Err(Error::runtime("found too many arguments")),
+                (Value::Nil, ..) => setting.get(),
+                (&Value::Boolean(is_on), _, 1) => is_on.into(),
+                (_, Some(chosen @ 1..), 2..) => chosen.min(maximum),
+                _ => return Err(Error::runtime(format_args!("bad argument #1 to '{name}'"))),
+            });
+            Ok(match maximum {
+                1 => Value::Boolean(setting.get() == 1),
+                _ => Value::Integer(setting.get() as _),
+            })
+        })?;
+    }
+    let format: Function = lua.globals().get::<Table>("string")?.get("format")?;
+    let (own_meter, own_settings) = (meter.clone(), settings.clone());
+    add(lua, (&library, "encode"), move |lua, value: Value| {
+        let [depth, _, digits, invalid, sparse, _] = own_settings.each_ref().map(Cell::get);
+        let mut encoder = Encoder {
+            meter: &own_meter,
+            format: (&format, format!("%.{digits}g")),
+            allows_invalid_numbers: invalid == 1,
+            allows_sparse_arrays: sparse == 1,
+            out: Vec::new(),
+        };
+        encoder.value(&value, depth)?;
+        lua.create_string(encoder.out)
+    })?;
+    let (meter, settings) = (meter.clone(), settings.clone());
+    add(lua, (&library, "decode"), move |lua, json: LuaString| {
+        let [_, depth, ..] = settings.each_ref().map(Cell::get);
+        let json = json.as_bytes();
+        let json = text_of(&json);
+        let mut decoder = serde_json::Deserializer::from_str(&json);
+        decoder.disable_recursion_limit();
+        let value =
+            Builder::new((lua, &meter), Value::NULL, bytes_of, depth).build(&mut decoder)?;
+        decoder.end().map(|()| value).map_err(Error::runtime)
+    })?;
+    Ok(library)
+}
+
+fn high_byte(character: char) -> Option<u8> {
+    u8::try_from(u32::from(character).checked_sub(HIGH_BYTES)?).ok().filter(|it| !it.is_ascii())
+}
+
+fn text_of(bytes: &[u8]) -> Cow<'_, str> {
+    if bytes.is_ascii() {
+        return String::from_utf8_lossy(bytes);
+    }
+    let wide = |byte: &u8| char::from_u32(HIGH_BYTES + u32::from(*byte));
+    let stand_in = |byte: &u8| if byte.is_ascii() { Some(char::from(*byte)) } else { wide(byte) };
+    bytes.iter().filter_map(stand_in).collect()
+}
+
+fn bytes_of(text: &str) -> Cow<'_, [u8]> {
+    if text.is_ascii() {
+        return text.as_bytes().into();
+    }
+    let mut bytes = Vec::with_capacity(text.len());
+    for character in text.chars() {
+        match high_byte(character) {
+            Some(byte) => bytes.push(byte),
+            None => bytes.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes()),
+        }
+    }
+    bytes.into()
+}
+
+struct Encoder<'a> {
+    meter: &'a Meter,
+    /// `string.format`, and its template for a number.
+    format: (&'a Function, String),
+    allows_invalid_numbers: bool,
+    /// Whether an array with too many holes becomes an object.
+    allows_sparse_arrays: bool,
+    out: Vec<u8>,
+}
+
+fn refusal(what: &str, why: &str) -> Error {
+    Error::runtime(format_args!("Cannot serialise {what}: {why}"))
+}
+
+impl Encoder<'_> {
+    fn value(&mut self, value: &Value, levels: usize) -> Result<()> {
+        self.meter.hold(self.out.len())?;
+        match value {
+            _ if value.is_nil() || value.is_null() => self.out.extend_from_slice(b"null"),
+            Value::Boolean(true) => self.out.extend_from_slice(b"true"),
+            Value::Boolean(false) => self.out.extend_from_slice(b"false"),
+            Value::String(string) => self.string(&string.as_bytes())?,
+            Value::Table(_) if levels == 0 => return Err(refusal("table", "excessive nesting")),
+            Value::Table(table) => self.table(table, levels - 1)?,
+            _ if let Some(number) = number(value) => self.number(number)?,
+            _ => return Err(refusal(value.type_name(), "type not supported")),
+        }
+        Ok(())
+    }
+
+    fn number(&mut self, number: f64) -> Result<()> {
+        if !number.is_finite() && !self.allows_invalid_numbers {
+            return Err(refusal("number", "must not be NaN or Inf"));
+        }
+        let text: LuaString = self.format.0.call((self.format.1.as_str(), number))?;
+        self.out.extend_from_slice(&text.as_bytes());
+        Ok(())
+    }
+
+    fn string(&mut self, bytes: &[u8]) -> Result<()> {
+        // In pieces, since escapes can make it six times as long.
+        self.out.push(b'"');
+        for piece in bytes.chunks(4096) {
+            let json = serde_json::to_string(&text_of(piece)).map_err(Error::runtime)?;
+            // Scripts compare and hash what `cjson` gives, so this has its two other escapes too.
+            let json = json[1..json.len() - 1].replace('/', "\\/").replace('\x7f', "\\u007f");
+            self.out.extend_from_slice(&bytes_of(&json));
+            self.meter.hold(self.out.len())?;
+        }
+        self.out.push(b'"');
+        Ok(())
+    }
+
+    fn table(&mut self, table: &Table, levels: usize) -> Result<()> {
+        let (count, length) = as_array(table)?.unwrap_or_default();
+        let is_sparse = length > SPARSE_LENGTH.max(2 * count);
+        if is_sparse && !self.allows_sparse_arrays {
+            return Err(refusal("table", "excessively sparse array"));
+        }
+        let is_array = length > 0 && !is_sparse;
+        self.out.push(if is_array { b'[' } else { b'{' });
+        if is_array {
+            for index in 1..=length {
+                self.value(&table.raw_get(index)?, levels)?;
+                self.out.push(b',');
+            }
+        } else {
+            for pair in table.pairs::<Value, Value>() {
+                let (key, value) = pair?;
+                self.key(&key)?;
+                self.value(&value, levels)?;
+                self.out.push(b',');
+            }
+        }
+        self.out.pop_if(|last| *last == b',');
+        self.out.push(if is_array { b']' } else { b'}' });
+        Ok(())
+    }
+
+    fn key(&mut self, key: &Value) -> Result<()> {
+        match (key, number(key)) {
+            (Value::String(string), _) => self.string(&string.as_bytes())?,
+            (_, Some(number)) => {
+                self.out.push(b'"');
+                self.number(number)?;
+                self.out.push(b'"');
+            }
+            _ => return Err(refusal(key.type_name(), "table key must be a number or string")),
+        }
+        self.out.push(b':');
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! What a run may use, and whether it has been stopped.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// How often a run reads its thread's CPU time, which takes a system call.
+const CPU_INTERVAL: Duration = Duration::from_micros(100);
+
+/// What one run may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// When it must have ended.
+    pub deadline: Instant,
+    /// Its thread's CPU time, so that a busy machine makes no script slow.
+    pub cpu: Duration,
+    /// The bytes of its heap, garbage included, and of anything that it encodes or sends at once.
+    pub memory: usize,
+    /// The length of a text times that of a pattern. Some searches take that many steps, and can't
+    /// be interrupted.
+    pub search: u64,
+}
+
+/// Why a run was cut short. A script can't catch it, and nothing that the run did may count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It passed [`Limits::deadline`] or [`Limits::cpu`].
+    Time,
+    /// It passed [`Limits::memory`].
+    Memory,
+    /// It passed [`Limits::search`].
+    Search,
+    /// It used `load`, `loadstring`, `redis.acl_check_cmd`, `__concat` or `struct`'s alignment. In Redis
+    /// it would have gone on, so its calls so far may be half of its work.
+    Unsupported,
+    /// Its [`Host`](crate::Host) stopped it, and knows why.
+    Host,
+}
+
+/// Watches one run after another.
+pub(crate) struct Meter {
+    limits: Cell<Limits>,
+    stop: Cell<Option<Stop>>,
+    next_check: Cell<Instant>,
+    /// The thread's CPU time at the first check. A quick run has none.
+    first_cpu: Cell<Option<Duration>>,
+}
+
+impl Meter {
+    pub(crate) fn new(limits: Limits) -> Self {
+        let (stop, first_cpu) = Default::default();
+        Self { limits: limits.into(), stop, next_check: Instant::now().into(), first_cpu }
+    }
+
+    pub(crate) fn begin(&self, limits: Limits) {
+        self.limits.set(limits);
+        self.stop.set(None);
+        self.next_check.set(Instant::now() + CPU_INTERVAL);
+        self.first_cpu.set(None);
+    }
+
+    pub(crate) fn stopped(&self) -> Option<Stop> {
+        self.stop.get()
+    }
+
+    /// Stops the run. The error unwinds it, and every later [`tick`](Self::tick) raises it again.
+    pub(crate) fn stop(&self, cause: Stop) -> mlua::Error {
+        self.stop.set(self.stop.get().or(Some(cause)));
+        mlua::Error::runtime("the script was stopped")
+    }
+
+    /// Call between any two steps of a run.
+    pub(crate) fn tick(&self) -> mlua::Result<()> {
+        if let Some(cause) = self.stop.get() {
+            return Err(self.stop(cause));
+        }
+        let now = Instant::now();
+        if now < self.next_check.get() {
+            return Ok(());
+        }
+        self.next_check.set(now + CPU_INTERVAL);
+        let cpu = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (first, limits) = (self.first_cpu.get().unwrap_or(cpu), self.limits.get());
+        self.first_cpu.set(Some(first));
+        if now < limits.deadline && cpu - first < limits.cpu {
+            Ok(())
+        } else {
+            Err(self.stop(Stop::Time))
+        }
+    }
+
+    /// A tick of a step that has built `bytes` outside the heap. Tables can share their parts, so
+    /// a small one can stand for any amount.
+    pub(crate) fn hold(&self, bytes: usize) -> mlua::Result<()> {
+        if bytes > self.limits.get().memory { Err(self.stop(Stop::Memory)) } else { self.tick() }
+    }
+
+    pub(crate) fn search(&self, steps: u64) -> mlua::Result<()> {
+        if steps > self.limits.get().search { Err(self.stop(Stop::Search)) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,224 @@
+//! What a script can reach, keep and use. tests/redis-clients compares its results with Valkey's.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quorate_commands::Reply;
+use quorate_scripts::{Host, Invocation, Limits, MAX_SOURCE, Script, Stop};
+
+/// Answers each command with its last word, and stops the run at `STOP`.
+#[derive(Default)]
+struct Echo {
+    calls: usize,
+}
+
+impl Host for Echo {
+    fn call(&mut self, words: &[Bytes]) -> Option<Reply> {
+        self.calls += 1;
+        words.last().filter(|_| words[0] != "STOP").cloned().map(Reply::Bulk)
+    }
+}
+
+fn ample() -> Limits {
+    let cpu = Duration::from_secs(600);
+    Limits { deadline: Instant::now() + cpu, cpu, memory: 8 << 20, search: 1 << 24 }
+}
+
+fn run_seeded(source: &str, seed: i32, limits: Limits) -> (Result<Reply, Stop>, usize) {
+    let script = Script::compile(source.as_bytes()).unwrap().into();
+    let invocation = Invocation { script, keys: vec!["k".into()], arguments: vec![], seed };
+    let mut host = Echo::default();
+    (invocation.run(&mut host, limits), host.calls)
+}
+
+fn run(source: &str) -> Reply {
+    run_seeded(source, 0, ample()).0.unwrap()
+}
+
+fn error(source: &str) -> String {
+    match run(source) {
+        Reply::Error(text) => text,
+        other => panic!("{source} gave {other:?}"),
+    }
+}
+
+/// Runs `body` under each way to catch an error, and checks that nothing runs after it.
+fn assert_stops(body: &str, limits: impl Fn() -> Limits, stop: Stop) {
+    for catch in [
+        "f()",
+        "pcall(f)",
+        "while true do pcall(f) end",
+        "xpcall(f, function() return 1 end)",
+        "xpcall(error, f)",
+        "coroutine.resume(coroutine.create(f))",
+        "pcall(coroutine.wrap(f))",
+    ] {
+        let source = format!("local function f() {body} end {catch} redis.call('AFTER')");
+        let (ended, calls) = run_seeded(&source, 0, limits());
+        assert_eq!((ended, calls), (Err(stop), usize::from(stop == Stop::Host)), "{source}");
+        assert_eq!(run("return 1"), Reply::Integer(1));
+    }
+}
+
+#[test]
+fn a_script_reaches_only_what_is_listed() {
+    let names = |table: &str| {
+        run(&format!(
+            "local all = {{}} for name in pairs({table}) do table.insert(all, name) end \
+             table.sort(all) return table.concat(all, ' ')"
+        ))
+    };
+    let globals = "ARGV KEYS _G _VERSION __join assert bit cjson cmsgpack collectgarbage coroutine \
+        error gcinfo getmetatable ipairs math next os pairs pcall rawequal rawget rawset redis select server \
+        setmetatable string struct table tonumber tostring type unpack xpcall";
+    let strings = "byte char find format gfind gmatch gsub len lower match rep reverse sub upper";
+    assert_eq!(names("_G"), Reply::text(globals));
+    assert_eq!(names("os"), Reply::text("clock"));
+    assert_eq!(names("string"), Reply::text(strings));
+    assert_eq!(names("getmetatable('').__index"), Reply::text(strings));
+    for call in ["require('x')", "getfenv()", "debug.info(1)", "buffer.len(1)"] {
+        assert!(error(&format!("return {call}")).contains("nonexistent global"), "{call}");
+    }
+}
+
+#[test]
+fn what_only_redis_has_stops_the_run() {
+    for body in ["loadstring('')", "setmetatable({}, {__concat = type})", "struct.pack('!4i', 1)"] {
+        assert_stops(body, ample, Stop::Unsupported);
+    }
+}
+
+#[test]
+fn bytecode_is_no_script() {
+    let bytecode = mlua::chunk::Compiler::new().compile("return 1").unwrap();
+    assert!(Script::compile(&bytecode).unwrap_err().contains("Error compiling script"));
+}
+
+#[test]
+fn every_table_that_a_script_can_reach_is_frozen() {
+    let walk = "local seen, open = {[KEYS] = true, [ARGV] = true}, {}
+        local function visit(value, path)
+            if type(value) ~= 'table' or seen[value] then return end
+            seen[value] = true
+            if pcall(rawset, value, 'x', 1) then table.insert(open, path) end
+            visit(getmetatable(value), path .. ':meta')
+            for name, inner in pairs(value) do visit(inner, path .. '.' .. name) end
+        end
+        visit(_G, '_G') visit(getmetatable(''), 'strings')
+        return open";
+    assert_eq!(run(walk), Reply::Array(vec![]));
+    for write in ["x = 1", "KEYS = 1", "redis.call = nil", "setmetatable(_G, nil)"] {
+        assert!(error(write).contains("readonly table"), "{write}");
+    }
+}
+
+#[test]
+fn a_discarded_run_changes_nothing_for_the_next() {
+    let probe = "return {#KEYS, #ARGV, cjson.encode(1 / 3), tostring(math.random()), false}";
+    let before = run(probe);
+    let meddle = "KEYS[2] = 'x' ARGV[1] = 'x' cjson.encode_number_precision(2) math.randomseed(9) \
+                  redis.setresp(3) redis.call('STOP')";
+    assert_eq!(run_seeded(meddle, 0, ample()).0, Err(Stop::Host));
+    assert_eq!(run(probe), before);
+    assert_ne!(run_seeded(probe, 1, ample()).0, Ok(before));
+}
+
+#[test]
+fn no_script_outlasts_its_time() {
+    let cpu = || Limits { cpu: Duration::from_millis(5), memory: 1 << 30, ..ample() };
+    let deadline = || Limits { deadline: Instant::now() + Duration::from_millis(5), ..ample() };
+    assert_stops("while true do end", deadline, Stop::Time);
+    for body in [
+        "while true do end",
+        "local function g(n) if n > 0 then g(n - 1) g(n - 1) end end g(99)",
+        "string.find(string.rep('a', 99), string.rep('a*', 20) .. 'b')",
+        "local t = {} for i = 1, 99 do t = {t, t} end cjson.encode(t)",
+        "local s, t = string.rep('a', 1e5), {} for i = 1, 999 do t[i] = s end \
+         local sort = table.sort while true do sort(t) end",
+    ] {
+        assert_stops(body, cpu, Stop::Time);
+    }
+}
+
+#[test]
+fn a_thread_that_waits_uses_no_cpu_time() {
+    struct Sleeper;
+    impl Host for Sleeper {
+        fn call(&mut self, _: &[Bytes]) -> Option<Reply> {
+            std::thread::sleep(Duration::from_millis(50));
+            Some(Reply::OK)
+        }
+    }
+    let script = Script::compile(b"for i = 1, 4 do redis.call('x') end").unwrap().into();
+    let invocation = Invocation { script, keys: vec![], arguments: vec![], seed: 0 };
+    let limits = Limits { cpu: Duration::from_millis(100), ..ample() };
+    assert_eq!(invocation.run(&mut Sleeper, limits), Ok(Reply::Null));
+}
+
+#[test]
+fn no_script_passes_its_memory() {
+    let shared = "local t = {string.rep('a', 1e5)} for i = 1, 15 do t = {t, t} end";
+    for body in [
+        "string.rep('a', 1e9)",
+        "local t = {} while true do t = {t} end",
+        "local s = 'a' while true do s = s .. s end",
+        "cjson.decode('[' .. string.rep('[1],', 5e5) .. '1]')",
+        "local s, t = string.rep('a', 1e6), {} for i = 1, 99 do t[i] = s end redis.call(unpack(t))",
+        &format!("{shared} cjson.encode(t)"),
+        &format!("{shared} cmsgpack.pack(t)"),
+    ] {
+        assert_stops(body, ample, Stop::Memory);
+    }
+    assert_eq!(run_seeded(&format!("{shared} return t"), 0, ample()).0, Err(Stop::Memory));
+}
+
+#[test]
+fn a_search_that_could_not_be_interrupted_does_not_begin() {
+    let texts = "local s = string.rep('a', 1e6) local p = s:sub(5e5)";
+    for search in ["s:find(p .. 'b', 1, true)", "s:match('[b' .. p .. ']*')"] {
+        assert_stops(&format!("{texts} {search}"), ample, Stop::Search);
+    }
+}
+
+#[test]
+fn a_script_cannot_catch_its_hosts_stop() {
+    assert_stops("redis.pcall('STOP')", ample, Stop::Host);
+}
+
+#[test]
+fn nesting_ends_in_an_error_and_not_at_the_end_of_the_stack() {
+    let at_depth = |body: &str| {
+        format!(
+            "local function g(n) if n == 0 then {body} end string.gsub('a', 'a', function() g(n - 1) end) end g(90)"
+        )
+    };
+    for (source, cause) in [
+        ("local function f() return 1 + f() end f()".into(), "stack overflow"),
+        ("local function f() string.gsub('a', 'a', f) end f()".into(), "stack overflow"),
+        (at_depth("local t = {} t[1] = t cjson.encode(t)"), "excessive nesting"),
+        (at_depth("cjson.decode(string.rep('{\"a\":', 1e5))"), "too many nested"),
+        (at_depth("cmsgpack.unpack(string.rep('\\145', 1e5))"), "too many nested"),
+    ] {
+        assert!(error(&source).contains(cause), "{source}: {}", error(&source));
+    }
+    assert!(format!("{:?}", run("local t = {} t[1] = t return t")).contains("lua stack limit"));
+    for unit in ["(", "{", "1+", "a..", "not ", "a.", "f()", "do ", "function() return "] {
+        let source = format!("return {}", unit.repeat(MAX_SOURCE / unit.len() - 9));
+        assert!(Script::compile(source.as_bytes()).is_err(), "{unit}");
+    }
+    assert!(Script::compile(&[b' '; MAX_SOURCE + 1]).is_err());
+}
+
+#[test]
+fn a_scripts_text_forges_no_reply() {
+    assert_eq!(run("return {ok = 'a\\r\\n+b'}"), Reply::status("a  +b"));
+    assert_eq!(run("return {big_number = '1\\r\\n:2'}"), Reply::BigNumber("1  :2".into()));
+}
+
+#[test]
+fn numbers_are_joined_with_fourteen_digits_wherever_dots_are_an_operator() {
+    let source = "--[==[ ' ]==] local function f(...) return ... end -- \"\n\
+                  return f(0.1 + 0.2) .. [[..]] .. '\\'..\\x' .. 2 ^ 53";
+    assert_eq!(run(source), Reply::text("0.3..'..x9.007199254741e+15"));
+    assert!(error("\n\nlocal a = 1 .. 2 error('here')").starts_with("ERR user_script:3: here"));
+}
