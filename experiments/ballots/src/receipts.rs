@@ -25,6 +25,26 @@ impl World {
         if id != ABSENT && !votes.contains(&vote) {
             votes.push(vote);
         }
+        if self.cx.variant.forwards_votes() && self.can_certify(id, vote) {
+            self.cx.signed.marks.push(id);
+        }
+    }
+
+    /// Whether the liars' votes complete a set in which no voter knew a later incarnation of another.
+    fn can_certify(&self, id: Id, newest: Vote) -> bool {
+        let cx = &self.cx;
+        let votes = || cx.signed.votes[id].iter().filter(|it| it.group == newest.group);
+        let liars = if self.conduct == Conduct::Silent { 0 } else { cx.members() - self.honest };
+        !cx.signed.marks.contains(&id)
+            && votes().any(|other| {
+                let mut known = newest.known;
+                learn(&mut known, &other.known);
+                let fits = |it: &&Vote| {
+                    it.known[it.member] == known[it.member]
+                        && it.known.iter().zip(known).all(|(a, b)| *a <= b)
+                };
+                Vote::signers(votes().filter(fits)) + liars >= cx.quorum()
+            })
     }
 
     /// Gives a replica some of the votes that were ever cast for its top, however late, and those of the liars.

@@ -285,7 +285,7 @@ fn plant(world: &mut World, ballot: Ballot, parent: Id) {
         trail,
         call: None,
     });
-    cx.signed.marks.push(id);
+    cx.signed.marks.extend((!cx.variant.forwards_votes()).then_some(id));
     cx.signed.prepares.push(ballot);
     trace!(world.cx, "the thief signs {id}: {:?}", world.cx.write(id));
     for to in world.running_in(0) {

@@ -143,6 +143,9 @@ impl Tally {
 
     /// The answers hold 2f+1 signed votes for the write.
     pub fn is_certified(&self, id: Id, cx: &Context) -> bool {
+        if cx.variant.forwards_votes() {
+            return self.is_marked(id, cx);
+        }
         let has_voted = |it: &Answer| {
             it.top == id && it.claim >= Claim::Accepted
                 || it.marked == Some(id) && it.has_voted_for_marked
@@ -151,10 +154,17 @@ impl Tally {
             || cx.is(SavedWithoutVotes) && self.is_decided_or_marked(id, cx)
     }
 
-    /// Clients also believe a commit mark of the latest era.
+    /// Clients believe a commit mark of the latest era. No thief can forge votes, so only a restore voids those.
+    fn is_marked(&self, id: Id, cx: &Context) -> bool {
+        let is_void = |it: &Answer| match cx.variant {
+            MarksOutliveEra | MarkedVotesOutliveRestore => false,
+            MarksAreVotes => cx.ballot(id) < cx.restored_at && it.ceiling >= cx.restored_at,
+            _ => it.ceiling.era > cx.ballot(id).era,
+        };
+        !self.answers.iter().any(is_void) && self.answers.iter().any(|it| it.marked == Some(id))
+    }
+
     pub fn is_decided_or_marked(&self, id: Id, cx: &Context) -> bool {
-        let is_latest = cx.is(MarksOutliveEra)
-            || self.answers.iter().all(|it| it.ceiling.era <= cx.ballot(id).era);
-        is_latest && self.answers.iter().any(|it| it.marked == Some(id)) || self.is_decided(id, cx)
+        self.is_marked(id, cx) || self.is_decided(id, cx)
     }
 }
