@@ -1,51 +1,81 @@
-# Keeping ballots near the clock
+# One order of writes: formats, acceptor and proposer
 
 ## The problem
 
-A client sometimes must pass a promise that only one replica reports. That replica may have restarted, and taken its ceiling as its floor,
-or have heard a client with a fast clock. With f others silent there is no quorum without it. So the client moved toward any such claim, in
-steps that grew to 795 days, kept the result as a lead over its clock, and signed ceilings for it. With one honest member down, liars
-that always claimed the highest ballot ran a namespace's ballots out in 38 simulated hours. Every update then failed for good.
+A key had two kinds of write. A put chose a version above what it saw, and an update ran Paxos for a version's successor. A put of unknown outcome could outrank any number of later updates, a `SET` took three
+rounds and 173 µs of CPU where the floor is 25, and no record could ever be dropped. In the design that replaces both, every write is a ballot of CASPaxos. [experiments/ballots](../experiments/ballots) models it.
 
-A stolen writer could do the same at once. A rotation dropped its ceiling, but not one that an honest client had signed in following it.
+The modules are `formats/`, `rules/tally.rs`, `rules/lineage.rs`, `replica/acceptor/` and `register/`. They were written beside the old core and tested by themselves, so that the switch is wiring.
+This entry records where they differ from the design as it was modelled, and why.
 
-The simulator had this liar, and a mutant for it. But it checked only that updates still worked, and its runs last seconds, so the ballots never
-reached their end. It now has the `Ballots` check, which bounds how far any ceiling may lead the true time.
+## Forwarded votes replace commit marks
 
-## How far to believe one replica
+The design had three ways to tell others that a write was chosen: a *commit mark* that the writer signs for every batch, each replica's own vote sent along with a mark or on request, and votes that the writer
+forwards when a peer's receipt is late. The last can do the work of all three.
 
-A refusal now carries the replica's ceiling, which a writer has signed and which no honest promise exceeds. That is not enough. The client
-answers a claim at the ceiling with a new ceiling two seconds higher, and the liar claims that one next. These were weighed on paper.
+| | Marks | Forwarded votes, on request |
+|---|---|---|
+| An uncontended batch | One more signature, and a message to each member. The floor's model puts that at 4.7 µs a write in batches of 16, and 1.1 µs in batches of 64 | Nothing |
+| A batch with a watched key, f = 3 | The same | About 1.4 kB to each member |
+| A get that races with writes | Verifies one signature | Verifies seven, and only if the members' own answers decide nothing |
+| An absorbed put's certificate | Needs 2f+1 members to have accepted the same write and to answer | One honest member's word is enough |
+| A thief | Can sign a false one, so marks count only in the latest era, and replicas never believe them | Can forge nothing. Only a restore voids them |
 
-| Option | Verdict |
+The costs in bytes are arithmetic, since neither can run on real traffic before the switch. If hot keys make the seven verifications show in a profile, a client can skip them when f+1 members show the same votes and have checked them.
+
+A *watch* is the one request that is left: "send me the key's first certified write at or above this ballot". A get uses it in its second round, a queued put to be absorbed, and a preempted call to learn its outcome
+before the headers are forgotten. A replica asks a writer for votes only if the key has been watched in the last second. A watch tells a server that a queued writer is a put or was preempted.
+
+The model's variant `MarksAreVotes` lets liars assemble such votes from anything that was ever cast, in any group. It passed 400,000 histories at f = 1, 60,000 at f = 2 and 30,000 at f = 3. In its storms 7.2% of preempted
+calls ended as unknown, against 7.6% with marks. `MarkedVotesOutliveRestore` fails at seed 33.
+
+## A vote signs a tree of the accepted writes
+
+The design signed the batch's root with a bitmap. An offline check must then tie a Merkle path to an index, which needs the tree's width, since a lone node moves up unchanged. Instead a replica signs the root of a tree over
+just the writes that it accepted. That is the batch's own tree if it accepted all, so the usual case costs one hash. A certificate is paths and signatures, and no path leads from a refused write. The bitmap still
+travels, unsigned, so that the writer can build the same tree. The root is hashed once more under a new domain, since a vote of 0.3.0 meant "this or a higher record" and must never count as an accept.
+
+## The form is a field of the ballot
+
+The plan was to tell new writes from stored records by a spare bit of the version. No bit is spare: a thief chose the counter, tag and step of its records freely, and honest updates inherited them. Such a record
+would have been hashed as the wrong form, so its signature would fail and no rebuild could fetch it. The generation's top bit is safe from thieves, but eras are numbered by the time and would have run out in 2038.
+So `Ballot` has a `form`, and the store's codec keeps it where no writer chooses it. A record's leaf covers no header, so a record with any other header than the implied one is hashed differently.
+
+Ties at one ballot are broken by fingerprint, where records used the ciphertext's digest. Listings and answers then need nothing but the fingerprint. Only a thief makes ties, and it could have written either value again.
+
+## Flags ride in the fingerprint
+
+A put must see that its parent is an intent without reading it from the disk. The design masked that flag by a keyed hash of the key and ballot, but an answer from the index has no ballot. So the mask is a keyed hash of the
+fingerprint's first 190 bits, which cover everything but the flags, and the two masked flags are its last two bits. The writer's signature covers them, since the fingerprint is the leaf. A stored record's last bits are random,
+so half of the puts over one fetch it needlessly, once.
+
+## An answer's ballot may be an upper bound
+
+The index has no ballots. Agreement stays sound if an answer overstates its top's ballot and a candidate understates its own. So a promise never reads the disk: a top that has left the acceptor's table is shown with the minimum
+ballot, and a candidate whose header is unknown counts as ballot zero. Only if that settles nothing does the call read headers, and a read that follows a standing promise counts as that promise's answer.
+
+## Smaller choices
+
+- **The minimum ballot** is the design's "seal", a word that already means encryption here. It trails the ceiling by 10 s, not 30, which cuts the table to a third. A slow writer is safe, since its turn holds the minimum back for up to 70 s.
+- **Everything is under a signed ceiling.** The model raised a replica's ceiling for any horizon or installed write. A minimum that only one member can vouch for stalls writers beside f silent members, so the acceptor refuses to install above its ceiling.
+- **A recall is numbered, and a promise is not.** Sessions keep their order, so the writer needs no record of which promise it holds.
+- **A lowered top keeps its promises** until the minimum passes them. The models release them, which is safe only by a longer argument.
+- **Room for open writes** is checked at the prepare, before anything is signed. A write that replaces an open top adds none, and an urgent prepare has as much room again.
+
+## What the tests found
+
+`tests/register` runs real acceptors and calls on a virtual clock, with liars, restarts, lost sessions, crashed clients and clocks an hour wrong. It checks linearizability, every certificate, that calls end once faults stop, and that the tables drain.
+
+- **A call waited for ever for its parent's value.** Its promises had lapsed and been passed, and the parent was overwritten. Nobody told it, since a retry asked only the members that had not promised. The models have no values to fetch. A retry now asks all.
+- **A top's upper bound was too low.** The minimum that a replica shows lags behind the one that it enforces while a vote is on its way to the disk. `unlisted_bound` gives the latter.
+- **A turn took two rounds,** since the next writer fetched the value after its promise: 300 rivals took 2.2 s at a round trip of 3 ms. With the value in the promise they take 1.2 to 1.3 s.
+
+After those, 9,000 new seeds at f = 1 and 375 each at f = 2 and 3 passed. All 39 mutants of `mutants/ballots.toml` are caught. Two escaped the random histories, and got directed tests.
+
+| At 3 ms on the virtual clock, with three liars of three kinds | |
 |---|---|
-| Believe any claim up to the ceiling | Ballots gain two seconds in every round trip. The mutant `ceiling-believed-whole` is this |
-| The same, after a pause, or a few times a minute | The gain is slower, and still has no end |
-| Believe only the ceiling less two seconds, which a writer really reached, and wait for the clock | Nothing unproven moves. But after each restart or replacement beside f silent replicas, updates stall for up to two seconds, which is longer than a gateway waits |
-| **The same, but believe the last two seconds too while they are within 60 s of the client's clock** | Chosen |
+| 1,000 separate puts of one key | 11 to 13 ms, in two writes |
+| 300 separate updates | 4.0 to 4.3 ms each, none unknown |
+| Gets beside 64 writers | Median 3.3 to 3.4 ms, p99 5.9 to 6.5 ms |
 
-So liars can put a namespace's ballots a minute ahead, once, and no further. The rule needs no state. Where ballots already lead by over a minute,
-as beside a fast clock, a restart with f others silent costs updates up to two seconds and one back-off.
-
-An accept's refusal shows no ceiling, and moves nothing unless f+1 give it. The next prepare gets the proof.
-
-The rule needs every honest promise to be at or under that replica's ceiling. A merge can bring a proposal without its ceiling, and forgetting
-that proposal raised the floor to its ballot. The floor now stops at the ceiling.
-
-## Starting afresh at a rotation
-
-Each generation has instances of its own, so its ballots need not follow the last one's. A ceiling now names its generation. When a generation
-closes, a replica drops its ceiling, promises, floor and horizon, and a client drops its lead. Without the name, a liar could offer an honest
-client's old ceiling again. Proposals of a closed generation raise no bound when they are forgotten, and a writer that was left behind gets
-no promise. Counters needed nothing, since a carried record starts at zero.
-
-Giving each generation a range of the 64-bit time would have needed no new kind of ceiling. But with ranges long enough for a clock, there are only
-about 4,000 of them.
-
-Stores hold ceilings that name no generation. One of those counts in whichever generation is current, because dropping it would drop the floor
-under open proposals. So a liar can bring back such a ceiling after a rotation, if its signer was kept. That matters only if the ballots had been driven
-up before the upgrade, and a rotation that keeps none of the old credentials ends it.
-
-A client that had a key's turn used to keep its ballot across the close, so that fewer updates would end as unknown. That ballot may be one of the
-high ones, so it is gone. In 1,500 seeds with rotations, 375 writes were caught before and 351 after. Other changes came between the two builds,
-so this shows only that the loss is not large.
+These leave out CPU, and the harness has no eras, deadlines or moves.

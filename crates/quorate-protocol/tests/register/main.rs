@@ -5,5 +5,6 @@ mod formats;
 mod group;
 mod histories;
 mod hot_keys;
+mod proposer;
 mod rules;
 mod samples;

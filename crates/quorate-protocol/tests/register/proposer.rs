@@ -1,0 +1,210 @@
+//! One proposer, with every answer in the test's hands. Here f is 1.
+
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::bounds::{Bounds, State};
+use quorate_protocol::formats::certificate::Certificate;
+use quorate_protocol::formats::messages::{Ask, Body, Recall, Round, Shown, Tell, Verdict};
+use quorate_protocol::formats::write::{Flags, HashedWrite, Mask};
+use quorate_protocol::record::{Key, Proof};
+use quorate_protocol::register::*;
+use quorate_protocol::rules::quorum::Faults;
+
+use crate::samples::{Pad, ballot, key, write};
+
+/// It believes no signature.
+#[derive(Default)]
+struct Doubter {
+    round: Round,
+    is_overridden: bool,
+}
+
+impl Mask for Doubter {
+    fn pad(&self, digest: &Digest) -> u8 {
+        Pad(1).pad(digest)
+    }
+}
+
+impl Context for Doubter {
+    fn faults(&self) -> Faults {
+        Faults(1)
+    }
+
+    fn next_round(&mut self) -> Round {
+        self.round.0 += 1;
+        self.round
+    }
+
+    fn is_signed(&mut self, _: &Key, _: Rank, _: &Proof) -> bool {
+        false
+    }
+
+    fn is_valid(&mut self, _: &Certificate) -> bool {
+        false
+    }
+
+    fn is_overridden(&self) -> bool {
+        self.is_overridden
+    }
+}
+
+struct Rig {
+    cx: Doubter,
+    call: Proposer,
+    steps: Vec<WriteStep>,
+}
+
+fn stored(counter: u64, is_intent: bool) -> HashedWrite {
+    write(key(0), counter, &[], b"value").with_flags(Flags { is_blind: false, is_intent }, &Pad(1))
+}
+
+fn shown(top: &HashedWrite, state: State, has_value: bool) -> Box<Shown> {
+    let body = has_value.then(|| Body::Value(top.write()));
+    Box::new(Shown { top: top.rank(), state, body, proof: None })
+}
+
+impl Rig {
+    fn new(goal: Goal) -> Self {
+        let (mut cx, mut steps) = (Doubter::default(), Vec::new());
+        let mut call = Proposer::new(&mut cx, key(0), goal, None, &mut steps);
+        call.prepared(&cx, ballot(50));
+        Self { cx, call, steps: Vec::new() }
+    }
+
+    fn tell(&mut self, member: usize, tell: Tell) {
+        self.call.hear(member, Bounds::default(), tell, &mut self.steps);
+        self.call.act(&mut self.cx, &mut self.steps);
+    }
+
+    fn verdict(&mut self, member: usize, verdict: Verdict, shown: Option<Box<Shown>>) {
+        let ballot = self.call.ballot();
+        self.tell(member, Tell::Verdict { ballot, verdict, tail: ballot, shown });
+    }
+
+    fn promise(&mut self, tops: [&HashedWrite; 3], has_value: bool) {
+        for (member, top) in tops.into_iter().enumerate() {
+            self.verdict(member, Verdict::Promised, Some(shown(top, State::Accepted, has_value)));
+        }
+    }
+
+    fn offer(&mut self) -> Option<Parent> {
+        self.steps
+            .drain(..)
+            .find_map(|step| if let WriteStep::Offer(it) = step { Some(it) } else { None })
+    }
+
+    fn write(&mut self) -> HashedWrite {
+        let draft =
+            Draft { ciphertext: b"new".to_vec().into(), discard: None, flags: Flags::default() };
+        self.call.write(&self.cx, draft, Purpose::Effect, &mut self.steps);
+        let Some(WriteStep::Propose(write)) = self.steps.pop() else { panic!() };
+        write
+    }
+
+    fn preempt(&mut self, next: u64) {
+        (0..3).for_each(|member| self.verdict(member, Verdict::Preempted, None));
+        assert!(self.steps.drain(..).any(|step| matches!(step, WriteStep::Prepare { .. })));
+        self.call.prepared(&self.cx, ballot(next));
+    }
+}
+
+#[test]
+fn a_promise_is_handed_back_until_the_write_is_signed() {
+    let (mut rig, old) = (Rig::new(Goal::Update), stored(5, false));
+    rig.promise([&old; 3], true);
+    assert!(rig.offer().unwrap().is_settled);
+    rig.verdict(0, Verdict::Recalled(Recall(7)), None);
+    let hand_back = WriteStep::Send(To::Member(0), Ask::HandBack(Recall(7)));
+    assert_eq!(std::mem::take(&mut rig.steps), [WriteStep::Withdraw, hand_back]);
+    rig.promise([&old; 3], true);
+    rig.offer().unwrap();
+    rig.write();
+    rig.verdict(0, Verdict::Recalled(Recall(8)), None);
+    rig.call.leave(&mut rig.steps);
+    assert_eq!(rig.steps, [WriteStep::Done(Outcome::Unknown, None)]);
+}
+
+#[test]
+fn a_parent_below_the_calls_own_write_settles_nothing() {
+    let (mut rig, old) = (Rig::new(Goal::Update), stored(5, false));
+    rig.promise([&old; 3], true);
+    rig.write();
+    rig.preempt(60);
+    rig.promise([&old; 3], true);
+    let parent = rig.offer().unwrap();
+    assert!(parent.is_decided && !parent.is_settled);
+    rig.write();
+    rig.preempt(80);
+    rig.promise([&write(key(0), 70, &[old.rank().fingerprint], b"rival"); 3], true);
+    assert!(rig.offer().unwrap().is_settled);
+    rig.call.leave(&mut rig.steps);
+    assert_eq!(rig.steps.pop(), Some(WriteStep::Done(Outcome::NotApplied, None)));
+}
+
+#[test]
+fn a_call_whose_write_has_a_child_repeats_that_for_its_certificate() {
+    let mut rig = Rig::new(Goal::Update);
+    rig.promise([&stored(5, false); 3], true);
+    let own = rig.write();
+    rig.preempt(80);
+    let child = write(key(0), 70, &[own.rank().fingerprint], b"rival");
+    rig.promise([&child; 3], true);
+    let Some(WriteStep::Propose(identity)) = rig.steps.pop() else { panic!() };
+    assert_eq!(identity.ciphertext(), child.ciphertext());
+    rig.call.chosen(identity.rank().fingerprint, 1, Vec::new(), &mut rig.steps);
+    let Some(WriteStep::Done(Outcome::Saved { attempt: 0, certificate }, _)) = rig.steps.pop()
+    else {
+        panic!()
+    };
+    assert_eq!(certificate.ancestors, [child.link().clone(), own.link().clone()]);
+}
+
+#[test]
+fn a_put_fetches_its_parent_only_if_that_is_an_intent() {
+    let mut rig = Rig::new(Goal::Overwrite);
+    rig.promise([&stored(5, false); 3], false);
+    assert_eq!(rig.offer().unwrap().write, None);
+    let (mut rig, intent) = (Rig::new(Goal::Overwrite), stored(5, true));
+    rig.promise([&intent; 3], false);
+    assert_eq!(rig.offer(), None);
+    rig.tell(0, Tell::Shown(rig.cx.round, shown(&intent, State::Accepted, true)));
+    assert_eq!(rig.offer().unwrap().write, Some(intent));
+}
+
+#[test]
+fn only_a_put_that_has_seen_no_intent_goes_on_without_a_parent() {
+    for (goal, is_intent, expected) in [
+        (Goal::Overwrite, false, true),
+        (Goal::Overwrite, true, false),
+        (Goal::Update, false, false),
+    ] {
+        let mut rig = Rig::new(goal);
+        rig.promise([&stored(5, false), &stored(6, false), &stored(7, is_intent)], true);
+        assert_eq!(rig.offer(), None);
+        rig.call.retry(&mut rig.cx, &mut rig.steps);
+        assert_eq!(rig.offer().is_some(), expected);
+        assert!(!expected || rig.write().header().trail.is_empty());
+    }
+}
+
+#[test]
+fn under_an_override_the_parent_is_the_highest_that_is_current() {
+    for is_overridden in [false, true] {
+        let (mut rig, old, new) = (Rig::new(Goal::Update), stored(5, false), stored(6, false));
+        rig.cx.is_overridden = is_overridden;
+        let (ballot, bounds) =
+            (rig.call.ballot(), Bounds { watermark: ballot(9), ..Bounds::default() });
+        for (member, top) in [&old, &old, &new, &new].into_iter().enumerate() {
+            let state = if *top == old { State::Final } else { State::Copied };
+            let (verdict, shown) = (Verdict::Promised, Some(shown(top, state, true)));
+            rig.call.hear(
+                member,
+                bounds,
+                Tell::Verdict { ballot, verdict, tail: Ballot::ZERO, shown },
+                &mut rig.steps,
+            );
+        }
+        rig.call.act(&mut rig.cx, &mut rig.steps);
+        assert_eq!(rig.offer().unwrap().write, Some(if is_overridden { new } else { old }));
+    }
+}
