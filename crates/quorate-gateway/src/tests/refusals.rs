@@ -1,6 +1,7 @@
 //! A refusal that Redis would not give must not pass for an answer.
 
 use super::{Fate, Gateway, request};
+use crate::limits::DEFAULT_TIMEOUT;
 
 const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
 
@@ -36,6 +37,7 @@ async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_fro
         let mut peer = gateway.connect();
         gateway.script([fate]);
         peer.send(request(&["EVAL", script, "1", "k", "1"])).await;
+        tokio::time::sleep(2 * DEFAULT_TIMEOUT).await;
         let reply = peer.replies().await;
         assert!(reply.starts_with(expected) && reply.is_empty() == expected.is_empty(), "{reply}");
         assert_eq!(gateway.started(), ["call"]);
