@@ -15,6 +15,7 @@ fn lacking(dev: &Dev, options: &str, words: &[&str]) -> Ran {
 }
 
 #[test]
+#[ignore = "needs strace; tests/run runs it"]
 fn a_backup_does_without_the_sync_of_a_directory_and_names_a_missing_lock() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v").ok();
@@ -35,6 +36,7 @@ fn a_backup_does_without_the_sync_of_a_directory_and_names_a_missing_lock() {
 }
 
 #[test]
+#[ignore = "needs strace; tests/run runs it"]
 fn a_replica_refuses_at_once_a_file_system_without_fallocate_and_keeps_its_store() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v").ok();
