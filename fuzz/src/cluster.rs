@@ -147,7 +147,6 @@ impl Cluster<'_> {
                 client::Output::Send(to, request) => self.send(WRITER, to, request),
                 client::Output::Done(_, result) => self.result = Some(result),
                 client::Output::Disconnect(_) | client::Output::NewMap(_) => {}
-                client::Output::InDoubt(..) => {}
             }
         }
     }
@@ -197,7 +196,7 @@ pub fn play(edited: Edited, (has_asides, edits): &(bool, Vec<Edit>)) {
         return assert!(!edits.is_empty(), "the cluster did not start");
     }
     let append = || Operation::Update(Box::new(|old| Some([old?, b"+"].concat())));
-    cluster.perform(Operation::Put(b"a".to_vec()));
+    cluster.perform(Operation::put(b"a".to_vec()));
     cluster.perform(append());
     cluster.run(SECOND);
     cluster.perform(append());

@@ -212,7 +212,6 @@ impl Driver {
                     self.endpoint.disconnect(node);
                 }
                 Output::NewMap(map) => new_map = Some(map),
-                Output::InDoubt(..) => {}
                 Output::Done(token, result) => {
                     let (completion, charge) = self.in_flight.remove(token as u32 as usize);
                     self.ended.push((completion, charge, result));

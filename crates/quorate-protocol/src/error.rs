@@ -164,7 +164,7 @@ impl Reason {
             Self::Protocol(cause) => match cause {
                 Cause::Deadline { .. } | Cause::Locked => ErrorKind::Timeout,
                 Cause::Unavailable { .. } => ErrorKind::Unavailable,
-                Cause::Overloaded | Cause::TooManyInDoubt { .. } => ErrorKind::Overloaded,
+                Cause::Overloaded => ErrorKind::Overloaded,
                 Cause::ClockSkew { .. } => ErrorKind::Clock,
                 Cause::Forgotten | Cause::Rotated => ErrorKind::Conflict,
                 Cause::NoRoom { .. } | Cause::Denied(Denial::DiskFull) => ErrorKind::NoRoom,

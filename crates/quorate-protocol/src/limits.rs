@@ -47,9 +47,6 @@ pub struct Limits {
     pub cold_bytes: usize,
     /// The bytes of a client's unfinished batches for one group. Each is queued once for every member.
     pub batch_bytes_in_flight: usize,
-    /// The bytes of a client's puts to one group whose outcome is unknown, past which it signs no
-    /// new put. Deletes have as much again.
-    pub in_doubt_bytes: usize,
     /// The bytes of one replica's replies that a client's unfinished rounds keep.
     pub retained_reply_bytes: usize,
 }
@@ -76,7 +73,6 @@ impl Default for Limits {
             cold_reads: 128,
             cold_bytes: 64 << 20,
             batch_bytes_in_flight: 8 << 20,
-            in_doubt_bytes: 16 << 20,
             retained_reply_bytes: 128 << 20,
         }
     }

@@ -114,7 +114,7 @@ pub struct FeedStatus {
 /// A replica's totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Counters {
-    /// Reads, probes and prepares answered.
+    /// Reads and prepares answered.
     pub lookups: u64,
     /// Records and proposals received from clients.
     pub writes: u64,

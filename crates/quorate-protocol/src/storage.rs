@@ -181,8 +181,8 @@ pub trait Storage {
 
     /// Appends [`Storage::is_surely_below`] of each key and height to `out`. It costs less than a
     /// call for each.
-    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
-        out.extend(probes.iter().map(|(key, height)| self.is_surely_below(key, *height)));
+    fn are_surely_below(&self, heights: &[(Key, Height)], out: &mut Vec<bool>) {
+        out.extend(heights.iter().map(|(key, height)| self.is_surely_below(key, *height)));
     }
 
     /// A hint that these keys are about to be looked up.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use lookup::{
-    Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, Prepares, Probe, follow_up, split_follow_up,
+    Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, Prepares, follow_up, split_follow_up,
 };
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
@@ -25,7 +25,7 @@ use crate::map::{Draft, Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Bid, Proposal};
 use crate::quota::{NamespaceUsage, Order};
-use crate::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Id, Key, Namespace, Record, Stamp, Version};
 use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
 use crate::status::Status;
 use crate::storage::Position;
@@ -67,9 +67,6 @@ pub enum Request {
     Learn(Fact),
     /// Asks what the replica holds. Answered by [`Reply::Holds`].
     Read { request: RequestId, id: Id, want: Want },
-    /// Asks whether its record is strictly lower than `height`. It is refused if there is no room for
-    /// a ciphertext of this `length` in that record's place.
-    Probe { request: RequestId, id: Id, height: Height, length: u32 },
     /// Stores records and accepts proposals.
     Write { request: RequestId, batch: Arc<Batch> },
     /// Stores a record that a read found. Answered by [`Reply::Holds`] once durable: with the
@@ -148,7 +145,6 @@ impl Request {
             | Self::Sync => None,
             Self::Read { request, .. }
             | Self::Lookup { request, .. }
-            | Self::Probe { request, .. }
             | Self::Write { request, .. }
             | Self::WriteBack { request, .. }
             | Self::Prepare { request, .. }
@@ -252,11 +248,6 @@ pub enum Reply {
     Holds {
         request: RequestId,
         answer: Answer,
-    },
-    /// `None` means "strictly lower". Otherwise it shows the signed header of its record.
-    Probed {
-        request: RequestId,
-        header: Option<Box<(Stamp, Proof)>>,
     },
     /// The batch is durable, and this is the vote for its records. Its proposals are accepted,
     /// except those listed by index with the higher ballot that was promised.
@@ -429,7 +420,6 @@ impl Reply {
             | Self::Rotation { .. } => None,
             Self::Holds { request, .. }
             | Self::Found { request, .. }
-            | Self::Probed { request, .. }
             | Self::Written { request, .. }
             | Self::Promised { request, .. }
             | Self::Outbid { request, .. }

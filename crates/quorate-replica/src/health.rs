@@ -169,7 +169,7 @@ impl Collector for Scrape {
             gauge(name, help, value)?;
         }
         for (name, help, value) in [
-            ("lookups", "Reads, probes and prepares answered.", counters.lookups),
+            ("lookups", "Reads and prepares answered.", counters.lookups),
             ("writes", "Records and proposals received from clients.", counters.writes),
             ("commits", "Commits made durable.", counters.commits),
             ("repaired", "Records fetched from peers.", counters.repaired),

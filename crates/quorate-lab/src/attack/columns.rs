@@ -1,9 +1,9 @@
 //! Lies in the answer to a lookup.
 //!
-//! Every attack on a single key's read or probe applies to a lookup too, one cell at a time. The
+//! Every attack on a single key's read applies to a lookup too, one cell at a time. The
 //! attacks here are on its shape.
 
-use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Stamp};
+use quorate_protocol::record::{Fingerprint, Key, Namespace, Stamp};
 use quorate_protocol::wire::{Answer, Cell, Found, Lookup, Reply, RequestId, Want};
 use rand::RngExt;
 
@@ -18,24 +18,15 @@ pub(crate) fn edit_cells(
     found: &mut Found,
     mut edit: impl FnMut(Question, &Reply) -> Option<Reply>,
 ) {
-    let key = |id: Id| Key { namespace, id };
     let mut honest = std::mem::take(&mut found.cells).into_iter().peekable();
-    for number in 0..lookup.len() {
+    for (number, &id) in lookup.reads.iter().enumerate() {
+        let key = Key { namespace, id };
         let cell = honest.next_if(|cell| usize::from(cell.0) == number).map(|cell| cell.1);
-        let question = match lookup.reads.get(number) {
-            Some(&id) if (values.0..values.1).contains(&(number as u16)) => {
-                Question::Read(key(id), Want::Value)
-            }
-            Some(&id) => Question::Read(key(id), Want::Fingerprint),
-            None => {
-                let probe = lookup.probes[number - lookup.reads.len()];
-                Question::Probe(key(probe.id), probe.height)
-            }
-        };
+        let has_value = (values.0..values.1).contains(&(number as u16));
+        let want = if has_value { Want::Value } else { Want::Fingerprint };
         let alone = found.alone(request, number, cell.clone());
-        let cell = match (alone.and_then(|alone| edit(question, &alone)), question) {
-            (Some(Reply::Probed { header, .. }), Question::Probe(..)) => header.map(Cell::Header),
-            (Some(Reply::Holds { answer, .. }), Question::Read(key, _)) => {
+        let cell = match alone.and_then(|alone| edit(Question::Read(key, want), &alone)) {
+            Some(Reply::Holds { answer, .. }) => {
                 let cell;
                 (found.fingerprints[number], cell) = split(&key, answer);
                 cell

@@ -333,7 +333,7 @@ impl<M: Machine> Liar<M> {
             session.misled_by = Some(attacks);
         }
         // An old record is convincing only after its writer's credential.
-        for writer in made_up.iter().flat_map(|reply| signers(session.namespace, reply)) {
+        for writer in made_up.iter().flat_map(signers) {
             if let Some(credential) = self.props.memory.writer(&writer)
                 && session.writers_shown.insert(writer)
             {
@@ -407,24 +407,16 @@ fn lie_in_cells(
     Some((teller?, Lie::Instead(Reply::Found { request, found })))
 }
 
-/// The writers whose signatures `reply` shows, in a session of this namespace.
-fn signers(namespace: Option<Namespace>, reply: &Reply) -> Vec<Holder> {
+/// The writers whose signatures `reply` shows.
+fn signers(reply: &Reply) -> Vec<Holder> {
     let holder = |key: &Key, signer| Holder { namespace: key.namespace, key: signer };
     let (answer, proposals) = match reply {
         Reply::Holds { answer, .. } => (answer, &[][..]),
         Reply::Promised { answer, proposals, .. } => (answer, &proposals[..]),
         Reply::Abandoned(proposals) => (&Answer::Absent, &proposals[..]),
-        Reply::Probed { header: Some(header), .. } => {
-            return Vec::from_iter(
-                namespace.map(|namespace| Holder { namespace, key: header.1.signer }),
-            );
-        }
         Reply::Found { found, .. } => {
             let signer = |(_, cell): &(u16, Cell)| match cell {
                 Cell::Record(record) => Some(record.writer()),
-                Cell::Header(header) => {
-                    Some(Holder { namespace: namespace?, key: header.1.signer })
-                }
                 _ => None,
             };
             return found.cells.iter().filter_map(signer).collect();

@@ -20,5 +20,4 @@ mod votes;
 pub use catalog::{AttackId, Lies};
 pub(crate) use columns::edit_cells;
 pub use liar::{Liar, Plot};
-pub(crate) use scene::Question;
 pub use script::{Clients, Script, ScriptError, Step};

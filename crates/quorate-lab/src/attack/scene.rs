@@ -3,7 +3,7 @@
 use quorate_protocol::crypto::{PublicKey, SecretKey, Signature, Signed};
 use quorate_protocol::incarnation::{Incarnation, Standing};
 use quorate_protocol::map::Map;
-use quorate_protocol::record::{Fingerprint, Hashed, Height, Key, Namespace};
+use quorate_protocol::record::{Fingerprint, Hashed, Key, Namespace};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope, Want};
 use rand::RngExt;
@@ -18,7 +18,6 @@ pub(super) const COSTLY_LIE_GAP: Micros = 20 * MILLISECOND;
 #[derive(Clone, Copy)]
 pub(crate) enum Question {
     Read(Key, Want),
-    Probe(Key, Height),
     WriteBack(Key, Fingerprint),
     Prepare(Key, Want),
     Pull { brief: bool },
@@ -32,7 +31,6 @@ impl Question {
         let key = |&id| Key { namespace, id };
         Some(match asked {
             Request::Read { request, id, want } => (*request, Self::Read(key(id), *want)),
-            Request::Probe { request, id, height, .. } => (*request, Self::Probe(key(id), *height)),
             Request::WriteBack { request, record } => {
                 (*request, Self::WriteBack(record.key, record.fingerprint()))
             }
@@ -58,10 +56,7 @@ impl Question {
 
     pub fn key(&self) -> Option<Key> {
         match *self {
-            Self::Read(key, _)
-            | Self::Probe(key, _)
-            | Self::WriteBack(key, _)
-            | Self::Prepare(key, _) => Some(key),
+            Self::Read(key, _) | Self::WriteBack(key, _) | Self::Prepare(key, _) => Some(key),
             _ => None,
         }
     }
@@ -72,7 +67,6 @@ pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
     match reply {
         Reply::Holds { request, .. }
         | Reply::Found { request, .. }
-        | Reply::Probed { request, .. }
         | Reply::Written { request, .. }
         | Reply::Promised { request, .. }
         | Reply::Outbid { request, .. }
@@ -139,11 +133,6 @@ impl Scene<'_> {
             }
             (Question::WriteBack(_, fingerprint), Reply::Holds { .. }) => {
                 Reply::Holds { request, answer: Answer::Fingerprint(fingerprint) }
-            }
-            (Question::Probe(_, height), Reply::Probed { .. }) => {
-                let shown = record.filter(|held| held.stamp.version.height() >= height);
-                let header = shown.map(|held| Box::new((held.stamp, held.record.proof.clone())));
-                Reply::Probed { request, header }
             }
             (Question::Prepare(_, want), Reply::Promised { .. }) => {
                 let answer = show(record, want);

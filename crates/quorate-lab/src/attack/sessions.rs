@@ -44,7 +44,7 @@ impl Attack for Mismatched {
         let request = scene.pick(&[asked, asked.wrapping_add(1), asked.wrapping_sub(1)]);
         Some(Lie::Before(match scene.pick(&[0, 1, 2, 3]) {
             0 => Reply::Done { request },
-            1 => Reply::Probed { request, header: None },
+            1 => Reply::Found { request, found: Box::default() },
             2 => Reply::Holds { request, answer: Answer::Absent },
             _ => Reply::Fetched { request, records: Vec::new(), covered: u32::MAX },
         }))

@@ -15,7 +15,6 @@ impl Attack for BadSignatures {
         let mut reply = honest.clone();
         match &mut reply {
             Reply::Written { signature, .. } => spoil(signature),
-            Reply::Probed { header: Some(header), .. } => spoil(&mut header.1.signature),
             Reply::Holds { answer: Answer::Record(record), .. }
             | Reply::Promised { answer: Answer::Record(record), .. } => {
                 spoil(&mut record.proof.signature)

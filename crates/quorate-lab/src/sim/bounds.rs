@@ -44,7 +44,6 @@ pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
         namespace_prepares: draw(usual.namespace_prepares, [1, 3]),
         idle_promises: draw(usual.idle_promises, [0, 2]),
         batch_bytes_in_flight: draw(usual.batch_bytes_in_flight, [1, PROPOSAL]),
-        in_doubt_bytes: draw(usual.in_doubt_bytes, [1, PROPOSAL]),
         retained_reply_bytes: draw(usual.retained_reply_bytes, [1, PROPOSAL]),
         total_proposal_bytes: draw(usual.total_proposal_bytes, [256 * PROPOSAL, 1024 * PROPOSAL]),
         quota_overdraft_bytes: draw(usual.quota_overdraft_bytes as usize, [0, 2 * PROPOSAL]) as u64,

@@ -316,14 +316,15 @@ fn save_on_a_and_b(world: &mut World) {
     world.perform(0, Put, 1, &[A, B, L]);
 }
 
-/// Of the three members that a put probes, only A shows the record of a writer with a faster clock.
+/// Of the three members that a put asks, only A shows the record of a writer with a faster clock.
 fn put_with_a_slow_clock(world: &mut World) {
     world.turn_liar(L, "amnesiac");
-    // A writer's first probe is deferred, and so is not settled by its lookup.
     world.perform(1, Put, 0, ALL);
     world.process(Host::User(0)).skew = 100 * SECOND as i64;
     save_on_a_and_b(world);
     world.perform(1, Put, 1, &[A, C, L]);
+    // The client's clock must cover the last two seconds of A's promise.
+    world.run_for(3 * SECOND);
     world.expect(world.users[1].is_idle(), "the put did not end");
     world.perform(2, Get, 1, ALL);
 }

@@ -56,6 +56,7 @@ pub enum Task {
     Abandon,
     /// A random fault strikes.
     Strike,
+    OldPut,
     Rewire,
     /// This server, which runs on an empty directory, restarts on its real disk.
     Mount(usize),

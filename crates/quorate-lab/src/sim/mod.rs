@@ -16,6 +16,7 @@ mod liars;
 mod lister;
 mod nemesis;
 mod network;
+mod old_puts;
 mod operator;
 mod oracle;
 mod orphans;

@@ -263,7 +263,6 @@ impl World {
                 }
                 return;
             }
-            Reply::Probed { header: Some(_), .. } => "reply: probe shown a header",
             Reply::Written { outbid, .. } if !outbid.is_empty() => {
                 outbid.iter().for_each(|(_, promised)| self.oracle.leads.note_promise(*promised));
                 "reply: accept outbid"
@@ -344,11 +343,12 @@ impl World {
         let map = self.operator.maps.iter().find(|map| map.epoch() == certificate.epoch);
         let verdict = certificate.verify(map.unwrap_or(self.operator.map()));
         let stored = self.oracle.stored.get(&(key, certificate.stamp.version));
-        // Puts that are sent together share the certificate of the one that wins.
         let covers = |(stamp, values): &(Stamp, Lineage)| {
-            let Action::Update { wrote: Some(value), .. } = action else { return true };
-            // A put that a rotation caught may ride with updates, and overwrite them.
-            *stamp == certificate.stamp && (values.contains(&value) || self.rotator.is_some())
+            let Some(value) = written(action) else { return true };
+            // A chosen write that a rotation caught is covered by a thief's higher record.
+            let is_covered =
+                self.rotator.is_some() && values.first().is_some_and(unknown::is_blind);
+            *stamp == certificate.stamp && (values.contains(&value) || is_covered)
         };
         if verdict.is_err() || certificate.key != key || !stored.is_some_and(covers) {
             self.oracle.fail(Check::Certified, format!("{action:?}: {verdict:?}, {stored:?}"));

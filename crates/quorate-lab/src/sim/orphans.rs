@@ -1,7 +1,7 @@
 //! Damage that takes the only copy of a writer's credential, and leaves its record.
 //!
 //! The simulator's clients put their credentials on 2f+1 disks before they sign, so no merge fails to
-//! bring one back. A store of 0.1.0, or a writer that skips its probes, gives no such assurance.
+//! bring one back. A store of 0.1.0, or a writer that skips its prepares, gives no such assurance.
 
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::Role;

@@ -72,6 +72,7 @@ impl World {
         }
         for (task, count) in [
             (Task::Strike, self.plan.strikes),
+            (Task::OldPut, self.env.one_of([0, 0, 1, 4])),
             (Task::Start(Host::Operator), self.plan.map_changes),
             (Task::Rotate, self.rotator.is_some().into()),
         ] {
@@ -172,12 +173,6 @@ impl World {
         });
         self.demand("rotations end", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
         self.demand("operations end", Self::is_idle);
-        self.demand("unknown puts are finished", |world| {
-            let is_lost = |user: &User| {
-                !user.client.as_ref().is_some_and(|client| world.leads_to_the_cluster(client.map()))
-            };
-            world.users.iter().all(|user| user.in_doubt.is_empty() || is_lost(user))
-        });
         self.demand("replicas converge", Self::has_converged);
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.
         let lull = if self.env.chance(0.05) { 12 * SECOND } else { 0 };

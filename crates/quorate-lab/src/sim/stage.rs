@@ -89,10 +89,9 @@ impl World {
         self.expect(self.batches_signed(user) >= batches, "the write did not get that far");
     }
 
-    /// Takes a put as far as its signed record, which no server has yet. The number of rounds varies,
-    /// since a writer's first probe is deferred until its credential is on disk.
+    /// Takes a put as far as its signed record, which is chosen and which no server has yet.
     pub fn sign_put(&mut self, user: usize, key: usize) {
-        let batches = self.batches_signed(user) + 1;
+        let batches = self.batches_signed(user) + 2;
         self.begin(user, Kind::Put, key);
         self.exchange_until_signed(user, batches, &self.all_servers());
     }

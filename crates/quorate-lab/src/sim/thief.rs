@@ -19,7 +19,7 @@ use quorate_protocol::wire::{Answer, Lookup, Reply, Request, RequestId, Scope};
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 
-use crate::attack::{Question, edit_cells};
+use crate::attack::edit_cells;
 
 /// What the thief has signed.
 #[derive(Default)]
@@ -93,13 +93,7 @@ impl Accomplice {
             edit_cells(whose, (lookup, *values), found, |question, _| {
                 let forged = forgeries.get(&question.key()?.id);
                 let (record, request) = (forged.filter(|_| self.rng.random_bool(self.zeal.0))?, 0);
-                Some(match question {
-                    Question::Probe(..) => {
-                        let header = Some(Box::new((record.stamp(), record.proof.clone())));
-                        Reply::Probed { request, header }
-                    }
-                    _ => Reply::Holds { request, answer: Answer::Record(Box::new(record.clone())) },
-                })
+                Some(Reply::Holds { request, answer: Answer::Record(Box::new(record.clone())) })
             });
             return true;
         }
@@ -116,10 +110,6 @@ impl Accomplice {
             },
             (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }, Some(record), _) => {
                 *answer = Answer::Record(Box::new(record.clone()));
-                return true;
-            }
-            (Reply::Probed { header, .. }, Some(record), _) => {
-                *header = Some(Box::new((record.stamp(), record.proof.clone())));
                 return true;
             }
             (Reply::Page { page, .. }, _, Some(Asked::Pull { brief })) if self.zeal.1 > 0.0 => {
@@ -152,7 +142,7 @@ impl Machine for Accomplice {
             }
             Event::Request(session, request) => {
                 let asked = match request {
-                    Request::Read { id, .. } | Request::Probe { id, .. } => Some(Asked::About(*id)),
+                    Request::Read { id, .. } => Some(Asked::About(*id)),
                     Request::Lookup { lookup, values, .. } => {
                         Some(Asked::Lookup(lookup.clone(), *values))
                     }

@@ -1,6 +1,6 @@
 //! Drives a client, gives it work, and records what it was asked and what it answered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
@@ -62,8 +62,6 @@ pub struct User {
     running: BTreeMap<Token, Running>,
     /// By an honest replica, since its last operation began.
     pub was_told_forgotten: bool,
-    /// The keys of the puts that it has yet to finish.
-    pub in_doubt: BTreeSet<Id>,
 }
 
 impl User {
@@ -85,6 +83,14 @@ impl User {
     pub fn oldest_running(&self) -> u64 {
         self.running.keys().next().copied().unwrap_or(u64::MAX)
     }
+}
+
+/// It keeps the lineage that it replaces, so that the checks can tell which writes took effect.
+fn put(id: Id, value: Value) -> Operation {
+    let write = move |current: Option<&[u8]>| {
+        Some(plaintext(id, &[current.map(lineage).unwrap_or_default(), vec![value]].concat()))
+    };
+    Operation::Overwrite(plaintext(id, &[value]).len(), Box::new(write))
 }
 
 /// A slow one has no answer at its first call.
@@ -137,7 +143,6 @@ impl World {
             executor: None,
             running: BTreeMap::new(),
             was_told_forgotten: false,
-            in_doubt: BTreeSet::new(),
         });
         self.start_user(index);
     }
@@ -173,8 +178,6 @@ impl World {
             self.end_scan_call(running.entry.start, None);
             self.record(running, Outcome::Pending);
         }
-        self.oracle.unknowns.client_died(index as u32);
-        self.users[index].in_doubt.clear();
         self.users[index].executor = None;
         self.bank.close(&self.env, index);
         let Some(client) = self.users[index].client.take() else { return };
@@ -235,7 +238,7 @@ impl World {
                 self.oracle.settling.insert(self.keys[key]);
                 (Operation::Settle(plaintext(id, &[])), Action::Get { found: None })
             }
-            Kind::Put => (Operation::Put(plaintext(id, &[value])), Action::Put { value }),
+            Kind::Put => (put(id, value + 1), Action::Put { value: value + 1 }),
             Kind::Update | Kind::Swap
                 if let Some((version, values)) =
                     self.oracle.versions.latest(id).filter(|_| varies && token % 3 == 0) =>
@@ -334,7 +337,6 @@ impl World {
                 }
                 Output::Done(token, result) => self.finish(index, token, result),
                 Output::NewMap(_) => self.env.count("client: learned a map"),
-                Output::InDoubt(id, is_in_doubt) => self.note_doubt(index, id, is_in_doubt),
             }
         }
         for certificate in certificates {
@@ -342,15 +344,6 @@ impl World {
         }
         self.maybe_audit(index);
         self.bury_abandoners();
-    }
-
-    fn note_doubt(&mut self, index: usize, id: Id, is_in_doubt: bool) {
-        let ids = &mut self.users[index].in_doubt;
-        if is_in_doubt {
-            ids.insert(id);
-        } else if ids.remove(&id) {
-            self.env.count("client: finished a put in doubt");
-        }
     }
 
     fn finish(&mut self, index: usize, token: Token, result: Result<Success, Failure>) {
@@ -400,7 +393,7 @@ impl World {
         let (read, name) = match action {
             Action::Get { found } => (found, "operation: read"),
             Action::Update { read, .. } => (read, "operation: update"),
-            _ => (None, "operation: put"),
+            _ => (found, "operation: put"),
         };
         self.env.count(name);
         let is_certified = success.certificate.is_some() && kind != Kind::Settle;
@@ -439,7 +432,6 @@ impl World {
         let outcome = match failure.cause {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",
-            Cause::TooManyInDoubt { .. } => "failure: too many puts in doubt",
             Cause::NoRoom { .. } => "failure: no room",
             Cause::Denied(Denial::DiskFull) if self.nemesis.has_filled_disks => "failure: no room",
             Cause::Forgotten => "failure: forgotten",

@@ -8,7 +8,7 @@ use quorate_protocol::record::{Id, Key, Version};
 
 use crate::history::Value;
 
-/// A value: the number of a put, then that of each update which has followed it. No number is
+/// A value: the number of each write that has led to it, in order. No number is
 /// used twice, so the last one stands for the whole.
 pub type Lineage = Vec<Value>;
 

@@ -195,6 +195,7 @@ impl World {
             Task::Abandon => self.abandon_a_burst(),
             Task::Rotate => self.rotate(),
             Task::Tenant => self.tenant_calls(),
+            Task::OldPut => self.surface_old_put(),
             Task::Strike => self.strike_anywhere(),
             Task::Rewire => self.rewire(),
             Task::Relist => self.relist(),

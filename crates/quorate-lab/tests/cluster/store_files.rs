@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate_client::Client;
 use quorate_lab::chaos::disks;
 use quorate_protocol::storage::Commit;
 use quorate_store::Options;
@@ -18,13 +17,6 @@ fn file(dir: &Path, prefix: &str) -> PathBuf {
 
 fn first_segment(dir: &Path) -> PathBuf {
     file(dir, "0000000000-")
-}
-
-/// Two calls fill a segment. The log holds each value twice, as a proposal and as a record.
-fn fill(client: &Client, part: u8) {
-    for number in 0..3 {
-        client.put(format!("filler:{part}:{number}"), vec![0; 1 << 19]).wait().unwrap();
-    }
 }
 
 /// Seals the first segment of a stopped store, and gives it a summary.
@@ -45,16 +37,15 @@ fn a_peers_segment_never_helps_to_hide_a_write() {
         let [victim, ignorant, witness] = cluster.honest_nodes().try_into().unwrap();
         cluster.kill(&[&witness.name]).unwrap();
         put_all(&cluster.client(), 0..8, 0);
-        fill(&cluster.client(), 0);
         cluster.kill(&[&ignorant.name]).unwrap();
         cluster.revive(&witness.name).unwrap();
         put_all(&cluster.client(), 0..8, 1);
-        fill(&cluster.client(), 1);
         cluster.kill(&[&victim.name, &witness.name]).unwrap();
 
         let [copy, aside] = ["copy", "aside"].map(|name| cluster.dir.path().join(name));
         disks::mirror(&ignorant.data_dir, &copy).unwrap();
         seal(&copy);
+        seal(&victim.data_dir);
         let (own, source) = (first_segment(&victim.data_dir), first_segment(&copy));
         let stray = victim.data_dir.join(source.file_name().unwrap());
         fs::copy(source, &stray).unwrap();

@@ -10,7 +10,7 @@ use crate::crypto::SecretKey;
 use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
 use crate::offence::Offence;
-use crate::record::{Id, Key, Version};
+use crate::record::{Key, Version};
 pub use crate::rules::clock::{CLOCK_TOLERANCE, Times};
 use crate::time::{MILLISECOND, Micros, Now};
 use crate::wire::{Denial, Refusal, Reply, Request};
@@ -50,11 +50,6 @@ pub type PollFn = Box<dyn FnMut(Option<&[u8]>) -> Poll<Option<Vec<u8>>> + Send>;
 pub enum Operation {
     /// Read the plaintext.
     Get,
-    /// Write this plaintext.
-    Put(Vec<u8>),
-    /// Write this plaintext, which stands for an absent key. It goes on while puts are refused for
-    /// [`Cause::TooManyInDoubt`].
-    Delete(Vec<u8>),
     /// Read, and write directly after the value read, at most once.
     Update(UpdateFn),
     /// An update whose result does not depend on the value before it. So it also replaces a record
@@ -117,12 +112,11 @@ pub type Token = u64;
 /// How an operation succeeded.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Success {
-    /// What a get read, or what an update's function was last given. `None` for an absent key, and
-    /// for a put.
+    /// What a get read, or what an update's function was last given. `None` for an absent key.
     pub found: Option<Vec<u8>>,
     /// The version of that, which no other value of the key ever has. An absent key's names the
-    /// generation, since a rotation may drop the delete of a value that came meanwhile. `None` for a
-    /// put, and for an update that was applied on another's result before that was saved.
+    /// generation, since a rotation may drop the delete of a value that came meanwhile. `None` for
+    /// an update that was applied on another's result before that was saved.
     pub version: Option<Version>,
     /// The result of [`Operation::Clock`].
     pub times: Option<Box<Times>>,
@@ -171,8 +165,6 @@ pub enum Cause {
     ReadOnly,
     #[error("too many operations are in flight")]
     Overloaded,
-    #[error("too many of this client's earlier puts to group {group} have yet to be saved")]
-    TooManyInDoubt { group: GroupId },
     #[error("the replicas no longer remember which proposal was chosen")]
     Forgotten,
     #[error("the record is under key generation {0}, and this client's keys do not open it")]
@@ -229,7 +221,7 @@ pub struct Config {
     pub credential: Credential,
     /// The key that the credential names.
     pub key: SecretKey,
-    /// Seeds tags, ballots and batch verification. It must be secret and never reused.
+    /// Seeds ballots and batch verification. It must be secret and never reused.
     pub seed: [u8; 32],
     /// Choices that affect speed only.
     pub tuning: Tuning,
@@ -288,9 +280,6 @@ pub enum Output {
     Done(Token, Result<Success, Failure>),
     /// It has moved to a newer map.
     NewMap(Map),
-    /// Whether it now has a put of this key whose outcome is unknown, and which it will finish. This
-    /// comes before the put's [`Output::Done`].
-    InDoubt(Id, bool),
 }
 
 /// What a client thinks of a replica.

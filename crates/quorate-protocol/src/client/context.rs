@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use super::jobs::{Completion, JobId, Jobs};
 use super::links::{Group, Link, Links};
 use super::ops::ballots::Ballots;
-use super::ops::in_doubt::InDoubt;
 use super::ops::lookup::Leaver;
 use super::ops::outbox::Outbox;
 use super::policy::dispatch::{Queue, Waiting, Work};
@@ -43,9 +42,6 @@ pub(crate) struct Context<C> {
     pub(crate) alarms: VecDeque<(Micros, Id)>,
     /// Gets that can't end until their keys are carried over.
     pub(crate) uncarried: Vec<(JobId, Id)>,
-    /// Puts that a rotation left behind for good, with their plaintexts. They begin again.
-    pub(crate) lost_puts: Vec<(JobId, Id, Vec<u8>)>,
-    pub(crate) in_doubt: InDoubt,
     pub(crate) links: Links,
     pub(crate) jobs: Jobs,
     pub(crate) outbox: Outbox,

@@ -1,11 +1,8 @@
 //! Who waits for each round, and until when.
 
-use std::sync::Arc;
-
-use super::ops::in_doubt::Put;
 use super::ops::prepare::{Preemption, Prepared};
 use super::{Cause, Failure, Output, Success, Token};
-use crate::batch::{Batch, Hint};
+use crate::batch::Hint;
 use crate::certificate::Certificate;
 use crate::crypto::Digest;
 use crate::map::{GroupId, NodeId};
@@ -34,11 +31,6 @@ pub(crate) enum Job {
         patience: Patience,
         /// Whether something has been signed that could make it take effect.
         may_apply: bool,
-        is_delete: bool,
-        /// A put's batch and its index there, once that is signed.
-        signed: Option<(Arc<Batch>, usize)>,
-        /// The group in whose limits a put has a place.
-        place: Option<GroupId>,
         /// The bytes that a write adds to a group's load, once it has begun.
         load: Option<(GroupId, usize)>,
     },
@@ -54,8 +46,6 @@ pub(crate) enum Job {
         /// Present if its item may go only to links whose era is no later.
         last_era: Option<u64>,
     },
-    /// A batch of this group's [puts in doubt](super::ops::in_doubt).
-    Resend(GroupId),
 }
 
 /// How a round ended.
@@ -84,11 +74,7 @@ pub(crate) struct Jobs {
     pub(crate) adoption_completions: Vec<(NodeId, Id, Completion)>,
     /// Keys whose updates are advancing in a line.
     pub(crate) advancing: Vec<Id>,
-    /// Signed puts that have ended with an unknown outcome.
-    pub(crate) failed_puts: Vec<Put>,
-    /// Ended resends, and whether each was saved.
-    pub(crate) resent: Vec<(GroupId, bool)>,
-    /// The places of puts that have ended.
+    /// The places of the keys whose updates have ended.
     pub(crate) released: Vec<GroupId>,
     /// The loads of writes that have ended.
     pub(crate) unloaded: Vec<(GroupId, usize)>,
@@ -97,8 +83,7 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub(crate) fn new() -> Self {
-        let (completions, adoption_completions, advancing, failed_puts, resent, done) =
-            Default::default();
+        let (completions, adoption_completions, advancing, done) = Default::default();
         Self {
             open: SerialTable::default(),
             last: 0,
@@ -107,8 +92,6 @@ impl Jobs {
             completions,
             adoption_completions,
             advancing,
-            failed_puts,
-            resent,
             released: Vec::new(),
             unloaded: Vec::new(),
             done,
@@ -187,20 +170,11 @@ impl Jobs {
 
     fn close(&mut self, job: JobId) -> Option<Job> {
         let closed = self.open.remove(&job);
-        if let Some(Job::Operation { place, load, .. }) = closed {
+        if let Some(Job::Operation { load, .. }) = closed {
             self.unloaded.extend(load);
             self.operations -= 1;
-            self.released.extend(place);
         }
         closed
-    }
-
-    /// Has a put keep its place in a group's limits until it ends.
-    pub(crate) fn hold_place(&mut self, job: JobId, group: GroupId) {
-        match self.open.get_mut(&job) {
-            Some(Job::Operation { place, .. }) => *place = Some(group),
-            _ => self.released.push(group),
-        }
     }
 
     /// Has a write's bytes count against a group until it ends.
@@ -217,24 +191,8 @@ impl Jobs {
 
     /// Records whether an operation may take effect.
     pub(crate) fn set_may_apply(&mut self, job: JobId, may: bool) {
-        if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
+        if let Some(Job::Operation { may_apply, .. }) = self.open.get_mut(&job) {
             *may_apply = may;
-            signed.take_if(|_| !may);
-        }
-    }
-
-    /// Notes that the job's item is signed, at `index` of `batch`. Only puts wait for their own items.
-    pub(crate) fn sign(&mut self, job: JobId, batch: &Arc<Batch>, index: usize) {
-        if let Some(Job::Operation { may_apply, signed, .. }) = self.open.get_mut(&job) {
-            (*may_apply, *signed) = (true, Some((batch.clone(), index)));
-        }
-    }
-
-    /// For the job of an item: whether it is a delete, if it is a put that has never been signed.
-    pub(crate) fn unsigned_put(&self, job: JobId) -> Option<bool> {
-        match self.open.get(&job)? {
-            Job::Operation { signed: None, is_delete, .. } => Some(*is_delete),
-            _ => None,
         }
     }
 
@@ -253,15 +211,7 @@ impl Jobs {
 
     pub(crate) fn report(&mut self, job: JobId, completion: Completion) {
         let (token, outcome_unknown) = match self.close(job) {
-            Some(Job::Operation { token, may_apply, is_delete, signed, .. }) => {
-                if let (Completion::Failed(_), Some((batch, index))) = (&completion, signed) {
-                    self.failed_puts.push(Put { item: batch.items[index].clone(), is_delete });
-                }
-                (token, may_apply)
-            }
-            Some(Job::Resend(group)) => {
-                return self.resent.push((group, matches!(completion, Completion::Saved(_))));
-            }
+            Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
             Some(Job::Step { id, reserve: Some(Reserve { member, .. }), .. }) => {
                 return self.adoption_completions.push((member, id, completion));
             }
@@ -272,11 +222,8 @@ impl Jobs {
             Completion::Read(found, version) => {
                 Ok(Success { found, version: Some(version), ..Success::default() })
             }
-            Completion::Saved(certificate) => {
-                Ok(Success { certificate: Some(certificate), ..Success::default() })
-            }
             Completion::Failed(cause) => Err(Failure { outcome_unknown, cause }),
-            _ => unreachable!("only steps run Paxos"),
+            _ => unreachable!("only steps write"),
         };
         self.done.push(Output::Done(token, result));
     }

@@ -2,7 +2,7 @@
 //!
 //! | Part | Its job |
 //! |---|---|
-//! | `ops` | The rounds of gets, puts and updates, which apply the crate's `rules` |
+//! | `ops` | The rounds of gets and updates, which apply the crate's `rules` |
 //! | `policy` | Flow control, and the choice of replicas |
 //! | `links` | Sessions, and whose answers count |
 //! | `jobs`, `context` | Who waits for each round, and what all rounds share |
@@ -21,7 +21,6 @@ use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 pub use api::*;
-pub use ops::in_doubt::Put;
 
 use crate::batch::Item;
 use crate::credential::Role;
@@ -37,7 +36,6 @@ use jobs::{Completion, Job, JobId, Jobs, Patience};
 use links::{Links, Session};
 use ops::adoption::Adoptions;
 use ops::ballots::Ballots;
-use ops::in_doubt::InDoubt;
 use ops::lookup::{Leaver, LeavingKey, Lookup, Readers};
 use ops::prepare::Prepare;
 use ops::proposer::{Attempt, turn};
@@ -104,8 +102,6 @@ impl<C: Cipher> Client<C> {
             disks: Default::default(),
             alarms: Default::default(),
             uncarried: Vec::new(),
-            lost_puts: Vec::new(),
-            in_doubt: InDoubt::new(seed),
             links: Links::new(map),
             jobs: Jobs::new(),
             outbox: ops::outbox::Outbox::default(),
@@ -164,25 +160,16 @@ impl<C: Cipher> Client<C> {
             matches!(operation, Operation::Settle(_)) || self.cx.credential.is_for_register();
         let growth = if is_exempt { Growth::Create } else { growth };
         let size = if let Operation::Overwrite(size, _) = operation { size } else { 0 };
-        let is_delete = matches!(operation, Operation::Delete(_));
-        let (may_apply, signed) = (false, None);
         let job = self.cx.jobs.open(Job::Operation {
             token,
             id,
             deadline,
             patience,
-            may_apply,
-            is_delete,
-            signed,
-            place: None,
+            may_apply: false,
             load: None,
         });
         let may_write = self.cx.credential.grant.body.role == Role::Writer;
         let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
-        let begin = |client: &mut Self, work| match is_admitted {
-            true => client.repeat(job, id, work),
-            false => client.enqueue(waiting(work)),
-        };
         let function = match operation {
             _ if !is_admitted && self.is_crowded(&id) => {
                 return self.cx.jobs.report(job, Completion::Failed(Cause::Overloaded));
@@ -200,12 +187,10 @@ impl<C: Cipher> Client<C> {
                 };
             }
             Operation::Admitted(_) | Operation::Overdraw(..) => unreachable!("it is bare"),
-            Operation::Get => return begin(self, Work::Get),
+            Operation::Get if is_admitted => return self.repeat_get(job, id),
+            Operation::Get => return self.enqueue(waiting(Work::Get)),
             _ if !may_write => {
                 return self.cx.jobs.report(job, Completion::Failed(Cause::ReadOnly));
-            }
-            Operation::Put(plaintext) | Operation::Delete(plaintext) => {
-                return begin(self, Work::Put(plaintext));
             }
             Operation::Update(function) => Function::Call(function),
             Operation::Overwrite(_, function) => Function::Overwrite(function),
@@ -294,10 +279,7 @@ impl<C: Cipher> Client<C> {
         }
         self.ask_for_clocks();
         self.run_adoptions();
-        self.cx.keep_failed_puts();
-        self.resend_puts();
         self.dispatch();
-        self.cx.keep_failed_puts();
         outputs.append(&mut self.cx.links.outputs);
         outputs.append(&mut self.cx.jobs.done);
     }
@@ -312,8 +294,7 @@ impl<C: Cipher> Client<C> {
 
     /// When to poll if nothing else happens, on the steady clock.
     pub fn next_wake(&self) -> Option<Micros> {
-        let outbox = self.next_departure.min(self.cx.in_doubt.next_wake());
-        let outbox = outbox.min(self.adoptions.next_wake());
+        let outbox = self.next_departure.min(self.adoptions.next_wake());
         let timers = self.next_timeout.min(self.cx.jobs.next_deadline);
         let timers = self.cx.alarms.front().map_or(timers, |(due, _)| timers.min(*due));
         let is_busy = self.cx.jobs.count() > 0 || !self.tasks.is_empty();
@@ -365,9 +346,10 @@ impl<C: Cipher> Client<C> {
         queue.push(waiting);
     }
 
-    /// Puts an operation that has begun in the next lookup.
-    fn repeat(&mut self, job: JobId, id: Id, work: Work) {
-        let waiting = Waiting { job, id, since: self.cx.now.steady, deadline: Micros::MAX, work };
+    /// Puts a get that has begun in the next lookup.
+    fn repeat_get(&mut self, job: JobId, id: Id) {
+        let (since, deadline) = (self.cx.now.steady, Micros::MAX);
+        let waiting = Waiting { job, id, since, deadline, work: Work::Get };
         self.cx.queue(self.cx.group_of(&id)).repeats.push_back(waiting);
     }
 
@@ -381,7 +363,6 @@ impl<C: Cipher> Client<C> {
     fn go_on_alone(&mut self, Leaver { key, replies }: Leaver) {
         let id = match &key {
             LeavingKey::Read(id, ..) => *id,
-            LeavingKey::Probe(probe) => probe.key.id,
             LeavingKey::Prepare(attempt) => attempt.request.id,
         };
         self.last_request += 1;
@@ -393,7 +374,6 @@ impl<C: Cipher> Client<C> {
                 source.into_iter().for_each(|place| read.was_source(place));
                 Phase::Read(Box::new(read))
             }
-            LeavingKey::Probe(probe) => Phase::Probe(Box::new(probe)),
             LeavingKey::Prepare(Attempt { job, request, back_off }) => {
                 Phase::Prepare(Box::new(Prepare::new(&self.cx, job, request, back_off)))
             }
@@ -437,7 +417,7 @@ impl<C: Cipher> Client<C> {
         if !reads.is_empty() {
             let prepares = Some(Prepares { ballot, turn: turn(&mut self.cx, group, 0) });
             self.start(group, |cx, round| {
-                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, Vec::new(), prepares)))
+                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, prepares)))
             });
         }
     }
@@ -618,9 +598,6 @@ impl<C: Cipher> Client<C> {
             while let Some((job, id)) = self.cx.uncarried.pop() {
                 self.updates_of(id).push(job, (Function::Read, Growth::None));
             }
-            while let Some((job, id, plaintext)) = self.cx.lost_puts.pop() {
-                self.repeat(job, id, Work::Put(plaintext));
-            }
             // News comes first: a step that has ended must not be taken for one that is under way.
             let (id, completion) = match self.cx.jobs.completions.pop() {
                 Some((id, completion)) => (id, Some(completion)),
@@ -643,7 +620,7 @@ impl<C: Cipher> Client<C> {
         match next {
             Next::Wait => {}
             Next::Prepare(attempt) => self.start_prepare(attempt),
-            Next::Read(job) => self.repeat(job, id, Work::Get),
+            Next::Read(job) => self.repeat_get(job, id),
             Next::Readmit | Next::Idle => self.end_updates(id),
         }
     }
@@ -676,7 +653,6 @@ impl<C: Cipher> Client<C> {
 
     /// Asks every question again under a new id, so that no earlier answer counts.
     fn restart_rounds(&mut self) {
-        self.cx.regroup_doubts();
         let mut items = self.cx.outbox.drain();
         let mut waiting = Vec::new();
         for queue in self.cx.queues.values_mut() {
@@ -694,10 +670,7 @@ impl<C: Cipher> Client<C> {
                     for key in lookup.into_keys() {
                         match key {
                             LeavingKey::Read(id, readers, _) => {
-                                readers.into_iter().for_each(|job| self.repeat(job, id, Work::Get))
-                            }
-                            LeavingKey::Probe(probe) => {
-                                self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext))
+                                readers.into_iter().for_each(|job| self.repeat_get(job, id))
                             }
                             LeavingKey::Prepare(attempt) if !self.cx.jobs.is_open(attempt.job) => {}
                             LeavingKey::Prepare(attempt) => self.start_prepare(attempt),
@@ -706,10 +679,7 @@ impl<C: Cipher> Client<C> {
                 }
                 Phase::Read(read) => {
                     let id = read.responses.key.id;
-                    read.jobs.into_iter().for_each(|job| self.repeat(job, id, Work::Get));
-                }
-                Phase::Probe(probe) => {
-                    self.repeat(probe.job, probe.key.id, Work::Put(probe.plaintext));
+                    read.jobs.into_iter().for_each(|job| self.repeat_get(job, id));
                 }
                 Phase::Prepare(prepare) if !self.cx.jobs.is_open(prepare.job) => {}
                 Phase::Prepare(prepare) => {
@@ -720,7 +690,10 @@ impl<C: Cipher> Client<C> {
                 Phase::Clock(clock) => self.clock_jobs.extend(clock.jobs),
             }
         }
-        items.retain(|(job, _)| self.cx.jobs.is_open(*job));
-        items.into_iter().for_each(|(job, item)| self.repost(job, item));
+        for (job, item) in items {
+            if self.cx.jobs.is_open(job) && !self.cx.generations.is_old(&item.version) {
+                self.cx.post(job, item);
+            }
+        }
     }
 }

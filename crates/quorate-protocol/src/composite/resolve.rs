@@ -2,7 +2,6 @@
 //!
 //! A plain record stands for its content, and its operation ends at once. An operation that finds an
 //! intent or a deadline goes on here, and ends with a plaintext that has no intent and has not expired.
-//! So does a delete that a full namespace has refused, in case the record is one of release 0.1.0.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -67,7 +66,6 @@ enum Rest {
     Settle,
     Update(Update),
     Overwrite(Update),
-    Delete(Vec<u8>),
 }
 
 impl Sequel {
@@ -90,7 +88,6 @@ impl Sequel {
             }
             Operation::Get => (Rest::Get, deadline),
             Operation::Settle(_) => (Rest::Settle, latest),
-            Operation::Delete(plaintext) => (Rest::Delete(plaintext.clone()), deadline),
             Operation::Update(_)
             | Operation::Overwrite(..)
             | Operation::Swap(_)
@@ -110,16 +107,9 @@ impl Sequel {
     }
 
     pub(super) fn is_needed(&self, ended: &Ended) -> bool {
-        match ended {
-            Ok(success) => {
-                intent_of(success).is_some()
-                    || expiry::deadline_of(success.found.as_deref()).is_some()
-            }
-            Err(Failure { outcome_unknown: false, cause: Cause::NoRoom { .. } }) => {
-                matches!(self.rest, Rest::Delete(_))
-            }
-            Err(_) => false,
-        }
+        ended.as_ref().is_ok_and(|success| {
+            intent_of(success).is_some() || expiry::deadline_of(success.found.as_deref()).is_some()
+        })
     }
 
     pub(super) fn run(self, handle: &Handle, ended: Ended) -> impl Future<Output = Ended> + use<> {
@@ -167,28 +157,8 @@ impl Sequel {
                 }
                 renewal::renew(handle, found, move |found| at_once(update.lock().call(found))).await
             }
-            // It stays a put, since an update would not outrank another process's unknown put.
-            Rest::Delete(plaintext) => match pad(handle, self.id).await {
-                Ok(true) => handle.start(self.id, Operation::Delete(plaintext)).await,
-                Ok(false) | Err(_) => found,
-            },
         }
     }
-}
-
-/// Gives a record of release 0.1.0 its padding, without which its delete may count as growth. That changes
-/// no value, and a record grows so only once. Returns whether the key has a record.
-async fn pad(handle: &Handle, id: Id) -> Result<bool, Error> {
-    let padded = |found: Option<&[u8]>| {
-        let old = found?;
-        Some(Envelope::decode(old)?.encode()).filter(|new| new.len() > old.len())
-    };
-    let found = handle.start(id, Operation::Get).await?.found;
-    if padded(found.as_deref()).is_some() {
-        let update = Box::new(Operation::Update(Box::new(padded)));
-        handle.start(id, Operation::Overdraw(Growth::Enlarge, update)).await?;
-    }
-    Ok(found.is_some())
 }
 
 fn cause_of(reason: &Reason) -> Cause {

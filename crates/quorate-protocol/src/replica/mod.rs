@@ -111,7 +111,6 @@ pub struct Replica<S> {
     /// Whose writes and write-backs wait for the disk.
     write_budget: Budget,
     overdrafts: serve::space::Overdrafts,
-    expected: serve::space::Expected,
     evictions: orders::Evictions,
     unchecked: Vec<Unchecked>,
     unchecked_bytes: usize,

@@ -117,7 +117,6 @@ impl<S: Storage> Replica<S> {
             turn_budget: Default::default(),
             write_budget: Default::default(),
             overdrafts: Default::default(),
-            expected: Default::default(),
             evictions: Default::default(),
             unchecked: Vec::new(),
             unchecked_bytes: 0,

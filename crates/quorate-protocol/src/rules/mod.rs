@@ -12,7 +12,7 @@
 //! | [`responses`] | What the members are known to hold for one key | |
 //! | [`read`] | What a get returns or writes back | ABD |
 //! | [`columns`] | The same for a key on which a quorum agrees | |
-//! | [`write`] | A put's version, and when a record is saved or a proposal chosen | ABD |
+//! | [`write`] | When a record is saved or a proposal chosen | ABD |
 //! | [`proposer`] | What an update builds on, and how an instance ended | CASPaxos and Gryff |
 //! | [`clock`] | Whether a key's deadline has passed | |
 //! | [`void`] | What a record from before a completed rotation stands for | |

@@ -8,12 +8,11 @@ use super::proposer::{Promises, Pursued};
 use super::quorum::Faults;
 use super::responses::Responses;
 use super::void::Verdict;
-use super::write::{Bound, Timestamps};
 use super::{Evidence, read, void};
 use crate::crypto::{PublicKey, Signature};
 use crate::merkle::Path;
 use crate::proposal::{Ballot, Bid, Proposal};
-use crate::record::{Height, Id, Key, Namespace, Proof, Record, Stamp, Version};
+use crate::record::{Id, Key, Namespace, Proof, Record, Stamp, Version};
 use crate::rotation::Generations;
 use crate::wire::{Answer, Pursuit};
 
@@ -118,26 +117,6 @@ fn a_get_returns_only_what_a_quorum_bounds_on_both_sides() {
         let target = read::write_back(&mut responses, &mut Group, false);
         let target = target.map(|(record, _)| record.version.counter);
         assert_eq!((decided, target), (returned, written_back), "{words}");
-    }
-}
-
-#[test]
-fn a_put_goes_above_the_lowest_quorum_of_signed_answers() {
-    let above = |counter| Some(Bound::Above(Height { generation: 1, counter }));
-    for (answers, bound) in [
-        ("12", None),
-        ("122", Some(Bound::Proposed)),
-        ("123", above(3)),
-        ("1252", Some(Bound::Proposed)),
-        ("6145", above(5)),
-        ("118", None),
-        ("1184", above(4)),
-    ] {
-        let mut timestamps = Timestamps::new(version(3).height());
-        for (member, counter) in digits(answers).enumerate() {
-            timestamps.add(member, Some(Box::new((Stamp::of(version(counter), b""), proof()))));
-        }
-        assert_eq!(timestamps.decide(&KEY, &mut Group), bound, "{answers}");
     }
 }
 

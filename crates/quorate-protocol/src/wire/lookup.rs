@@ -1,4 +1,4 @@
-//! A lookup: the first round of many gets and puts, or of many updates, in one message.
+//! A lookup: the first round of many gets, or of many updates, in one message.
 //!
 //! The request is a column of ids, and the reply a column of fingerprints in the same order. What
 //! only some keys have, such as a value, is in a sparse list of *cells*.
@@ -10,24 +10,21 @@ use bytes::Bytes;
 
 use super::{Answer, Prepare, Reply, RequestId, Want};
 use crate::proposal::Ballot;
-use crate::record::{Fingerprint, Height, Id, MAX_CIPHERTEXT, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Id, MAX_CIPHERTEXT, Record, Version};
 use crate::time::Micros;
 
-/// The most reads and probes in one lookup.
+/// The most keys in one lookup.
 pub const MAX_LOOKUP: usize = 1024;
 /// With this many reads, a lookup comes from a busy client. Such a client gains more by having fewer
 /// whole records sent than by sparing a rare read its third round.
 pub const MANY_READS: usize = 128;
 
-/// The part of a lookup that is the same for every member. Keys are numbered from 0, reads first.
+/// The part of a lookup that is the same for every member. Keys are numbered from 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lookup {
     /// The keys whose fingerprints are wanted.
     #[borsh(deserialize_with = "read_ids")]
     pub reads: Vec<Id>,
-    /// The puts that need a version.
-    #[borsh(deserialize_with = "read_column")]
-    pub probes: Vec<Probe>,
     /// How many microseconds it may wait for the writes ahead of it to commit. Its reply then shares
     /// a packet with their votes, and finds the members less often split by a write.
     pub patience: u32,
@@ -54,23 +51,13 @@ impl Prepares {
     }
 }
 
-/// Asks whether the record of `id` is strictly lower than `height`, and whether there is room for a
-/// ciphertext of `length` bytes in its place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub struct Probe {
-    pub id: Id,
-    pub height: Height,
-    pub length: u32,
-}
-
 /// A replica's answer to a lookup.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Found {
     /// One for each read: its record's, [`Fingerprint::ABSENT`] or [`Fingerprint::NO_ANSWER`].
     #[borsh(deserialize_with = "read_fingerprints")]
     pub fingerprints: Vec<Fingerprint>,
-    /// By the key's number, in rising order. A probe with no cell is answered "strictly lower".
+    /// By the key's number, in rising order.
     #[borsh(deserialize_with = "read_column")]
     pub cells: Vec<(u16, Cell)>,
     /// The replica's wall clock as it answered. A time has passed only if f+1 members say so.
@@ -85,10 +72,7 @@ pub enum Cell {
     Value { version: Version, ciphertext: Bytes },
     /// A read's whole record, which is so new that other members may lack it.
     Record(Box<Record>),
-    /// The signed header of a record that is not lower than its probe.
-    Header(Box<(Stamp, Proof)>),
-    /// A read's value is on the disk or does not fit, and follows under its [`follow_up`] id. For a
-    /// probe this is no answer, and the client must ask again alone.
+    /// A read's value is on the disk or does not fit, and follows under its [`follow_up`] id.
     Deferred,
 }
 
@@ -102,12 +86,7 @@ impl Fingerprint {
 impl Lookup {
     /// How many keys it has.
     pub fn len(&self) -> usize {
-        self.reads.len() + self.probes.len()
-    }
-
-    /// Whether only a writer may send it.
-    pub fn begins_writes(&self) -> bool {
-        !self.probes.is_empty() || self.prepares.is_some()
+        self.reads.len()
     }
 
     /// Whether it has none, and so serves only to time the replica.
@@ -126,7 +105,6 @@ impl Found {
             match cell {
                 Cell::Value { ciphertext, .. } => is_read(number, ciphertext),
                 Cell::Record(record) => is_read(number, &record.ciphertext),
-                Cell::Header(_) => (lookup.reads.len()..lookup.len()).contains(&number),
                 Cell::Deferred => number < lookup.len(),
             }
         };
@@ -138,10 +116,6 @@ impl Found {
     /// What it says of the key with this number and `cell`, as the reply to a request of its own.
     pub fn alone(&self, request: RequestId, number: usize, cell: Option<Cell>) -> Option<Reply> {
         let answer = match (self.fingerprints.get(number), cell) {
-            (None, None) => return Some(Reply::Probed { request, header: None }),
-            (_, Some(Cell::Header(header))) => {
-                return Some(Reply::Probed { request, header: Some(header) });
-            }
             (_, Some(Cell::Value { version, ciphertext })) => Answer::Value { version, ciphertext },
             (_, Some(Cell::Record(record))) => Answer::Record(record),
             (None | Some(&Fingerprint::NO_ANSWER), _) => return None,

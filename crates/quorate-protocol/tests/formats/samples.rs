@@ -18,8 +18,8 @@ use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::rotation::{Carried, Checkpoint};
 use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
 use quorate_protocol::wire::{
-    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Prepares, Probe, Pursuit,
-    Refusal, Reply, Request, Scope, Want,
+    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Prepares, Pursuit, Refusal,
+    Reply, Request, Scope, Want,
 };
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -208,22 +208,19 @@ fn draft() -> Arc<Signed<Draft>> {
 }
 
 fn lookup() -> Lookup {
-    let probe = Probe { id: KEY.id, height: BASE.height(), length: 6 };
     Lookup {
         reads: vec![KEY.id; 3],
-        probes: vec![probe],
         patience: 7,
         prepares: Some(Prepares { ballot: Ballot { time: 8, proposer: 9 }, turn: 10 }),
     }
 }
 
 fn found() -> Found {
-    let Record { version, ciphertext, proof, .. } = record();
+    let Record { version, ciphertext, .. } = record();
     let cells = vec![
         (0, Cell::Value { version, ciphertext }),
         (1, Cell::Record(Box::new(record()))),
         (2, Cell::Deferred),
-        (3, Cell::Header(Box::new((record().stamp(), proof)))),
     ];
     Found { fingerprints: vec![record().fingerprint(); 3], cells, clock: 21 }
 }
@@ -241,7 +238,6 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("map", Request::Map(map(1).signed().clone())),
         ("learn", Request::Learn(Fact::Ceiling(ceiling()))),
         ("read", Request::Read { request, id, want: Want::Value }),
-        ("probe", Request::Probe { request, id, height: BASE.height(), length: 300 }),
         ("write", Request::Write { request, batch: Arc::new(batch().0) }),
         ("write-adopted", Request::Write { request, batch: Arc::new(adoption()) }),
         ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
@@ -349,7 +345,6 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         facts: Cursor { issuer: 18, position: 19 },
     };
     let holds = |answer| Reply::Holds { request, answer };
-    let header = Some(Box::new((record().stamp(), proof(0))));
     let Vote { path, signature, .. } = vote(0, 1, &[1; 4]);
     let proposals = vec![proposal()];
     vec![
@@ -362,7 +357,6 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("holds-fingerprint", holds(Answer::Fingerprint(record().fingerprint()))),
         ("holds-value", holds(Answer::Value { version: BASE, ciphertext: record().ciphertext })),
         ("holds-record", holds(Answer::Record(Box::new(record())))),
-        ("probed", Reply::Probed { request, header }),
         ("written", Reply::Written { request, path, signature, outbid: vec![(1, BALLOT)] }),
         (
             "promised",

@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use quorate_protocol::audit::{Challenge, Finding, Testimony, weigh};
-use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::batch::Batch;
 use quorate_protocol::certificate::{Certificate, Vote};
 use quorate_protocol::crypto::Signed;
-use quorate_protocol::record::{Key, Stamp, Version};
+use quorate_protocol::record::{Key, Stamp};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Group, id};
+use crate::writes;
 
 /// A group whose first member is in its second incarnation, with a nonce that depends on `delay`.
 fn rebooted(delay: u64) -> Group {
@@ -23,10 +24,10 @@ fn rebooted(delay: u64) -> Group {
 /// The first member's vote for a write.
 fn vote(group: &mut Group) -> Certificate {
     let (writer, ciphertext) = (group.writer(1), Bytes::from_static(b"value"));
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let version = writes::version(1);
     let (stamp, key) =
         (Stamp::of(version, &ciphertext), Key { namespace: writer.namespace, id: id(0) });
-    let item = Item { id: key.id, version, bid: None, ciphertext };
+    let item = writes::record(key.id, version, ciphertext);
     let path = Batch::tree(key.namespace, std::slice::from_ref(&item), &[stamp]).path(0);
     let caller = writer.call(group, 0);
     group.send(caller, writer.write(item));

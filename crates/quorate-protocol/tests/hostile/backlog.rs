@@ -1,13 +1,13 @@
 //! A backlog that arrives faster than the disk takes it.
 
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::Tuning;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use crate::group::{Group, id};
+use crate::writes;
 
 #[test]
 fn a_rebuild_holds_little_more_than_its_disk_has_taken() {
@@ -18,8 +18,8 @@ fn a_rebuild_holds_little_more_than_its_disk_has_taken() {
     let (writer, ciphertext) = (group.writer(1), Bytes::from(vec![7; VALUE]));
     let callers = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
     for serial in 0..KEYS {
-        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-        let item = Item { id: id(serial), version, bid: None, ciphertext: ciphertext.clone() };
+        let version = writes::version(1);
+        let item = writes::record(id(serial), version, ciphertext.clone());
         let write = writer.write(item);
         callers.iter().for_each(|&caller| group.send(caller, write.clone()));
         group.run(2 * MILLISECOND);

@@ -5,21 +5,21 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
-use quorate_protocol::record::{Fingerprint, Key, Version};
+use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::replica::{Machine, Output, Tuning};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{self, Reply, Request, Want};
 
 use crate::group::{Group, id};
+use crate::writes;
 
 /// Has `members` store a value of `length` under each of `keys`, in batches of 50.
 fn put(group: &mut Group, members: Range<usize>, keys: Range<usize>, length: usize) {
     let (writer, ciphertext) = (group.writer(1), Bytes::from(vec![0; length]));
     let callers: Vec<_> = members.map(|member| writer.call(group, member)).collect();
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = |key| Item { id: id(key), version, bid: None, ciphertext: ciphertext.clone() };
+    let version = writes::version(1);
+    let item = |key| writes::record(id(key), version, ciphertext.clone());
     for batch in Vec::from_iter(keys.map(item)).chunks(50) {
         let request = writer.write_all(batch.to_vec());
         callers.iter().for_each(|&caller| group.send(caller, request.clone()));

@@ -1,6 +1,5 @@
 //! A replica whose records are on the disk and not in memory.
 
-use bytes::Bytes;
 use quorate_protocol::batch::{Hint, Item};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
@@ -10,11 +9,12 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Answer, Prepare, Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id};
+use crate::writes;
 
 const BASE: Version = Version { generation: 1, counter: 5, tag: 0, step: 3 };
 
 fn item(key: usize, version: Version, bid: Option<Bid>) -> Item {
-    Item { id: id(key), version, bid, ciphertext: Bytes::from_static(b"value") }
+    writes::item(id(key), version, bid, "value")
 }
 
 fn hinted(mut write: Request, hints: impl IntoIterator<Item = Hint>) -> Request {

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use quorate_protocol::batch::Item;
-use quorate_protocol::record::Version;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Answer, Cell, Lookup, Reply, Request, Want};
 
 use crate::group::{Group, id};
+use crate::writes;
 
 #[test]
 fn a_record_is_shown_only_once_it_is_durable() {
@@ -26,8 +24,8 @@ fn a_record_is_shown_only_once_it_is_durable() {
         shown.unwrap()
     };
     group.is_full = true;
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = Item { id: id(0), version, bid: None, ciphertext: Bytes::new() };
+    let version = writes::version(1);
+    let item = writes::record(id(0), version, "");
     group.send(caller, writer.write(item));
     assert!((0..20).all(|_| !is_shown(&mut group)));
     group.is_full = false;
@@ -42,11 +40,10 @@ fn no_answer_is_older_than_what_the_store_shows() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
-    let version = |counter| Version { generation: 1, counter, tag: 0, step: 0 };
+    let version = |counter| writes::version(counter);
     for (counter, commit_time, wait) in [(1, 0, SECOND), (2, 0, 0), (3, SECOND, 0)] {
         group.commit_time = commit_time;
-        let item =
-            Item { id: id(0), version: version(counter), bid: None, ciphertext: Bytes::new() };
+        let item = writes::record(id(0), version(counter), "");
         let end = group.disks[0].feed_end();
         group.send(caller, writer.write(item));
         while group.disks[0].feed_end() == end {
@@ -59,8 +56,7 @@ fn no_answer_is_older_than_what_the_store_shows() {
     let lookup = Arc::new(Lookup { reads: vec![id(0)], ..Lookup::default() });
     group.send(caller, Request::Lookup { request: 1, lookup, values: (0, 1) });
     group.send(caller, Request::Read { request: 2, id: id(0), want: Want::Record });
-    let height = version(3).height();
-    group.send(caller, Request::Probe { request: 3, id: id(0), height, length: 0 });
+    group.send(caller, writes::prepare(3, id(0), Want::Record));
     group.run(MILLISECOND);
     let shown = group.replies(caller).into_iter().filter_map(|reply| match reply {
         Reply::Found { found, .. } => match &found.cells[0].1 {
@@ -68,8 +64,8 @@ fn no_answer_is_older_than_what_the_store_shows() {
             Cell::Record(record) => Some(Some(record.version)),
             other => panic!("{other:?}"),
         },
-        Reply::Holds { answer: Answer::Record(record), .. } => Some(Some(record.version)),
-        Reply::Probed { header, .. } => Some(header.map(|header| header.0.version)),
+        Reply::Holds { answer: Answer::Record(record), .. }
+        | Reply::Promised { answer: Answer::Record(record), .. } => Some(Some(record.version)),
         _ => None,
     });
     assert_eq!(Vec::from_iter(shown), [Some(version(3)); 3]);

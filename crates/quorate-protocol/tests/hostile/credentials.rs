@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::credential::{Grant, Revocation};
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
@@ -23,6 +22,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::group::{Caller, Group, Writer, id, key};
+use crate::writes;
 
 const WRITERS: usize = 8;
 const REVOCATIONS: usize = 16;
@@ -64,7 +64,7 @@ fn put(
 ) -> Reply {
     let version = Version { generation, counter: 1, tag: 0, step: 0 };
     let caller = connect(group, writer, member);
-    let item = Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+    let item = writes::record(id(key), version, "value");
     group.send(caller, writer.write(item));
     group.run(5 * MILLISECOND);
     group.replies(caller).pop().unwrap()

@@ -12,7 +12,7 @@ const CROWD: usize = 100;
 /// Runs a crowd on one key, and returns the most bytes that were found within one round trip.
 fn most_found_at_once(operation: impl Fn(u8) -> Operation, mut check: impl FnMut(u8, u8)) -> usize {
     let mut wired = Wired::new();
-    wired.submit(1, Operation::Put(vec![0; VALUE]));
+    wired.submit(1, Operation::put(vec![0; VALUE]));
     wired.finish(1).unwrap();
     wired.delay = 10 * MILLISECOND;
     let now = wired.group.clock();

@@ -2,22 +2,22 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::record::{Fingerprint, Height, Key, Version};
+use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Cell, Lookup, Probe, Reply, Request};
+use quorate_protocol::wire::{Cell, Lookup, Reply, Request};
 
 use crate::group::{Group, id};
 use crate::passes::{NEVER, held, put, write};
+use crate::writes;
 
 /// Every member has keys 0 and 1 of two namespaces. Returns key 0 of the first.
 pub fn stocked() -> (Group, Key) {
     let mut group = Group::new();
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = |key| Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+    let version = writes::version(1);
+    let item = |key| writes::record(id(key), version, "value");
     for writer in [group.writer(1), group.writer(2)] {
         for member in 0..4 {
             let caller = writer.call(&mut group, member);
@@ -44,15 +44,13 @@ fn a_lookup_leaves_out_only_the_unreadable_key() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
     let caller = group.writer(1).call(&mut group, 0);
-    let probe = |key| Probe { id: id(key), height: Height::default(), length: 1 };
-    let lookup =
-        Lookup { reads: vec![id(0), id(1)], probes: vec![probe(0), probe(1)], ..<_>::default() };
+    let lookup = Lookup { reads: vec![id(0), id(1)], ..<_>::default() };
     group.send(caller, Request::Lookup { request: 1, lookup: Arc::new(lookup), values: (0, 2) });
     let Some(Reply::Found { found, .. }) = group.replies(caller).pop() else { panic!("no answer") };
     let sound = group.disks[0].fingerprint(&Key { id: id(1), ..key }).unwrap().unwrap();
     assert_eq!(found.fingerprints, [Fingerprint::NO_ANSWER, sound]);
     let cells = &found.cells[..];
-    assert!(matches!(cells, [(1, Cell::Value { .. }), (2, Cell::Deferred), (3, Cell::Header(_))]));
+    assert!(matches!(cells, [(1, Cell::Value { .. })]));
 }
 
 #[test]

@@ -552,7 +552,7 @@ impl Writer {
     pub fn proposal(&self, id: Id, ciphertext: Bytes) -> Proposal {
         let bid = Bid { base: Version::ABSENT, ballot: Ballot { time: 1, proposer: 0 } };
         let version = Version::ABSENT.successor(1).unwrap();
-        let item = Item { id, version, bid: Some(bid), ciphertext: ciphertext.clone() };
+        let item = writes::item(id, version, Some(bid), ciphertext.clone());
         let (batch, tree) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
         let (signer, signature) = (self.key.public(), batch.signature);
         let proof = Proof { signer, signature, path: tree.path(0) };
@@ -619,3 +619,4 @@ pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, call
         }
     }
 }
+use crate::writes;

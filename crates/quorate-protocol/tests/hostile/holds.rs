@@ -1,14 +1,12 @@
 //! The holds by which a backup puts off a namespace's writes.
 
-use bytes::Bytes;
-use quorate_protocol::batch::Item;
 use quorate_protocol::credential::{Credential, Grant, Role};
 use quorate_protocol::crypto::Signed;
-use quorate_protocol::record::Version;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Caller, Group, Writer, id, key};
+use crate::writes;
 
 const MOMENT: Micros = 100 * MILLISECOND;
 
@@ -19,8 +17,8 @@ fn hold(group: &mut Group, caller: Caller, is_on: bool) -> bool {
 }
 
 fn write(group: &mut Group, writer: &Writer, key: usize) -> Caller {
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = Item { id: id(key), version, bid: None, ciphertext: Bytes::from_static(b"value") };
+    let version = writes::version(1);
+    let item = writes::record(id(key), version, "value");
     let caller = writer.call(group, 0);
     group.send(caller, writer.write(item));
     group.run(MOMENT);

@@ -13,14 +13,14 @@ const TIMEOUT: Micros = SECOND;
 const LONG: Micros = 30 * SECOND;
 
 fn is_put(request: &Request) -> bool {
-    matches!(request, Request::Write { batch, .. } if batch.items[0].version.step == 0)
+    matches!(request, Request::Write { batch, .. } if batch.items[0].ciphertext[..] == [1])
 }
 
 struct Scene {
     group: Group,
     client: Client<Plain>,
     callers: Vec<Caller>,
-    /// While it is set, puts wait here.
+    /// While it is set, puts of `[1]` wait here.
     held: Option<Vec<(Caller, Request)>>,
     ended: BTreeMap<Token, Result<Success, Failure>>,
 }
@@ -31,7 +31,7 @@ impl Scene {
         let mut group = Group::new();
         let (client, callers) = group::connected_client(&mut group);
         let mut scene = Self { group, client, callers, held: None, ended: [].into() };
-        scene.call(Operation::Put(vec![0]));
+        scene.call(Operation::put(vec![0]));
         scene
     }
 
@@ -83,7 +83,7 @@ impl Scene {
 fn settle_after_a_late_put(meanwhile: fn(&mut Scene)) {
     let mut scene = Scene::new();
     scene.held = Some(Vec::new());
-    scene.submit(1, Operation::Put(vec![1]), TIMEOUT);
+    scene.submit(1, Operation::put(vec![1]), TIMEOUT);
     scene.run(TIMEOUT / 2);
     meanwhile(&mut scene);
     scene.group.run(TIMEOUT);

@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Cause, Event, Operation, Output};
 use quorate_protocol::proposal::{Ballot, Proposal};
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -15,6 +14,7 @@ use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
 
 use crate::group::{self, Caller, Group, id};
 use crate::wired::{STEP, Wired};
+use crate::writes;
 
 const UPDATE: u64 = 1;
 const TURN: Micros = SECOND / 10;
@@ -195,7 +195,7 @@ fn adopters_do_not_starve_an_update_that_waits_for_a_slow_member() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let Proposal { bid, version, ciphertext, .. } = writer.proposal(id(1), vec![0].into());
-    let accept = writer.write(Item { id: id(1), version, bid: Some(bid), ciphertext });
+    let accept = writer.write(writes::item(id(1), version, Some(bid), ciphertext));
     for member in 0..4 {
         let caller = writer.call(&mut group, member);
         group.send(caller, accept.clone());
@@ -235,8 +235,8 @@ fn put_together(counters: [u64; 3], forged: u64) -> ([bool; 3], u64) {
     let mut group = Group::new();
     let writer = group.writer(1);
     let callers = counters.map(|counter| {
-        let version = Version { generation: 1, counter, tag: 0, step: 0 };
-        let item = Item { id: id(1), version, bid: None, ciphertext: vec![1].into() };
+        let version = writes::version(counter);
+        let item = writes::record(id(1), version, vec![1]);
         let (caller, mut write) = (writer.call(&mut group, 0), writer.write(item));
         if let (true, Request::Write { batch, .. }) = (counter == forged, &mut write) {
             Arc::make_mut(batch).signature.0[40] ^= 1;
@@ -256,8 +256,8 @@ fn a_forged_put_stands_in_for_no_lower_one() {
 }
 
 #[test]
-fn a_put_that_is_outranked_gets_its_vote_unchecked_and_is_not_stored() {
-    assert_eq!(put_together([1, 3, 2], 2), ([true; 3], 3));
+fn a_put_that_is_outranked_gets_its_vote_unless_it_is_forged_and_is_not_stored() {
+    assert_eq!(put_together([1, 3, 2], 2), ([true, true, false], 3));
 }
 
 /// A rival beside the members takes a new ballot at every step, and learns leads as a client does.

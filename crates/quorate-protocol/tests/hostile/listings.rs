@@ -1,18 +1,17 @@
 //! The cursor that a client keeps in a replica's feed.
 
-use bytes::Bytes;
-use quorate_protocol::batch::Item;
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Cursor, Reply, Request};
 
 use crate::group::{Group, Writer, id};
+use crate::writes;
 
 fn put(group: &mut Group, writer: &Writer, key: usize, counter: u64) {
-    let version = Version { generation: 1, counter, tag: 0, step: 0 };
-    let item = Item { id: id(key), version, bid: None, ciphertext: Bytes::from_static(b"value") };
+    let version = writes::version(counter);
+    let item = writes::record(id(key), version, "value");
     for member in 0..4 {
         let caller = writer.call(group, member);
         group.send(caller, writer.write(item.clone()));

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Client, Event, Operation, Output, Token};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::record::{Fingerprint, Key, Stamp, Version};
+use quorate_protocol::record::{Fingerprint, Key, Stamp};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, Lookup, MAX_LOOKUP, Refusal, Reply, Request, RequestId};
 
 use crate::group::{Group, Plain, client, id};
 use crate::rotations::decree;
+use crate::writes;
 
 /// A client with one get under way, whose members say only what the test has them say.
 struct Scene {
@@ -151,7 +151,7 @@ fn returns_old_record(closes_first: bool) -> bool {
     };
     assert!(scene.client.learn_rotation(&decree));
     let request = scene.poll()[0].1;
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let version = writes::version(1);
     let leaf = Stamp::of(version, b"old").leaf(&Key { namespace: writer.namespace, id: id(0) });
     let cells = vec![(0, Cell::Value { version, ciphertext: "old".into() })];
     let found = Box::new(Found { fingerprints: vec![Fingerprint::of(&leaf)], cells, clock: 0 });
@@ -216,8 +216,8 @@ fn in_a_long_column_a_fresh_record_is_volunteered_for_two_shares_of_three() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = |key| Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+    let version = writes::version(1);
+    let item = |key| writes::record(id(key), version, "value");
     group.send(caller, writer.write_all((0..150).map(item).collect()));
     assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Written { .. })));
 
@@ -268,7 +268,7 @@ fn puts_that_wait_for_stalled_disks_hold_back_no_get() {
     for puts in [MAX_LOOKUP as Token, 8 * MAX_LOOKUP as Token] {
         let mut scene = Scene::new();
         scene.serve(SECOND / 10, |_| MILLISECOND, |_| {});
-        (1..=puts).for_each(|token| scene.submit(token, Operation::Put(vec![1])));
+        (1..=puts).for_each(|token| scene.submit(token, Operation::put(vec![1])));
         scene.serve(SECOND / 2, |_| MILLISECOND, |_| {});
         (1..=GETS).for_each(|serial| scene.submit(puts + serial, Operation::Get));
         scene.serve(SECOND / 10, |_| MILLISECOND, |_| {});

@@ -47,3 +47,4 @@ mod stray_puts;
 mod swaps;
 mod unreadable_batches;
 mod wired;
+mod writes;

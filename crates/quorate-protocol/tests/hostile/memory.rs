@@ -1,11 +1,9 @@
 //! Small requests that could make a replica hold any number of bytes at once.
 
-use bytes::Bytes;
-use quorate_protocol::batch::Item;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::{Ballot, Ceiling};
-use quorate_protocol::record::{Key, MAX_VALUE, Version};
+use quorate_protocol::record::{Key, MAX_VALUE};
 use quorate_protocol::replica::{Event, Tuning};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -14,12 +12,13 @@ use quorate_protocol::wire::{
 };
 
 use crate::group::{Caller, Group, Writer, id};
+use crate::writes;
 
 const CROWD: u64 = 1000;
 
 fn put(writer: &Writer, counter: u64, length: usize) -> Request {
-    let version = Version { generation: 1, counter, tag: 0, step: 0 };
-    writer.write(Item { id: id(1), version, bid: None, ciphertext: Bytes::from(vec![7; length]) })
+    let version = writes::version(counter);
+    writer.write(writes::record(id(1), version, vec![7; length]))
 }
 
 fn prepare(time: Micros, turn: Micros) -> Request {
@@ -54,7 +53,7 @@ fn a_line_that_moves_all_at_once_is_shown_few_values() {
         let caller = writer.call(&mut group, 0);
         let proposal = writer.proposal(id(1), vec![7; MAX_VALUE].into());
         let (version, bid) = (proposal.version, Some(proposal.bid).filter(|_| !is_stored));
-        let item = Item { id: id(1), version, bid, ciphertext: proposal.ciphertext };
+        let item = writes::item(id(1), version, bid, proposal.ciphertext);
         group.send(caller, writer.write(item));
         group.replies(caller);
         group.send(caller, prepare(2, 100 * MILLISECOND));

@@ -1,6 +1,5 @@
 //! One namespace's writer, against the memory that all share.
 
-use bytes::Bytes;
 use quorate_protocol::batch::Item;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::proposal::{Ballot, Bid};
@@ -10,6 +9,7 @@ use quorate_protocol::time::MILLISECOND;
 use quorate_protocol::wire::{Prepare, Pursuit, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id};
+use crate::writes;
 
 const FIRST: Version = Version { generation: 1, counter: 0, tag: 0, step: 1 };
 const BID: Option<Bid> = Some(Bid { base: Version::ABSENT, ballot: ballot(10) });
@@ -31,7 +31,7 @@ fn offer(group: &mut Group, writer: &Writer, caller: Caller, item: Item) -> bool
 }
 
 fn item(key: usize, bid: Option<Bid>, length: usize) -> Item {
-    Item { id: id(key), version: FIRST, bid, ciphertext: Bytes::from(vec![0; length]) }
+    writes::item(id(key), FIRST, bid, vec![0; length])
 }
 
 #[test]

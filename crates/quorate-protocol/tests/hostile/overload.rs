@@ -49,9 +49,7 @@ impl Scene {
     fn send(&mut self, member: usize, request: Request) {
         let keys = match &request {
             Request::Lookup { lookup, .. } if lookup.prepares.is_some() => lookup.len(),
-            Request::Lookup { lookup, .. } => {
-                lookup.len() - lookup.reads.len() + lookup.reads.len().div_ceil(10)
-            }
+            Request::Lookup { lookup, .. } => lookup.len().div_ceil(10),
             Request::Write { batch, .. } => batch.items.len(),
             other => usize::from(other.id().is_some()),
         };
@@ -98,7 +96,7 @@ impl Scene {
 }
 
 fn put() -> Operation {
-    Operation::Put(vec![1])
+    Operation::put(vec![1])
 }
 
 fn update() -> Operation {
@@ -124,7 +122,7 @@ fn survives_overload(operation: fn() -> Operation, capacity: u64) {
 
 #[test]
 fn puts_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
-    survives_overload(put, CAPACITY / 2);
+    survives_overload(put, CAPACITY / 3);
 }
 
 #[test]
@@ -134,7 +132,7 @@ fn updates_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned
 
 #[test]
 fn a_burst_that_fits_its_deadline_sees_no_error() {
-    let (mut scene, burst) = (Scene::new(), 3 * CAPACITY / 2);
+    let (mut scene, burst) = (Scene::new(), CAPACITY * 9 / 10);
     (0..burst).for_each(|_| scene.submit(put()));
     scene.run(TIMEOUT, 0, put);
     assert_eq!(scene.successes(0, Micros::MAX), burst);

@@ -7,16 +7,17 @@ use quorate_protocol::record::{Key, Version};
 use quorate_protocol::replica::{Machine, Tuning, logged_proposals};
 use quorate_protocol::storage::{Space, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_protocol::wire::{Refusal, Reply, Request, Want};
 
 use crate::group::{Group, Writer, id, key};
 use crate::rotations::decree;
+use crate::writes;
 
 pub const NEVER: Micros = 1000 * SECOND;
 
 pub fn put(key: usize, counter: u64) -> Item {
-    let version = Version { generation: 1, counter, tag: 0, step: 0 };
-    Item { id: id(key), version, bid: None, ciphertext: "value".into() }
+    let version = writes::version(counter);
+    writes::record(id(key), version, "value")
 }
 
 /// The first update of key 0 in a generation.
@@ -77,15 +78,13 @@ fn a_follower_in_mid_pass_gets_a_record_that_a_rollback_moves_back() {
 }
 
 #[test]
-fn a_probe_is_refused_while_its_writers_credential_cannot_be_saved() {
+fn no_promise_is_given_while_its_writers_credential_cannot_be_saved() {
     let mut group = Group::new();
     let writer = group.writer(1);
     group.is_full = true;
-    let height = put(0, 1).version.height();
-    let probe = Request::Probe { request: 1, id: id(0), height, length: 0 };
     let caller = writer.call(&mut group, 0);
     for _ in 0..2 {
-        group.send(caller, probe.clone());
+        group.send(caller, writes::prepare(1, id(0), Want::Fingerprint));
         let refused = Reply::Refused { request: 1, why: Refusal::DiskFull };
         assert_eq!(group.replies(caller).last(), Some(&refused));
     }

@@ -1,7 +1,7 @@
 //! Open proposals, against the room that namespaces and peers share.
 
 use bytes::Bytes;
-use quorate_protocol::batch::{Hint, Item};
+use quorate_protocol::batch::Hint;
 use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
@@ -14,6 +14,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Prepare, Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id, key};
+use crate::writes;
 
 const MIB: usize = 1 << 20;
 
@@ -30,7 +31,7 @@ fn accepts(
 ) -> bool {
     let Proposal { bid, version, ciphertext, .. } =
         writer.proposal(id(key), vec![0; length].into());
-    let mut request = writer.write(Item { id: id(key), version, bid: Some(bid), ciphertext });
+    let mut request = writer.write(writes::item(id(key), version, Some(bid), ciphertext));
     if let Request::Write { batch, .. } = &mut request {
         std::sync::Arc::make_mut(batch).hints.extend(reserve.map(|own| (0, Hint::Adopted(own))));
     }
@@ -228,7 +229,7 @@ fn small_updates_go_on_while_the_backlog_from_before_a_restart_drains() {
         let Proposal { mut bid, version, ciphertext, .. } =
             writer.proposal(id(key), vec![0; 100 << 10].into());
         bid.ballot = Ballot::highest_at(u64::MAX);
-        group.send(caller, writer.write(Item { id: id(key), version, bid: Some(bid), ciphertext }));
+        group.send(caller, writer.write(writes::item(id(key), version, Some(bid), ciphertext)));
         let is_taken = |r: &Reply| matches!(r, Reply::Written { outbid, .. } if outbid.is_empty());
         group.replies(caller).iter().any(is_taken)
     };
@@ -253,8 +254,8 @@ fn an_owner_cannot_stop_a_merge_by_filling_its_register_too() {
         for tag in 0..40 {
             let base = Version { generation: 1, counter: member as u64, tag, step: 0 };
             let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
-            let (version, ciphertext) = (base.successor(1).unwrap(), vec![0; MIB / 32].into());
-            group.send(caller, owner.write(Item { id: REGISTER_ID, version, bid, ciphertext }));
+            let (version, ciphertext) = (base.successor(1).unwrap(), vec![0; MIB / 32]);
+            group.send(caller, owner.write(writes::item(REGISTER_ID, version, bid, ciphertext)));
             group.replies(caller);
         }
         assert!(open_bytes(&group, member, &owner) > 0);

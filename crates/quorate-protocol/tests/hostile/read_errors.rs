@@ -1,24 +1,20 @@
 //! Records that the disk can't read for a while.
 
-use quorate_protocol::batch::Item;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use crate::group::{Group, id};
+use crate::writes;
 
 /// A group in which only `holders` have a record, which none of them can read.
 fn with_failing_reads(holders: &[usize]) -> (Group, Key) {
     let mut group = Group::new();
-    let (writer, version) =
-        (group.writer(1), Version { generation: 1, counter: 1, tag: 0, step: 0 });
+    let (writer, version) = (group.writer(1), writes::version(1));
     let key = Key { namespace: writer.namespace, id: id(0) };
     let callers = Vec::from_iter(holders.iter().map(|&member| writer.call(&mut group, member)));
     for caller in callers {
-        group.send(
-            caller,
-            writer.write(Item { id: key.id, version, bid: None, ciphertext: "v".into() }),
-        );
+        group.send(caller, writer.write(writes::record(key.id, version, "v")));
     }
     group.run(2 * MILLISECOND);
     holders.iter().for_each(|&member| group.disks[member].fail_reads(key));

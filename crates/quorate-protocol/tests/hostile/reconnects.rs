@@ -1,12 +1,11 @@
 //! A liar that drops its session, and takes a new one, whenever a client is about to get somewhere.
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Event, Operation, Output};
-use quorate_protocol::record::Version;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use crate::group::{self, Group, id};
+use crate::writes;
 
 const BUSY: usize = 0;
 const LIAR: usize = 3;
@@ -19,8 +18,8 @@ fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
     let (writer, mut client) = (group.writer(1), group::client(&group));
     group.script = Box::new(|_, to, _| if to == LIAR { 1000 * SECOND } else { MILLISECOND });
     for member in 0..LIAR {
-        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-        let item = Item { id: id(1), version, bid: None, ciphertext: "value".into() };
+        let version = writes::version(1);
+        let item = writes::record(id(1), version, "value");
         let caller = writer.call(&mut group, member);
         group.send(caller, writer.write(item));
     }

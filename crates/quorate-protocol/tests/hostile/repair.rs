@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::batch::Batch;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::proposal::Ceiling;
@@ -15,6 +15,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Reply;
 
 use crate::group::{Group, id};
+use crate::writes;
 
 /// Followers leave a key to the peer that was asked for it last. A liar that answers promptly with
 /// an old record, and lists the key again and again, is always that peer.
@@ -24,10 +25,10 @@ fn a_liar_cannot_keep_a_key_from_being_fetched() {
     let writer = group.writer(1);
     let key = Key { namespace: writer.namespace, id: id(1) };
     let mut put = |counter, members: std::ops::Range<usize>| {
-        let version = Version { generation: 1, counter, tag: 0, step: 0 };
+        let version = writes::version(counter);
         for member in members {
             let caller = writer.call(&mut group, member);
-            let item = Item { id: key.id, version, bid: None, ciphertext: "value".into() };
+            let item = writes::record(key.id, version, "value");
             group.send(caller, writer.write(item));
         }
         group.run(10 * MILLISECOND);
@@ -88,11 +89,11 @@ fn repair_takes_no_fact_that_only_a_merge_needs() {
 fn old_proposals_cannot_fill_a_rebuilding_replica() {
     let mut group = Group::new();
     let (writer, keys) = (group.writer(1), 0..100);
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+    let version = writes::version(1);
     for member in 0..4 {
         let caller = writer.call(&mut group, member);
         for key in keys.clone() {
-            let item = Item { id: id(key), version, bid: None, ciphertext: "value".into() };
+            let item = writes::record(id(key), version, "value");
             group.send(caller, writer.write(item));
         }
     }
@@ -123,7 +124,7 @@ fn a_fetched_record_that_a_stranger_signed_is_not_stored() {
     let (writer, stranger) = (group.writer(1), group.writer(2));
     let key = Key { namespace: writer.namespace, id: id(1) };
     let (version, ciphertext) = (Version::ABSENT.successor(1).unwrap(), Bytes::from("value"));
-    let item = Item { id: key.id, version, bid: None, ciphertext: ciphertext.clone() };
+    let item = writes::record(key.id, version, ciphertext.clone());
     let (batch, tree) = Batch::sign(&group.map.cluster, &stranger.key, key.namespace, vec![item]);
     let (signer, signature) = (stranger.key.public(), batch.signature);
     let proof = Proof { signer, signature, path: tree.path(0) };

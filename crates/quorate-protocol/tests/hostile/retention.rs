@@ -6,12 +6,13 @@ use bytes::Bytes;
 use quorate_protocol::client::{Client, Event, Operation, Output};
 use quorate_protocol::incarnation::{Condition, Standing};
 use quorate_protocol::limits::Limits;
-use quorate_protocol::record::{Fingerprint, MAX_CIPHERTEXT, MAX_VALUE, Version};
+use quorate_protocol::record::{Fingerprint, MAX_CIPHERTEXT, MAX_VALUE};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Answer, Cell, Found, Reply, Request, RequestId, follow_up};
 
 use crate::group::{Group, Plain, client, id};
+use crate::writes;
 
 const LIAR: usize = 0;
 
@@ -93,7 +94,7 @@ impl Scene {
 
     fn lie(&mut self, request: RequestId) {
         self.counter += 1;
-        let version = Version { generation: 1, counter: self.counter, tag: 0, step: 0 };
+        let version = writes::version(self.counter);
         let answer = Answer::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
         self.hear(LIAR, Reply::Holds { request, answer });
     }
@@ -112,7 +113,7 @@ impl Scene {
 
     /// Has the liar answer a lookup of one key with a value.
     fn lie_in_column(&mut self, request: RequestId) {
-        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
+        let version = writes::version(1);
         let cell = Cell::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
         let found =
             Found { fingerprints: vec![Fingerprint([1; 24])], cells: vec![(0, cell)], clock: 0 };

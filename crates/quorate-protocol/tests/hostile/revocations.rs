@@ -1,15 +1,16 @@
 //! A revoked credential, against slow and lost disks.
 
-use quorate_protocol::batch::{Batch, Item};
+use quorate_protocol::batch::Batch;
 use quorate_protocol::credential::{Credential, Grant, Revocation, Role};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::record::{Key, Proof, Record, Version};
+use quorate_protocol::record::{Key, Proof, Record};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::group::{Group, OPERATOR, Writer, id, key};
+use crate::writes;
 
 pub fn revoke(group: &Group, writer: &Writer) -> Request {
     let revocation = Revocation(writer.credential.holder());
@@ -22,8 +23,8 @@ fn revoked_then_rebuilt() -> (Group, Writer) {
     let mut group = Group::new();
     let writer = group.writer(1);
     for member in 0..4 {
-        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-        let item = Item { id: id(1), version, bid: None, ciphertext: "value".into() };
+        let version = writes::version(1);
+        let item = writes::record(id(1), version, "value");
         let caller = writer.call(&mut group, member);
         group.send(caller, writer.write(item));
     }
@@ -80,8 +81,8 @@ fn a_revocation_is_acknowledged_only_once_it_is_on_disk() {
 /// Whether any member stores a new record of the writer, which a reader passes on as a write-back.
 fn is_planted(mut group: Group, writer: &Writer) -> bool {
     let (cluster, namespace) = (group.map.cluster, writer.namespace);
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    let item = Item { id: id(1), version, bid: None, ciphertext: "planted".into() };
+    let version = writes::version(1);
+    let item = writes::record(id(1), version, "planted");
     let (batch, tree) = Batch::sign(&cluster, &writer.key, namespace, vec![item.clone()]);
     let proof =
         Proof { signer: writer.key.public(), signature: batch.signature, path: tree.path(0) };

@@ -5,7 +5,6 @@ mod sweeps;
 
 use std::sync::Arc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::credential::Grant;
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
@@ -18,6 +17,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Prepare, Reply, Request, Want};
 
 use crate::group::{Group, Writer, id, key};
+use crate::writes;
 
 /// Offers a decree that begins the second generation.
 pub fn decree(group: &Group, writer: &Writer, serial: u32, members: &[PublicKey]) -> Request {
@@ -36,8 +36,8 @@ fn a_merge_goes_back_for_an_old_record_that_repair_passed_over() {
     let writer = group.writer(1);
     let callers = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
     for &caller in &callers[1..] {
-        let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-        let item = Item { id: id(1), version, bid: None, ciphertext: "old".into() };
+        let version = writes::version(1);
+        let item = writes::record(id(1), version, "old");
         group.send(caller, writer.write(item));
     }
     group.run(5 * MILLISECOND);
@@ -197,7 +197,7 @@ fn a_merge_takes_a_restored_record_whose_writer_is_no_longer_listed() {
     group.send(lagging, Request::Learn(Fact::Rotation(later)));
     for caller in callers {
         let version = Version { generation: 2, counter: 1, tag: 0, step: 0 };
-        let item = Item { id: id(1), version, bid: None, ciphertext: "old".into() };
+        let item = writes::record(id(1), version, "old");
         group.send(caller, writer.write(item));
     }
     group.run(SECOND);
@@ -223,7 +223,7 @@ fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
     let base = Version { generation: 2, ..Version::ABSENT };
     let bid = Some(Bid { base, ballot: Ballot { time: 10, proposer: 0 } });
     let version = Version { tag: 7, step: 1, ..base };
-    group.send(caller, writer.write(Item { id: id(1), version, bid, ciphertext: "old".into() }));
+    group.send(caller, writer.write(writes::item(id(1), version, bid, "old")));
     group.run(5 * MILLISECOND);
 
     let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());

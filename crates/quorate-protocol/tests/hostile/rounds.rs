@@ -3,7 +3,6 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Token, Tuning,
 };
@@ -13,6 +12,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Plain, id};
+use crate::writes;
 
 /// What a member does with a request.
 enum Treatment {
@@ -121,7 +121,7 @@ fn single_refusals_by_different_members_do_not_end_a_get() {
 /// Refuses the reads of one key for three seconds, beside gets of another key if `is_busy`.
 fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failure> {
     let mut scene = Scene::new(Limits::default());
-    [1, 2].into_iter().for_each(|key| scene.submit(10 + key, key, Operation::Put(vec![7])));
+    [1, 2].into_iter().for_each(|key| scene.submit(10 + key, key, Operation::put(vec![7])));
     scene.run(SECOND, |_, _| Treatment::Serve);
     scene.submit(1, 1, Operation::Get);
     for token in 100..130 {
@@ -152,7 +152,7 @@ fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
     let writer = scene.group.writer(1);
     for (member, counter) in [(0, 1), (1, 2), (2, 2)] {
         let (version, ciphertext) = (Version { counter, ..Version::ABSENT }, vec![counter as u8]);
-        let item = Item { id: id(1), version, bid: None, ciphertext: ciphertext.into() };
+        let item = writes::record(id(1), version, ciphertext);
         let caller = writer.call(&mut scene.group, member);
         scene.group.send(caller, writer.write(item));
     }
@@ -221,7 +221,7 @@ fn a_member_that_keeps_refusing_ends_a_get_that_needs_it() {
 fn a_round_that_can_not_end_gives_up_the_room_for_replies() {
     const KEYS: usize = 20;
     let mut scene = Scene::new(Limits { retained_reply_bytes: 1, ..Limits::default() });
-    (0..2 * KEYS).for_each(|key| scene.submit(key, key, Operation::Put(vec![7; 100])));
+    (0..2 * KEYS).for_each(|key| scene.submit(key, key, Operation::put(vec![7; 100])));
     scene.run(SECOND, |_, _| Treatment::Serve);
     assert!(std::mem::take(&mut scene.ended).into_values().all(|result| result.is_ok()));
 
@@ -235,7 +235,7 @@ fn a_round_that_can_not_end_gives_up_the_room_for_replies() {
 
 #[test]
 fn a_signed_write_outwaits_an_overload() {
-    for operation in [Operation::Put(vec![7]), Operation::Settle(Vec::new())] {
+    for operation in [Operation::put(vec![7]), Operation::Settle(Vec::new())] {
         let mut scene = Scene::new(Limits::default());
         scene.submit(1, 1, operation);
         scene.run(3 * SECOND, |member, request| match request {

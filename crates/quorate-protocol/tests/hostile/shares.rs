@@ -1,25 +1,24 @@
 //! One namespace with many sessions, against the queues and budgets that all namespaces share.
 
-use bytes::Bytes;
 use quorate_protocol::audit::{Challenge, MAX_CHALLENGES};
-use quorate_protocol::batch::Item;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::limits::Limits;
-use quorate_protocol::record::{Height, Key, MAX_VALUE, Version};
+use quorate_protocol::record::{Key, MAX_VALUE};
 use quorate_protocol::replica::Tuning;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Answer, Reply, Request, Want};
 
 use crate::group::{Caller, Group, Writer, id};
+use crate::writes;
 
 const SESSIONS: usize = 100;
 const VALUE: usize = 64 << 10;
 const SMALL_BUDGET: usize = 1 << 20;
 
 fn put(writer: &Writer, key: usize, length: usize) -> Request {
-    let version = Version { generation: 1, counter: 1, tag: 0, step: 0 };
-    writer.write(Item { id: id(key), version, bid: None, ciphertext: Bytes::from(vec![7; length]) })
+    let version = writes::version(1);
+    writer.write(writes::record(id(key), version, vec![7; length]))
 }
 
 fn get(key: usize) -> Request {
@@ -84,13 +83,13 @@ fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
     assert!(crowd[..2].iter().all(|&caller| is_answered(&mut group, caller)));
 }
 
-/// A low probe is shown a header, and a rival of the same version is compared by its digest. Each
+/// A prepare is shown the record, and a rival of the same version is compared by its digest. Each
 /// has the replica read and hash the whole record.
 #[test]
 fn small_requests_read_a_bounded_amount_in_a_turn() {
     let mut group = with_small_budgets();
     let (crowd, _) = crowd_and_neighbour(&mut group, VALUE);
-    let probe = Request::Probe { request: 1, id: id(0), height: Height::default(), length: 0 };
+    let prepare = writes::prepare(1, id(0), Want::Record);
     let mut rival = group.writer(1).proposal(id(0), "rival".into()).ciphertext;
     let held = Key { namespace: group.writer(1).namespace, id: id(0) };
     let mut record = group.disks[0].record(&held).unwrap().unwrap();
@@ -99,9 +98,9 @@ fn small_requests_read_a_bounded_amount_in_a_turn() {
         rival = [&rival[..], b"x"].concat().into();
     }
     record.ciphertext = rival.clone();
-    let item = Item { id: id(0), version: record.version, bid: None, ciphertext: rival };
+    let item = writes::record(id(0), record.version, rival);
     let write = group.writer(1).write_all(vec![item; 2]);
-    for request in [probe, Request::WriteBack { request: 1, record: record.into() }, write] {
+    for request in [prepare, Request::WriteBack { request: 1, record: record.into() }, write] {
         let before = group.disks[0].bytes_read();
         crowd.iter().for_each(|&caller| group.send(caller, request.clone()));
         let most = most_read_in_a_turn(&mut group, before, 10);

@@ -6,7 +6,6 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use quorate_protocol::batch::Item;
 use quorate_protocol::credential::{Holder, Revocation};
 use quorate_protocol::crypto::{PublicKey, Signed};
@@ -14,13 +13,14 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::quota::{Order, Terms};
-use quorate_protocol::record::{Height, Key, Record, Version};
+use quorate_protocol::record::{Key, Record};
 use quorate_protocol::replica::{Machine, Tuning};
-use quorate_protocol::storage::{Space, Storage, size};
+use quorate_protocol::storage::{Space, Storage, grows, size};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Prepare, Refusal, Reply, Request, Want};
 
 use crate::group::{Caller, Group, OPERATOR, Writer, id, key};
+use crate::writes;
 
 const VALUE: usize = 4000;
 const TOMBSTONE: usize = 50;
@@ -35,8 +35,8 @@ fn group() -> Group {
 }
 
 fn item(key: usize, counter: u64, length: usize) -> Item {
-    let version = Version { generation: 1, counter, tag: 0, step: 0 };
-    Item { id: id(key), version, bid: None, ciphertext: Bytes::from(vec![7; length]) }
+    let version = writes::version(counter);
+    writes::record(id(key), version, vec![7; length])
 }
 
 fn ask(group: &mut Group, caller: Caller, request: Request) -> Result<(), Refusal> {
@@ -85,9 +85,12 @@ fn order(group: &mut Group, member: usize, serial: u64, terms: Terms) {
     group.run(5 * MILLISECOND);
 }
 
-fn probe(group: &mut Group, member: usize, key: usize, length: usize) -> Result<(), Refusal> {
-    let (caller, height) = (group.writer(1).call(group, member), Height::default());
-    ask(group, caller, Request::Probe { request: 1, id: id(key), height, length: length as u32 })
+/// What a writer's prepare is told of its namespace's room.
+fn shortage(group: &mut Group, member: usize) -> Option<Refusal> {
+    let caller = group.writer(1).call(group, member);
+    group.send(caller, writes::prepare(1, id(10), Want::Fingerprint));
+    let told = |reply| if let Reply::Shortage(why) = reply { why } else { None };
+    group.replies(caller).into_iter().find_map(told)
 }
 
 fn is_evicted(group: &mut Group, member: usize) -> bool {
@@ -110,19 +113,17 @@ fn a_quota_spreads_outlives_a_disk_and_is_not_undone_by_an_old_order() {
     group.run(2 * SECOND);
     for member in 0..4 {
         order(&mut group, member, 1, Terms::Unlimited);
-        assert_eq!(probe(&mut group, member, 10, VALUE), Err(Refusal::OverQuota));
-        assert_eq!(probe(&mut group, member, 0, 2 * VALUE), Err(Refusal::OverQuota));
-        assert_eq!(probe(&mut group, member, 0, VALUE), Ok(()));
+        assert_eq!(shortage(&mut group, member), Some(Refusal::OverQuota));
     }
     assert!(record(&group, &writer, 3, 9).is_some());
 
     let tenant = writer.call(&mut group, 0);
     group.send(tenant, Request::Learn(signed(&group, 101, 3, Terms::Unlimited)));
     assert_eq!(group.replies(tenant).pop(), Some(Reply::Denied(Denial::Violation)));
-    assert_eq!(probe(&mut group, 0, 10, VALUE), Err(Refusal::OverQuota));
+    assert_eq!(shortage(&mut group, 0), Some(Refusal::OverQuota));
 
     order(&mut group, 0, 3, Terms::Unlimited);
-    assert_eq!(probe(&mut group, 0, 10, VALUE), Ok(()));
+    assert_eq!(shortage(&mut group, 0), None);
 }
 
 #[test]
@@ -195,9 +196,8 @@ fn the_padded_delete_of_an_unpadded_record_does_not_grow_it() {
     // Each is the length of a ciphertext of 0.1.0, and that of the longest delete of its name.
     for (key, (old, delete)) in (50..).zip([(110, 168), (250, 264)]) {
         write(&mut group, &writer, 0, item(key, 1, old)).unwrap();
-        assert_eq!(probe(&mut group, 0, key, delete), Ok(()));
+        assert!(!grows(size(old), size(delete)) && grows(size(delete), size(delete + 32)));
         write(&mut group, &writer, 0, item(key, 2, delete)).unwrap();
-        assert_eq!(probe(&mut group, 0, key, delete + 32), Err(Refusal::OverQuota));
     }
 }
 

@@ -1,13 +1,13 @@
 //! A put that reached only a liar, which shows it to prepares and to nobody else.
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{Operation, Output};
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Group, connected_client, deliver_replies, id};
+use crate::writes;
 
 const LIAR: usize = 3;
 /// An honest member whose promises always come last.
@@ -22,13 +22,10 @@ fn a_comparison_ends_though_its_prepares_and_its_gets_find_different_values() {
     });
     let writer = group.writer(1);
     for (counter, value, members) in [(1, "saved", 0..4), (2, "stray", LIAR..4)] {
-        let version = Version { generation: 1, counter, tag: 0, step: 0 };
+        let version = writes::version(counter);
         for member in members {
             let caller = writer.call(&mut group, member);
-            group.send(
-                caller,
-                writer.write(Item { id: id(1), version, bid: None, ciphertext: value.into() }),
-            );
+            group.send(caller, writer.write(writes::record(id(1), version, value)));
         }
         group.run(10 * MILLISECOND);
     }

@@ -12,6 +12,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{COPY, Lookup, Prepares, Refusal, Reply, Request};
 
 use crate::group::{Caller, Group, Writer, id};
+use crate::writes;
 
 const FIRST: Version = Version { generation: 1, counter: 0, tag: 0, step: 1 };
 
@@ -20,7 +21,7 @@ fn ballot(time: Micros) -> Ballot {
 }
 
 fn record(key: usize, value: impl Into<Bytes>) -> Item {
-    Item { id: id(key), version: FIRST, bid: None, ciphertext: value.into() }
+    writes::record(id(key), FIRST, value)
 }
 
 fn accept(key: usize, time: Micros, value: impl Into<Bytes>) -> Item {

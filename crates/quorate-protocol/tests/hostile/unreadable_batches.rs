@@ -19,7 +19,7 @@ fn an_unreadable_record_fails_no_other_key_of_its_batch() {
     let (mut client, callers) = connected_client(&mut group);
     deliver_replies(&mut group, &mut client, &callers);
     for key in 0..9 {
-        let put = Operation::Put(b"new".to_vec());
+        let put = Operation::put(b"new".to_vec());
         client.submit(group.clock(), 1 + key, id(key as usize), put, group.now + SECOND);
     }
     let (mut saved, mut ended, mut was_shared) = (BTreeSet::new(), 0, false);

@@ -20,7 +20,7 @@ fn leased(size: usize) -> (World, Spawner, Spawner) {
     let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
     let content = Content { deadline: Some(world.time + SECOND), ..Content::string(vec![1; size]) };
     let lease = Envelope { content: Some(content.borrowed()), ..Envelope::plain(b"lease", None) };
-    world.start(WRITER, "lease", Operation::Put(lease.encode()));
+    world.start(WRITER, "lease", Operation::put(lease.encode()));
     world.finish().unwrap();
     (world, writer, reader)
 }
@@ -179,7 +179,7 @@ fn copy_before_the_clocks(left: Micros, is_far: bool) -> Option<bool> {
     let instant = world.time + 50 * MILLISECOND;
     let content = Some(Content { deadline: Some(instant + left), ..Content::string(&[1][..]) });
     let count = Envelope { content, ..Envelope::plain(b"count", None) };
-    world.start(WRITER, "count", Operation::Put(count.encode()));
+    world.start(WRITER, "count", Operation::put(count.encode()));
     world.finish().unwrap();
     world.fate = Box::new(|_, operation| match operation {
         Operation::Admitted(it) if matches!(**it, Operation::Clock(_)) => Fate::Waits,

@@ -14,11 +14,14 @@ use quorate_protocol::time::{MILLISECOND, Micros};
 
 use crate::world::{Fate, World, declare, id, is_status, names};
 
+type Put = fn(&mut World, &str, Vec<u8>);
+const PUTS: [Put; 2] = [World::put, World::old_put];
+
 /// Puts the time into `price` in every round, until the call ends.
-fn under_puts<T>(world: &mut World, call: impl Future<Output = T>) -> T {
+fn under_puts<T>(world: &mut World, put: Put, call: impl Future<Output = T>) -> T {
     let mut call = Box::pin(call);
     loop {
-        world.put("price", world.time.to_le_bytes().into());
+        put(world, "price", world.time.to_le_bytes().into());
         if let Some(result) = call.as_mut().now_or_never() {
             return result;
         }
@@ -39,11 +42,11 @@ fn copy_price(world: &World, client: &Spawner) -> Spawned<Option<Committed<()>>>
 
 #[test]
 fn puts_of_one_key_starve_no_call_that_reads_it() {
-    for may_write in [false, true] {
+    for (may_write, put) in PUTS.into_iter().flat_map(|put| [(false, put), (true, put)]) {
         let mut world = World::new();
         let (client, began) = (world.client(may_write, PATIENCE), world.time);
         let snapshot = client.snapshot(world.deadline(), names("price total"));
-        let seen = under_puts(&mut world, snapshot).unwrap();
+        let seen = under_puts(&mut world, put, snapshot).unwrap();
         assert!(time(&seen[0].content.as_ref().unwrap().bytes) >= began);
 
         let read = client.clone().transact((world.deadline(), may_write), async |tx| {
@@ -53,10 +56,10 @@ fn puts_of_one_key_starve_no_call_that_reads_it() {
             }
             Ok::<_, Error>(())
         });
-        under_puts(&mut world, read).unwrap();
+        under_puts(&mut world, put, read).unwrap();
         if may_write {
             let copy = copy_price(&world, &client);
-            under_puts(&mut world, copy).unwrap().unwrap();
+            under_puts(&mut world, put, copy).unwrap().unwrap();
         }
     }
 }
@@ -96,7 +99,7 @@ fn paused_copy(has_read: bool) -> (World, Spawned<Option<Committed<()>>>) {
     });
     let mut copy = copy_price(&world, &client);
     for _ in 0..40 {
-        world.put("price", world.time.to_le_bytes().into());
+        world.old_put("price", world.time.to_le_bytes().into());
         world.pass(MILLISECOND);
     }
     assert!(world.is_locked("total") && (&mut copy).now_or_never().is_none());
@@ -146,10 +149,11 @@ fn an_expired_key_does_not_bring_a_later_read_into_a_copy() {
     let intent = Some(borsh::from_slice(&Vec::from_iter(own.iter().map(|byte| !byte))).unwrap());
     let price = Envelope { intent, ..Envelope::plain(b"price", Some(b"later")) };
     world.fate = Box::new(|key, operation| {
-        let waits = key == id(Space::User, b"price") && !matches!(operation, Operation::Put(_));
+        let waits =
+            key == id(Space::User, b"price") && !matches!(operation, Operation::Overwrite(..));
         if waits { Fate::Waits } else { Fate::Runs }
     });
-    world.start(0, "price", Operation::Put(price.encode()));
+    world.start(0, "price", Operation::put(price.encode()));
     world.finish().unwrap();
     world.heal();
     assert!(world.wait(followed).is_err(), "the copy has placed it");
@@ -165,7 +169,7 @@ fn a_copy_has_a_transaction_only_if_that_read_its_last_key_before_the_instant() 
         let followed =
             world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
         if is_put_again {
-            world.put("price", vec![0]);
+            world.old_put("price", vec![0]);
         }
         world.heal();
         decisions.include(world.wait(followed).unwrap());
@@ -198,12 +202,11 @@ fn transactions_that_read_each_others_hot_keys_rarely_run_twice() {
 }
 
 #[test]
-#[should_panic(expected = "the puts have starved it")]
-fn known_issue_puts_starve_a_transaction_that_writes_their_key() {
+fn puts_do_not_starve_a_transaction_that_writes_their_key() {
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
     let call = world.set(&client, "price total", (1, None));
-    assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
+    assert!(under_puts(&mut world, World::put, call).is_ok(), "the puts have starved it");
 }
 
 /// The price is the time, so it shows when the transaction took effect.
@@ -215,7 +218,7 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
             (world.client(true, PATIENCE), world.time + lifetime * MILLISECOND);
         let content = Some(Content { deadline: Some(deadline), ..Content::string(&b"old"[..]) });
         let lease = Envelope { content, ..Envelope::plain(b"lease", None) };
-        world.start(0, "lease", Operation::Put(lease.encode()));
+        world.start(0, "lease", Operation::put(lease.encode()));
         world.finish().unwrap();
         // Each read of the price takes three rounds, in which the deadline can pass.
         let mut turns = 0;
@@ -227,7 +230,7 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
         let mut keys = declare("lease price");
         keys[1].may_write = false;
         let call = client.transact_declared(world.deadline(), keys, |all| all.to_vec());
-        let seen = under_puts(&mut world, call).unwrap().unwrap().value;
+        let seen = under_puts(&mut world, World::old_put, call).unwrap().unwrap().value;
         let price = time(&seen[1].as_ref().unwrap().bytes);
         assert_eq!(seen[0].is_none(), price >= deadline, "{price} and {deadline}");
     }

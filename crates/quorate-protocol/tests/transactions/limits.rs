@@ -38,7 +38,7 @@ fn known_issue_restoring_one_groups_disks_splits_a_transaction() {
     let copy = world.read(id(Space::User, b"b")).found.unwrap();
     world.heal();
     world.pass(SECOND);
-    world.start(0, "b", Operation::Put(copy));
+    world.start(0, "b", Operation::put(copy));
     world.finish().unwrap();
     let seen = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
     assert_eq!(seen[0].content, seen[1].content, "half of a transaction");

@@ -51,6 +51,10 @@ fn a_transaction_commits_while_its_keys_keep_expiring() {
 
 #[test]
 fn steady_puts_of_a_key_starve_no_member_that_does_not_claim_it() {
+    [World::put, World::old_put].into_iter().for_each(members_commit_under);
+}
+
+fn members_commit_under(put: fn(&mut World, &str, Vec<u8>)) {
     let mut world = World::new();
     let (client, mut calls) = (world.client(true, PATIENCE), Vec::new());
     for turn in 0..3000 {
@@ -60,7 +64,7 @@ fn steady_puts_of_a_key_starve_no_member_that_does_not_claim_it() {
             drop(client.transact_declared(world.deadline(), keys, |all| all[0] = all[1].clone()));
             calls.push(world.set(&client, &format!("hot k{turn}"), (1, None)));
         }
-        world.put("price", turn.to_string().into());
+        put(&mut world, "price", turn.to_string().into());
         world.pass(MILLISECOND);
     }
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());

@@ -183,19 +183,25 @@ impl World {
         }
     }
 
-    /// A put that takes effect at once.
+    /// A put that takes effect at once, unless it would have to wait for a lock.
     pub fn put(&mut self, name: &str, value: Vec<u8>) {
         let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
-        _ = self.apply(
-            id(Space::User, name.as_bytes()),
-            &mut Operation::Put(plaintext),
-            Growth::Create,
-        );
+        if !self.is_locked(name) {
+            let id = id(Space::User, name.as_bytes());
+            _ = self.apply(id, &mut Operation::put(plaintext), Growth::Create);
+        }
+    }
+
+    /// A put of release 0.3.0 that surfaces late. It erases any lock.
+    pub fn old_put(&mut self, name: &str, value: Vec<u8>) {
+        let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
+        let record = self.records.entry(id(Space::User, name.as_bytes())).or_default();
+        *record = (plaintext, Version { counter: record.1.counter + 1, step: 0, ..record.1 });
     }
 
     /// Gives a key a record that no client writes.
     pub fn spoil(&mut self, id: Id) {
-        _ = self.apply(id, &mut Operation::Put(vec![0]), Growth::Create);
+        _ = self.apply(id, &mut Operation::put(vec![0]), Growth::Create);
     }
 
     pub fn is_locked(&self, name: &str) -> bool {
@@ -281,7 +287,6 @@ impl World {
         let mut success = self.read(id);
         let found = success.found.as_deref();
         let written = match operation {
-            Operation::Put(plaintext) => Some(plaintext.clone()),
             Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
             Operation::Poll(function) => std::task::ready!(function(found)),
             // A real client may answer with any clocks from that moment on.
@@ -308,10 +313,7 @@ impl World {
                 return no_room;
             }
             let old = success.version.unwrap();
-            let version = match operation {
-                Operation::Put(_) => Version { counter: old.counter + 1, step: 0, ..old },
-                _ => Version { step: old.step + 1, ..old },
-            };
+            let version = Version { step: old.step + 1, ..old };
             self.records.insert(id, (plaintext, version));
             let (epoch, path, votes, map) = Default::default();
             let (key, stamp) =

@@ -209,12 +209,19 @@ fn reads_go_on_with_most_disks_full_and_after_a_reboot() {
         dev.run("put saved old").ok();
         let client = open(&dev, "cluster/client/client.toml");
         let saved = fill(&client, 20, Refusal::DiskFull);
-        // Another program takes whatever is left.
-        for node in &dev.manifest().nodes[..2] {
-            let mut ballast = File::create(node.data_dir.join("ballast")).unwrap();
-            while ballast.write_all(&[0; 4096]).is_ok() {}
-        }
-        eventually("status says so", || dev.status_of("node-1").to_string().contains("disk"));
+        // Another program takes whatever is left, and whatever compaction frees.
+        let expect_full = |dev: &Dev| {
+            eventually("status says so", || {
+                for node in &dev.manifest().nodes[..2] {
+                    let path = node.data_dir.join("ballast");
+                    let mut ballast = File::options().create(true).append(true).open(path).unwrap();
+                    while ballast.write_all(&[0; 4096]).is_ok() {}
+                }
+                let status = dev.run("status");
+                status.code == 3 && status.exits(3).contains("The disk is full on node-0, node-1")
+            });
+        };
+        expect_full(&dev);
         let put = client.put("saved", vec![7; VALUE]).wait();
         let expected = if put.is_ok() { VALUE } else { 3 };
         for _ in 0..2 {
@@ -225,7 +232,7 @@ fn reads_go_on_with_most_disks_full_and_after_a_reboot() {
                 let found = client.get(format!("k{key}")).wait().unwrap();
                 assert!(found.is_some() || key >= saved);
             }
-            assert!(dev.run("status").exits(3).contains("The disk is full on node-0, node-1"));
+            expect_full(&dev);
             reboot(&mut dev);
         }
     });

@@ -251,7 +251,7 @@ impl Caller {
                 }
                 Kind::Put => {
                     let value = apply(&self.books(), &keys[..1], &[None]).remove(0);
-                    let put = Operation::Put(self.ledger.plaintext(&keys[0], value));
+                    let put = Operation::put(self.ledger.plaintext(&keys[0], value));
                     self.start(keys[0].id, put).await.map(drop)
                 }
                 Kind::Update => {

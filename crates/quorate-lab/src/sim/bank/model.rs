@@ -2,7 +2,7 @@
 //!
 //! Most of the rules of transactions guard against a race of five or six steps, which runs of the whole
 //! cluster meet too seldom. Here each step of an operation is one event with a delay of its own, so a
-//! seed is a hundred times cheaper. The registers keep the cluster's quirks: a put takes its version
+//! seed is a hundred times cheaper. The registers keep the cluster's quirks: an old put takes its version
 //! before it lands, an update can succeed on a base that a put has replaced, and one whose outcome
 //! is unknown may land later.
 
@@ -80,6 +80,8 @@ struct Model {
     stragglers: f64,
     unknowns: f64,
     worst: Micros,
+    /// The share of puts that are those of an earlier release, which take no turn and erase any lock.
+    old_puts: f64,
     /// What is added to each step of the first client's operations.
     distance: Micros,
     step: Micros,
@@ -118,6 +120,7 @@ impl Model {
         let (worst, (records, decided, agenda, polls)) =
             (STEP * env.one_of([20, 60, 300]), Default::default());
         Self {
+            old_puts: env.one_of([0.0, 0.0, 0.5, 1.0]),
             env,
             bank,
             clients,
@@ -304,7 +307,7 @@ impl Model {
             return;
         }
         let record = self.records.get(&running.id).cloned().unwrap_or_default();
-        match &running.operation {
+        match &mut running.operation {
             Operation::Get | Operation::Wake | Operation::CheckRoom => {
                 self.succeed(running, record, None)
             }
@@ -316,19 +319,15 @@ impl Model {
                 let times = Some(Box::new(Times { earlier: later - lag, later }));
                 self.end(&mut running, Ok(Success { times, ..Success::default() }));
             }
-            Operation::Put(plaintext) => {
-                let version = Version {
-                    counter: record.0.counter + 1,
-                    tag: self.env.rng.random(),
-                    ..Version::ABSENT
-                };
-                let put = (version, Some(plaintext.clone()));
+            Operation::Overwrite(_, function) if self.env.chance(self.old_puts) => {
+                let (counter, tag) = (record.0.counter + 1, self.env.rng.random());
+                let put = (Version { counter, tag, ..Version::ABSENT }, function(None));
                 self.next(Event::Write(running, Record::default(), put));
             }
-            _ if self.keeps_order && self.is_behind_an_update(&running) => {
-                self.next(Event::Read(running));
-            }
-            _ => self.next(Event::Evaluate(running, record)),
+            _ => match self.keeps_order && self.is_behind_an_update(&running) {
+                true => self.next(Event::Read(running)),
+                false => self.next(Event::Evaluate(running, record)),
+            },
         }
     }
 
@@ -338,7 +337,7 @@ impl Model {
         }
         let found = base.1.as_deref();
         let written = match &mut running.operation {
-            Operation::Update(function) => function(found),
+            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
             Operation::Swap(swap) if swap.0 == base.0 => swap.1(found),
             Operation::Settle(absent) => Some(found.unwrap_or(absent).to_vec()),
             Operation::Poll(function) => match function(found) {
@@ -422,7 +421,7 @@ mod tests {
     #[test]
     fn an_update_that_has_waited_does_not_build_on_what_an_intent_covered() {
         for seed in 0..100 {
-            let mut model = locked(seed, 0);
+            let mut model = Model { old_puts: 1.0, ..locked(seed, 0) };
             let owner = model.pause(0);
             model.bank.accounts.truncate(1);
             model.begin(1, Kind::Update, 60 * SECOND);

@@ -67,23 +67,22 @@ pub fn pursuit_without_a_quorum(world: &mut World) {
     world.expect(world.users[0].is_idle(), "the pursuit waited for the liar");
 }
 
-/// A put overtakes an update, A restarts, and D is silent. Nothing shows the proposer that D is the
-/// liar, so it waits.
-fn overtake_a_pursuit(world: &mut World) {
+/// A `put` overtakes an update, A restarts, and D is silent.
+fn overtake_a_pursuit(world: &mut World, put: fn(&mut World)) {
     world.submit(0, 0, Update, 5 * SECOND);
     world.exchange_until_signed(0, 1, ALL);
-    world.perform(1, Put, 0, ALL);
+    put(world);
+    world.pause();
     world.turn_liar(D, "silent");
     world.kill(&[A]);
     world.talk(0, ALL);
 }
 
 #[test]
-#[should_panic(expected = "the updates wait for the silent member")]
-fn known_issue_an_overtaken_update_and_those_behind_it_wait_for_its_deadline() {
+fn an_overtaken_update_and_those_behind_it_do_not_wait_for_its_deadline() {
     let play = |world: &mut World| {
         world.set_stage();
-        overtake_a_pursuit(world);
+        overtake_a_pursuit(world, |world| world.perform(1, Put, 0, ALL));
         world.submit(0, 0, Update, PATIENCE);
         world.run_for(3 * SECOND);
         world.expect(world.users[0].is_idle(), "the updates wait for the silent member");
@@ -92,9 +91,10 @@ fn known_issue_an_overtaken_update_and_those_behind_it_wait_for_its_deadline() {
     assert_eq!(run.finding, None);
 }
 
-/// Other clients, and the proposer's own gets and other keys, must not wait with an overtaken pursuit.
+/// A put of an earlier release names no successor, and nothing shows the proposer that D is the liar,
+/// so it waits. Other clients, and the proposer's own gets and other keys, must not wait with it.
 pub fn overtaken_pursuit_without_a_quorum(world: &mut World) {
-    overtake_a_pursuit(world);
+    overtake_a_pursuit(world, |world| world.old_put(0, ALL));
     for (user, kind, key) in [(1, Update, 0), (0, Get, 0), (0, Update, 1)] {
         world.submit(user, key, kind, PATIENCE);
     }

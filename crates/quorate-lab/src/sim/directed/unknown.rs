@@ -3,6 +3,7 @@
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, D};
+use crate::history::Outcome;
 use crate::sim::env::Host;
 use crate::sim::user::Kind::{self, Get, Put, Settle, Update};
 use crate::sim::world::World;
@@ -20,17 +21,18 @@ pub fn proposal_outlives_its_client(world: &mut World, is_absent: bool) {
     world.perform(2, Update, 0, &[A, B, C]);
 }
 
-/// Has a put reach only D, and end as unknown. The others' disks stay full.
+/// Has a put's proposal reach only D, and the put end as unknown. The others' disks stay full.
 pub fn put_in_doubt(world: &mut World, user: usize) {
-    // A full disk refuses the probes of a writer whose credential it has yet to save.
+    // A full disk gives no promise to a writer whose credential or ceiling it has yet to save.
     world.perform(user, Put, 1, ALL);
     [A, B, C].into_iter().for_each(|server| world.server(server).full_until = 100 * SECOND);
     world.submit(user, 0, Put, 100 * MILLISECOND);
     world.talk(user, ALL);
-    world.expect(!world.users[user].in_doubt.is_empty(), "no put is in doubt");
+    let outcome = world.oracle.history.last().map(|entry| entry.outcome);
+    world.expect(outcome == Some(Outcome::Unknown), "no put is in doubt");
 }
 
-/// The disks get room while the client pauses between two attempts to finish its put.
+/// The disks get room, some time after the client has given up.
 fn make_room(world: &mut World) {
     world.run_for(7 * SECOND);
     [A, B, C].into_iter().for_each(|server| world.server(server).full_until = 0);
@@ -47,10 +49,12 @@ pub fn write_after_unknown_put(world: &mut World, kind: Kind) {
     world.perform(1, Get, 0, &[A, B, D]);
 }
 
-/// The client never uses the key again.
+/// The client never uses the key again, and D offers the proposal to a writer.
 pub fn put_is_finished(world: &mut World) {
     put_in_doubt(world, 0);
     make_room(world);
     world.run_for(10 * SECOND);
-    world.expect(world.users[0].in_doubt.is_empty(), "the put is still in doubt");
+    let has_put =
+        |server| world.servers[server].store.image.borrow().record(&world.keys[0]).is_some();
+    world.expect(ALL.iter().all(has_put), "the put is still in doubt");
 }

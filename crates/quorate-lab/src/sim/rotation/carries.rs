@@ -83,7 +83,7 @@ pub fn unknown_put_outlives_its_rotation(world: &mut World) {
     start_in_first_generation(world);
     world.part(HOLDER, OTHERS);
     world.submit(1, 0, Put, SECOND / 10);
-    world.exchange_until_signed(1, 1, ALL);
+    world.exchange_until_signed(1, 2, ALL);
     world.exchange(1, &[HOLDER]);
     world.pause();
     close_generation(world);

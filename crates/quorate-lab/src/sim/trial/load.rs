@@ -40,7 +40,7 @@ impl Load {
         let value = self.value.clone();
         let operation = match flight.kind {
             "get" => Operation::Get,
-            "put" => Operation::Put(value),
+            "put" => Operation::put(value),
             _ => Operation::Update(Box::new(move |_| Some(value.clone()))),
         };
         let digest = Digest::of(HashDomain::Checked, &flight.key);

@@ -7,10 +7,7 @@
 use std::cmp::Ordering;
 
 use super::update::{Admission, Updates};
-use crate::batch::Item;
 use crate::client::context::Context;
-use crate::client::jobs::{Completion, JobId};
-use crate::client::policy::dispatch::Work;
 use crate::client::{Cause, Cipher, Client, Output};
 use crate::envelope::Envelope;
 use crate::fact::Fact;
@@ -24,7 +21,7 @@ use crate::wire::Request;
 pub(crate) struct Stranded {
     pub(crate) stamp: Stamp,
     pub(crate) plaintext: Vec<u8>,
-    /// Whether it is a put or a chosen proposal, so that a higher record may stand in for it.
+    /// Whether it is a chosen proposal, so that a higher record may stand in for it.
     pub(crate) is_firm: bool,
 }
 
@@ -39,10 +36,6 @@ pub(crate) enum Fate {
 }
 
 impl Stranded {
-    fn is_put(&self) -> bool {
-        self.stamp.version.step == 0
-    }
-
     /// Its fate beside the old record `base`, if this client is the one to carry the key.
     pub(crate) fn beside(&self, base: &Stamp, generations: Generations) -> Fate {
         let own = &self.stamp.version;
@@ -59,19 +52,11 @@ impl Stranded {
     /// Its fate once the key has `base` in a later generation, by another's doing.
     pub(crate) fn after(&self, base: &Version, generations: Generations) -> Fate {
         let own = &self.stamp.version;
-        // With no put since, the tag is still the counter of the record that was carried.
-        let carried =
-            (base.counter == 0).then_some(base.tag.cmp(&own.counter.min(carried_tag(own))));
-        match carried {
-            _ if (own.generation, base.generation)
-                != (generations.previous(), generations.current()) =>
-            {
-                Fate::Unknown
-            }
-            Some(Ordering::Less) => Fate::Lost,
-            None | Some(Ordering::Greater) if self.is_put() => Fate::Covered,
-            _ => Fate::Unknown,
-        }
+        let is_next =
+            (own.generation, base.generation) == (generations.previous(), generations.current());
+        // The tag is the counter of the record that was carried, unless an earlier release has put the key since.
+        let is_lower = base.counter == 0 && base.tag < own.counter.min(carried_tag(own));
+        if is_next && is_lower { Fate::Lost } else { Fate::Unknown }
     }
 }
 
@@ -104,18 +89,6 @@ impl<C: Cipher> Context<C> {
             }
             self.links.outputs.push(Output::Send(node, Request::Learn(Fact::Rotation(decree))));
         }
-    }
-
-    /// Its own put of `id` whose outcome is unknown, if that is of a closed generation. One that
-    /// has become void gives a delete, which ends any proposal that another client made to carry it.
-    pub(crate) fn stranded_in_doubt(&mut self, id: Id) -> Option<Stranded> {
-        let put = self.in_doubt.get(&id).filter(|put| self.generations.is_old(&put.version))?;
-        let Item { version, ciphertext, .. } = put.clone();
-        let mut put = self.strand(id, (version, &ciphertext), true).ok()?;
-        if self.generations.is_void(&version) {
-            put.plaintext = deleted(&put.plaintext)?;
-        }
-        Some(put)
     }
 
     pub(crate) fn strand(
@@ -199,35 +172,20 @@ impl<C: Cipher> Client<C> {
             Updates::new(id, Admission::Begun(None))
         })
     }
-
-    /// Queues an item again, unless its generation has been closed.
-    pub(crate) fn repost(&mut self, job: JobId, item: Item) {
-        if !self.cx.generations.is_old(&item.version) {
-            self.cx.post(job, item);
-        } else if self.cx.jobs.is_operation(job) {
-            match self.cx.strand(item.id, (item.version, &item.ciphertext), true) {
-                Ok(Stranded { plaintext, .. }) if self.cx.jobs.unsigned_put(job).is_some() => {
-                    self.repeat(job, item.id, Work::Put(plaintext));
-                }
-                Ok(stranded) => self.updates_of(item.id).push_put(job, stranded),
-                Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
-            }
-        }
-    }
 }
 
 #[test]
-fn a_stranded_put_is_lost_if_a_lower_record_was_carried() {
+fn a_stranded_write_is_lost_if_a_lower_record_was_carried() {
     use crate::record::Namespace;
     use crate::rotation::Rotation;
 
     let (namespace, members) = (Namespace([1; 8]), Vec::new());
     let rotation = Rotation { namespace, generation: 2, complete: false, serial: 1, members };
-    let version = Version { generation: 1, counter: 50, tag: 7, step: 0 };
+    let version = Version { generation: 1, counter: 50, tag: 7, step: 1 };
     let stamp = Stamp { version, ..Stamp::ABSENT };
-    let put = Stranded { stamp, plaintext: Vec::new(), is_firm: true };
-    for (tag, fate) in [(49, Fate::Lost), (50, Fate::Unknown), (51, Fate::Covered)] {
+    let write = Stranded { stamp, plaintext: Vec::new(), is_firm: true };
+    for (tag, fate) in [(49, Fate::Lost), (50, Fate::Unknown), (51, Fate::Unknown)] {
         let carried = Version { generation: 2, counter: 0, tag, step: 1 };
-        assert!(put.after(&carried, rotation.generations()) == fate, "counter {tag} was carried");
+        assert!(write.after(&carried, rotation.generations()) == fate, "counter {tag} was carried");
     }
 }

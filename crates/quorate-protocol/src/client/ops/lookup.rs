@@ -1,9 +1,9 @@
-//! The first round of a batch of gets and puts, or of updates.
+//! The first round of a batch of gets, or of updates.
 //!
 //! The best 2f+1 members are each asked for every fingerprint and a share of the values. The others
 //! are asked for the fingerprints too, unless the lookup is [narrow](crate::client::policy::fanout). A
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
-//! far, and goes on alone as a [`Read`](super::read::Read), a [`Probe`] or a
+//! far, and goes on alone as a [`Read`](super::read::Read) or a
 //! [`Prepare`](super::prepare::Prepare).
 
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::prepare::Prepared;
-use super::probe::Probe;
 use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
@@ -40,7 +39,6 @@ pub(crate) struct Leaver {
 pub(crate) enum LeavingKey {
     /// The id, who reads it, and the member that was asked for its value.
     Read(Id, Readers, Option<usize>),
-    Probe(Probe),
     Prepare(Attempt),
 }
 
@@ -77,7 +75,6 @@ pub(crate) struct Lookup {
     asked: Arc<wire::Lookup>,
     /// For each read. It is empty once the key has been settled or has left.
     readers: Vec<Readers>,
-    probes: Vec<Option<Probe>>,
     /// The numbers of the keys that may still be open, and how many are. They are in the order in which
     /// their operations began, so that ending them walks the jobs, and the caller's memory, in order.
     open: Vec<u16>,
@@ -101,7 +98,6 @@ impl Lookup {
         cx: &mut Context<impl Cipher>,
         round: &Round,
         reads: Vec<(Id, Readers)>,
-        probes: Vec<Probe>,
         prepares: Option<Prepares>,
     ) -> Self {
         let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
@@ -117,7 +113,7 @@ impl Lookup {
             .fold(0, |start, share| start + std::mem::replace(share, (start, start)).1);
         let (mut ids, mut readers) =
             (vec![Id([0; 16]); reads.len()], vec![Readers::new(); reads.len()]);
-        let mut open = Vec::with_capacity(reads.len() + probes.len());
+        let mut open = Vec::with_capacity(reads.len());
         for (index, (read, owner)) in reads.into_iter().zip(owners).enumerate() {
             let number = owner.map_or(index, |place| {
                 shares[place].1 += 1;
@@ -126,20 +122,15 @@ impl Lookup {
             (ids[number], readers[number]) = read;
             open.push(number as u16);
         }
-        open.extend((ids.len() as u16..).take(probes.len()));
-        let is_large = prepares.is_none()
-            && sources.len() == quorum
-            && ids.len() + probes.len() >= large_lookup;
+        let is_large = prepares.is_none() && sources.len() == quorum && ids.len() >= large_lookup;
         let best = if is_large { sources.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
-        let questions = probes.iter().map(|probe| probe.question(cx)).collect();
-        let asked = wire::Lookup { reads: ids, probes: questions, patience, prepares };
+        let asked = wire::Lookup { reads: ids, patience, prepares };
         Self {
             open,
             open_count: asked.len(),
             asked: Arc::new(asked),
             readers,
-            probes: probes.into_iter().map(Some).collect(),
             shares,
             columns: (0..size).map(|_| None).collect(),
             best,
@@ -151,15 +142,11 @@ impl Lookup {
     }
 
     pub(crate) fn jobs(&self) -> impl Iterator<Item = JobId> {
-        let puts = self.probes.iter().flatten().map(|probe| probe.job);
-        self.readers.iter().flatten().copied().chain(puts)
+        self.readers.iter().flatten().copied()
     }
 
     /// Closes a key. Returns what waited for it, if it was open.
     fn take_key(&mut self, number: usize) -> Option<LeavingKey> {
-        if let Some(index) = number.checked_sub(self.readers.len()) {
-            return self.probes[index].take().map(LeavingKey::Probe);
-        }
         let (id, readers) = (self.asked.reads[number], std::mem::take(&mut self.readers[number]));
         let job = *readers.first()?;
         Some(match self.asked.prepares {
@@ -243,16 +230,14 @@ impl Lookup {
         }
     }
 
-    /// On how many keys the best members differ from the first of them, or raise a probe, at most.
+    /// On how many keys the best members differ from the first of them, at most.
     /// It is known once they have all answered.
     fn disagreements(&self) -> Option<usize> {
         let of = |place: &usize| self.columns[*place].as_ref().map(|column| &column.found);
         let columns: SmallVec<[&Found; 10]> = self.best.iter().map(of).collect::<Option<_>>()?;
         let count = |found: &&Found| {
             let pairs = found.fingerprints.iter().zip(&columns[0].fingerprints);
-            let reads =
-                found.cells.partition_point(|cell| usize::from(cell.0) < self.readers.len());
-            pairs.filter(|(own, first)| own != first).count() + found.cells.len() - reads
+            pairs.filter(|(own, first)| own != first).count()
         };
         columns.iter().map(count).max()
     }
@@ -309,7 +294,7 @@ impl Lookup {
         let shown = |place| match self.cell(place, number)? {
             Cell::Value { version, ciphertext } => Some((*version, ciphertext)),
             Cell::Record(record) => Some((record.version, &record.ciphertext)),
-            Cell::Header(_) | Cell::Deferred => None,
+            Cell::Deferred => None,
         };
         let (stamp, ciphertext) = if agreed == Fingerprint::ABSENT {
             (Stamp::ABSENT, &Bytes::new())
@@ -343,20 +328,6 @@ impl Lookup {
             || view.awaits_deferred && self.cell(place, number) == Some(&Cell::Deferred)
     }
 
-    fn settle_probe(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
-        let lower = view.places().filter(|&place| self.cell(place, number).is_none());
-        let shortfall = cx.threshold().shortfall(lower);
-        if shortfall == 0 {
-            let probe = self.probes[number - self.readers.len()].as_ref();
-            probe.into_iter().for_each(|probe| probe.store_as_proposed(cx));
-            Verdict::Settled
-        } else if shortfall <= view.awaited.len() {
-            Verdict::Wait
-        } else {
-            Verdict::Leave
-        }
-    }
-
     /// What the members have said of one key. An answer from before a member closed the old
     /// generation is left out, since it does not bind whoever carries the key.
     fn replies(&self, number: usize) -> Vec<(usize, Reply)> {
@@ -387,12 +358,9 @@ impl Lookup {
             .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
             .collect();
         let view = View { columns, awaited, awaits_deferred };
-        let verdict = |number: usize| match number.checked_sub(self.readers.len()) {
-            None if self.readers[number].is_empty() => None,
-            None => Some((number, self.settle_read(cx, &view, number))),
-            Some(_) => Some((number, self.settle_probe(cx, &view, number))),
-        };
-        numbers.iter().map(|&number| number.into()).filter_map(verdict).collect()
+        let open = numbers.iter().map(|&number| usize::from(number));
+        let open = open.filter(|&number| !self.readers[number].is_empty());
+        open.map(|number| (number, self.settle_read(cx, &view, number))).collect()
     }
 
     /// Closes a key, and frees its value. Returns what waited for it.
@@ -459,11 +427,7 @@ impl Lookup {
             }
         }
         if follow_ups.is_none() {
-            let Self { open, readers, probes, .. } = self;
-            open.retain(|&number| match usize::from(number).checked_sub(readers.len()) {
-                None => !readers[usize::from(number)].is_empty(),
-                Some(index) => probes[index].is_some(),
-            });
+            self.open.retain(|&number| !self.readers[usize::from(number)].is_empty());
         }
         if self.open_count == 0 { Progress::Finished } else { Progress::Waiting }
     }

@@ -107,8 +107,7 @@ impl<C: Cipher> Context<C> {
         let tray = self.outbox.trays.entry(group).or_default();
         tray.bytes += weight(std::iter::once(&item));
         // The store of a large value ends its update, so it goes ahead of those that have further to go.
-        let is_last_step = item.bid.is_none() && !self.jobs.is_operation(job);
-        match is_last_step && item.ciphertext.len() >= LARGE {
+        match item.bid.is_none() && item.ciphertext.len() >= LARGE {
             true => tray.items.push_front((job, item)),
             false => tray.items.push_back((job, item)),
         }

@@ -153,10 +153,6 @@ impl Round {
         (member.asked, member.refusal) = (false, Some(why));
     }
 
-    pub(crate) fn refusal(&self, place: usize) -> Option<Refusal> {
-        self.members[place].refusal
-    }
-
     /// Leaves a member to be asked anew after the next timeout. Its answer would find no room sooner.
     pub(crate) fn defer(&mut self, place: usize) {
         self.members[place] = MemberState { is_deferred: true, ..MemberState::default() };

@@ -3,7 +3,6 @@
 use super::clock::Clock;
 use super::lookup::Lookup;
 use super::prepare::Prepare;
-use super::probe::Probe;
 use super::read::Read;
 use super::round::Round;
 use super::write::Write;
@@ -16,7 +15,6 @@ use crate::wire::{Answer, Refusal, Reply};
 pub(crate) enum Phase {
     Lookup(Box<Lookup>),
     Read(Box<Read>),
-    Probe(Box<Probe>),
     Prepare(Box<Prepare>),
     Write(Box<Write>),
     Clock(Box<Clock>),
@@ -32,7 +30,6 @@ impl Task {
         match &self.phase {
             Phase::Lookup(lookup) => lookup.jobs().collect(),
             Phase::Read(read) => read.jobs.clone(),
-            Phase::Probe(probe) => vec![probe.job],
             Phase::Prepare(prepare) => vec![prepare.job],
             Phase::Write(write) => write.jobs().collect(),
             Phase::Clock(clock) => clock.jobs.iter().map(|(job, _)| *job).collect(),
@@ -44,7 +41,6 @@ impl Task {
         match &mut self.phase {
             Phase::Lookup(lookup) => lookup.forget(place),
             Phase::Read(read) => read.forget(place),
-            Phase::Probe(probe) => probe.answers.forget(place),
             Phase::Prepare(prepare) => {
                 prepare.forget(place);
                 prepare.promises.records.prune();
@@ -143,10 +139,6 @@ impl Task {
             }
             (Phase::Clock(_), Reply::Found { .. }) => true,
             (Phase::Read(read), Reply::Holds { answer, .. }) => read.answer(place, answer),
-            (Phase::Probe(probe), Reply::Probed { header, .. }) => {
-                probe.answers.add(place, header);
-                true
-            }
             (
                 Phase::Prepare(prepare),
                 Reply::Promised { answer, proposals, forgotten, accepted, .. },
@@ -198,7 +190,6 @@ impl Task {
             }
             Phase::Lookup(lookup) => lookup.advance(cx, round, late),
             Phase::Read(read) => read.advance(cx, round, late),
-            Phase::Probe(probe) => probe.advance(cx, round, late),
             Phase::Prepare(prepare) => prepare.advance(cx, round),
             Phase::Write(write) if late && write.may_split() => Progress::Split,
             Phase::Write(write) => write.advance(cx, round),

@@ -1,4 +1,4 @@
-//! compare-and-swap and update: prepare, accept, store.
+//! Every write: prepare, accept, store.
 //!
 //! A client runs one instance of a key at a time. All its updates that were waiting when the prepare
 //! was sent ride in it, applied in order, for as long as their copies of the value fit.
@@ -52,8 +52,6 @@ struct BatchedUpdate {
     wrote: bool,
     /// What it had signed in a generation that is now closed, until the fate of that is known.
     stranded: Option<Arc<Stranded>>,
-    /// Whether it is a put that a rotation caught.
-    is_put: bool,
 }
 
 impl BatchedUpdate {
@@ -67,7 +65,6 @@ impl BatchedUpdate {
             version: None,
             wrote: false,
             stranded: None,
-            is_put: false,
         }
     }
 }
@@ -175,7 +172,7 @@ impl Updates {
         self.queue.retain(|update| cx.jobs.is_open(update.job));
         let is_new =
             self.batched.is_empty() && self.own.is_none() && self.proposer.ballot().is_none();
-        (is_new && !self.queue.is_empty() && self.put_to_store(cx).is_none()).then(|| {
+        (is_new && !self.queue.is_empty()).then(|| {
             std::mem::swap(&mut self.batched, &mut self.queue);
             self.has_run = true;
             self.proposer.prepare_in_column(cx, ballot)
@@ -206,9 +203,6 @@ impl Updates {
             return Next::Idle;
         }
         self.has_run = true;
-        if let Some(put) = self.put_to_store(cx) {
-            return self.send(cx, None, put);
-        }
         match self.proposer.prepare(cx, above, self.own.as_ref().map(|own| own.pursuit)) {
             Ok(attempt) => Next::Prepare(attempt),
             Err(cause) => self.fail(cx, cause),
@@ -219,12 +213,6 @@ impl Updates {
     fn prepare_unconfirmed(&mut self, cx: &mut Context<impl Cipher>) -> Next {
         self.is_unconfirmed = true;
         self.prepare(cx, 0)
-    }
-
-    /// The client's put in doubt, which must be saved before the updates read the key.
-    fn put_to_store(&self, cx: &Context<impl Cipher>) -> Option<Successor> {
-        let put = cx.in_doubt.get(&self.id).filter(|_| self.own.is_none())?;
-        (!cx.generations.is_old(&put.version)).then(|| (put.version, put.ciphertext.clone()))
     }
 
     /// Applies the updates' functions in order. Returns the result if any of them wrote. Unless it
@@ -356,8 +344,6 @@ impl Updates {
         self.proposer.promised();
         self.prepared_in = cx.links.era();
         match (prepared, &self.own) {
-            // The put's deadline may have passed before the updates began, and been noticed since.
-            (Prepared::Base(..), _) if self.put_to_store(cx).is_some() => self.prepare(cx, 0),
             (Prepared::Undecryptable(base), _) => self.overwrite(cx, base),
             (Prepared::Base(mut base, plaintext), _) => {
                 if let Some(next) = self.cross(cx, &mut base, plaintext.as_ref()) {

@@ -112,9 +112,6 @@ impl Write {
         brief.iter_mut().for_each(|brief| brief.signature = batch.signature);
         let (batch, brief, sent) =
             (Arc::new(batch), brief.map(Arc::new), vec![0; round.members.len()]);
-        for (index, &job) in jobs.iter().flatten().enumerate() {
-            cx.jobs.sign(job, &batch, index);
-        }
         round.wake += Preemption::grace(cx, round.group);
         let replies = round.members.iter().map(|_| None).collect();
         let last_era = jobs.iter().flatten().filter_map(|&job| cx.jobs.last_era(job)).min();
@@ -279,7 +276,6 @@ impl Write {
             self.batch.items.iter().enumerate().filter(|(_, item)| item.bid.is_none())
         {
             let Some(job) = self.jobs[index].take() else { continue };
-            cx.end_doubt(item.id, item.version);
             let certificate = Certificate {
                 epoch: cx.links.map.epoch(),
                 key: cx.key_of(item.id),

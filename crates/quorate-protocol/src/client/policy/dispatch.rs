@@ -8,11 +8,9 @@ use std::collections::VecDeque;
 
 use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
-use crate::batch::Item;
 use crate::client::context::Context;
 use crate::client::jobs::{Completion, JobId};
 use crate::client::ops::lookup::{Lookup, Readers};
-use crate::client::ops::probe::Probe;
 use crate::client::ops::task::Phase;
 use crate::client::ops::update::Admission;
 use crate::client::{Cause, Cipher, Client};
@@ -42,7 +40,6 @@ const WAITING_PER_FREE_PLACE: usize = 8;
 
 pub(crate) enum Work {
     Get,
-    Put(Vec<u8>),
     /// The first of a key's updates, with its size if that is known. Later ones join it, and take no
     /// place of their own.
     Update(usize),
@@ -52,7 +49,6 @@ impl Work {
     /// How much it is known to add to a later batch of writes.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Put(plaintext) => plaintext.len() + size_of::<Item>(),
             Self::Update(size) => *size,
             Self::Get => 0,
         }
@@ -62,7 +58,6 @@ impl Work {
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
         match self {
             Self::Get => round_trip,
-            Self::Put(_) => 2 * round_trip + vote_trip,
             Self::Update(_) => 3 * round_trip + 2 * vote_trip,
         }
     }
@@ -79,7 +74,6 @@ pub(crate) struct Waiting {
 /// The operations that begin with one batch.
 struct Boarded {
     reads: Vec<(Id, Readers)>,
-    probes: Vec<Probe>,
     updated: Vec<Id>,
     /// How many places the reads took.
     admitted_reads: usize,
@@ -101,7 +95,7 @@ pub(crate) struct Queue {
     reads: VecDeque<Waiting>,
     /// The small writes, and the large ones.
     lanes: [Lane; 2],
-    /// Gets and puts that have begun and need a lookup again. They take no new place.
+    /// Gets that have begun and need a lookup again. They take no new place.
     pub(crate) repeats: VecDeque<Waiting>,
     /// Later rounds, each with the era of the link that it is meant for.
     pub(crate) requests: Vec<(NodeId, u64, Request)>,
@@ -314,15 +308,12 @@ impl<C: Cipher> Client<C> {
     }
 
     fn depart(&mut self, group: GroupId, is_small: bool) {
-        let Boarded { mut reads, probes, updated, admitted_reads } = self.board(group);
+        let Boarded { mut reads, updated, admitted_reads } = self.board(group);
         self.prepare_in_column(group, updated);
         self.run_updates();
         let limit = self.cx.queue(group).bandwidth.window();
-        while let Some(mut items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
-            self.cx.refuse_excess_puts(group, &mut items);
-            if !items.is_empty() {
-                self.start_write(group, items);
-            }
+        while let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
+            self.start_write(group, items);
         }
         let now = self.cx.now.steady;
         if reads.len() < wire::MANY_READS {
@@ -333,9 +324,9 @@ impl<C: Cipher> Client<C> {
         }
         self.cx.send_queued(group);
 
-        let request = if !reads.is_empty() || !probes.is_empty() {
+        let request = if !reads.is_empty() {
             self.start(group, |cx, round| {
-                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, probes, None)))
+                Phase::Lookup(Box::new(Lookup::new(cx, round, reads, None)))
             })
         } else if admitted_reads > 0 && self.tasks.len() > FEW
             || self.cx.queue(group).flow.writes_begun() > FEW
@@ -365,8 +356,7 @@ impl<C: Cipher> Client<C> {
     /// Begins the operations of the next batch. Gets of one key share a read, which is sent after all of them began.
     fn board(&mut self, group: GroupId) -> Boarded {
         let mut updated = Vec::new();
-        let (mut reads, mut probes, mut admitted_reads) = (Vec::new(), Vec::new(), 0);
-        let now = self.cx.now.steady;
+        let (mut reads, mut admitted_reads) = (Vec::new(), 0);
         self.read_numbers.clear();
         let mut bytes = 0;
         for _ in 0..FULL_BATCH {
@@ -378,33 +368,14 @@ impl<C: Cipher> Client<C> {
             let Some((waiting, is_new)) = repeat.or_else(|| Some((queue.admit()?, true))) else {
                 break;
             };
-            let Waiting { job, id, since, deadline, work } = waiting;
-            let size = work.bytes();
-            bytes += size;
+            let Waiting { job, id, work, .. } = waiting;
+            bytes += work.bytes();
             match work {
                 Work::Get => {
                     admitted_reads += usize::from(is_new);
                     let number = *self.read_numbers.entry(id).or_insert(reads.len());
                     reads.resize_with(reads.len().max(number + 1), || (id, Readers::new()));
                     reads[number].1.push(job);
-                }
-                Work::Put(plaintext) => {
-                    let (waited, left) = (now - since, deadline.saturating_sub(now));
-                    let is_late = queue.bandwidth.is_too_late(size, 2, waited, left);
-                    if is_new {
-                        self.cx.jobs.hold_place(job, group);
-                        self.cx.hold_load(job, group, size);
-                    }
-                    match self.cx.check_has_key() {
-                        Ok(()) if is_late => {
-                            self.cx.jobs.report(job, Completion::Failed(Cause::Overloaded))
-                        }
-                        Ok(()) if now < deadline => {
-                            probes.push(Probe::new(&self.cx, job, self.cx.key_of(id), plaintext));
-                        }
-                        Ok(()) => {}
-                        Err(cause) => self.cx.jobs.report(job, Completion::Failed(cause)),
-                    }
                 }
                 Work::Update(_) => match self.updates.get_mut(&id) {
                     Some(updates) if updates.admission == Admission::Waiting => {
@@ -415,7 +386,7 @@ impl<C: Cipher> Client<C> {
                 },
             }
         }
-        Boarded { reads, probes, updated, admitted_reads }
+        Boarded { reads, updated, admitted_reads }
     }
 }
 
@@ -428,7 +399,7 @@ mod tests {
         let trip = 200 * MILLISECOND;
         let signal = Signal { round_trip: trip, vote_trip: trip, ..Signal::default() };
         let put = |since| {
-            let (deadline, work) = (since + 5 * SECOND, Work::Put(Vec::new()));
+            let (deadline, work) = (since + 5 * SECOND, Work::Update(0));
             Waiting { job: since, id: Id([0; 16]), since, deadline, work }
         };
         let late = 5 * SECOND - 2 * put(0).work.duration(signal);

@@ -18,7 +18,6 @@ pub(crate) fn weight_of_cell(cell: &Cell) -> usize {
     match cell {
         Cell::Value { ciphertext, .. } => ciphertext.len(),
         Cell::Record(record) => record.ciphertext.len() + of_proof(&record.proof),
-        Cell::Header(header) => of_proof(&header.1),
         Cell::Deferred => 0,
     }
 }
@@ -35,7 +34,6 @@ pub(crate) fn weight(reply: &Reply) -> usize {
     match reply {
         Reply::Holds { answer, .. } => of_answer(answer),
         Reply::Found { found, .. } => found.cells.iter().map(|cell| weight_of_cell(&cell.1)).sum(),
-        Reply::Probed { header: Some(header), .. } => of_proof(&header.1),
         Reply::Promised { answer, proposals, .. } => {
             of_answer(answer) + proposals.iter().map(of_proposal).sum::<usize>()
         }

@@ -57,11 +57,6 @@ impl PeerScore {
         self.penalty = (self.penalty + LIE).min(MAX_PENALTY);
     }
 
-    /// Whether it has lately been caught lying.
-    pub(crate) fn is_suspect(&self) -> bool {
-        self.penalty > LIE / 100
-    }
-
     pub(crate) fn voted_falsely(&mut self, now: Micros) {
         self.lied(Offence::ForgedVote);
         if !self.is_banned(now) {

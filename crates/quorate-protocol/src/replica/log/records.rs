@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::memtable::{HashedKey, Memtable};
 use crate::batch::{Batch, MAX_ITEMS};
 use crate::credential::Holder;
-use crate::record::{Fingerprint, Height, Key, Namespace, Proof, Record, Stamp, Version};
+use crate::record::{Fingerprint, Height, Key, Namespace, Record, Stamp, Version};
 use crate::storage::{Damaged, Held, Storage};
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Answer, Want};
@@ -31,8 +31,6 @@ pub(crate) enum Need {
     Record,
     /// Its version and ciphertext. The proof may lie in another page of the disk.
     Value,
-    /// The record, unless it is lower than this.
-    Header(Height),
     Version,
     /// Its version, unless it is lower than this.
     Outrank(Height),
@@ -42,7 +40,7 @@ impl Need {
     /// The height below which a record need not be read.
     fn height(self) -> Option<Height> {
         match self {
-            Self::Header(height) | Self::Outrank(height) => Some(height),
+            Self::Outrank(height) => Some(height),
             Self::Record | Self::Value | Self::Version => None,
         }
     }
@@ -215,7 +213,6 @@ impl<S: Storage> Records<S> {
             Need::Value => return Ok(self.try_answer(key, Want::Value, may_load)?.is_ready()),
             _ if self.recent(key).is_some() => true,
             Need::Version | Need::Outrank(_) => self.known_version(key)?.is_some(),
-            Need::Header(_) => false,
         };
         if is_met {
             return Ok(true);
@@ -297,19 +294,10 @@ impl<S: Storage> Records<S> {
         Ok(self.try_record(key, may_load)?.map(|record| answer_with(record, want)))
     }
 
-    /// The signed header of the record of `key`, unless that is strictly lower than `height`.
-    pub(crate) fn header_from(
-        &self,
-        key: &Key,
-        height: Height,
-    ) -> Result<Option<(Stamp, Proof)>, Damaged> {
-        let reaches = |version: &Version| version.height() >= height;
+    pub(crate) fn stamp(&self, key: &Key) -> Result<Stamp, Damaged> {
         Ok(match self.recent(key) {
-            Some(held) => reaches(&held.stamp().version).then(|| (*held.stamp(), held.proof())),
-            None if self.storage.is_surely_below(key, height) => None,
-            None => (self.read(key)?)
-                .filter(|record| reaches(&record.version))
-                .map(|record| (record.stamp(), record.proof)),
+            Some(held) => *held.stamp(),
+            None => self.read(key)?.map_or(Stamp::ABSENT, |record| record.stamp()),
         })
     }
 

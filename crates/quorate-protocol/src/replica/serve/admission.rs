@@ -1,7 +1,7 @@
 //! Applies the rules of `space` to writes, write-backs and repair, before anything is staged. A commit
 //! that finds no room can't be taken apart, and would hold up every later one.
 
-use super::space::{Change, Expected, Occupancy, Room, Source};
+use super::space::{Change, Occupancy, Room, Source};
 use crate::batch::{Batch, Hint, Item};
 use crate::fact::{Fact, Topic};
 use crate::map::slot;
@@ -19,8 +19,6 @@ const MERGE_RETRY_GAP: Micros = SECOND;
 const RIVALS: u64 = 32;
 /// A namespace's open proposals may take one part in this many of the free space, or else of the reserve.
 const PROPOSALS_SHARE: u64 = 16;
-/// With this much free, whatever puts are on their way will fit.
-const PLENTY: u64 = 4 << 30;
 
 impl<S: Storage> Replica<S> {
     /// The store's room once all that is staged is on the disk.
@@ -58,21 +56,6 @@ impl<S: Storage> Replica<S> {
     fn change(&self, key: &Key, length: usize) -> Change {
         let staged = self.staging.held(key).map(|staged| size(staged.ciphertext().len()));
         Change::of(staged.or_else(|| self.records.storage.size(key)), size(length))
-    }
-
-    /// Refuses a put's probe if the put would grow a full namespace. Its client then signs nothing.
-    pub(crate) fn check_growth(&mut self, key: &Key, length: usize) -> Result<(), Refusal> {
-        if self.has_plenty(key.namespace, length) || self.change(key, length) != Change::Grows {
-            return Ok(());
-        }
-        let (occupancy, bytes) = (self.occupancy(key.namespace), size(length));
-        occupancy.shortage(bytes).map_or_else(|| self.expected.add(&occupancy, bytes), Err)
-    }
-
-    /// Whether [`Self::check_growth`] passes every key of `namespace`, up to this `length`.
-    pub(crate) fn has_plenty(&self, namespace: Namespace, length: usize) -> bool {
-        let occupancy = self.occupancy(namespace);
-        occupancy.shortage(size(length)).is_none() && occupancy.room.free > PLENTY
     }
 
     /// Tells a proposer whether its namespace is full, if that is news to its session.
@@ -143,7 +126,6 @@ impl<S: Storage> Replica<S> {
         let mut occupancy = self.occupancy(namespace);
         let bytes = batch.items.iter().map(|item| size(item.ciphertext.len())).sum();
         self.check_pace(bytes)?;
-        self.expected.arrived(&namespace, bytes);
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
@@ -214,7 +196,6 @@ impl<S: Storage> Replica<S> {
     /// Renews overdrafts, and has repair go back for what there is room for now.
     pub(crate) fn review_space(&mut self) {
         self.limit_proposals();
-        self.expected = Expected::default();
         let mut overdrafts = std::mem::take(&mut self.overdrafts);
         let namespaces = self.records.storage.usages().len();
         overdrafts.renew(namespaces, |namespace| self.shortage(namespace).is_some());

@@ -69,7 +69,7 @@ impl Waiting {
     /// The record that it waits for, unless it is a batch.
     fn key(&self) -> Option<Key> {
         let id = match &self.request {
-            Request::Read { id, .. } | Request::Probe { id, .. } => *id,
+            Request::Read { id, .. } => *id,
             Request::Prepare { prepare, .. } => prepare.id,
             Request::WriteBack { record, .. } => record.key.id,
             _ => return None,
@@ -180,14 +180,13 @@ impl Cold {
 impl<S: Storage> Replica<S> {
     /// Handles a request now, or once the records that it needs are in memory.
     pub(crate) fn receive(&mut self, session: SessionId, request: Request) -> Outcome {
-        use Request::{Prepare, Probe, Write, WriteBack};
+        use Request::{Prepare, Write, WriteBack};
         if let Request::Release { id, ballot } = request {
             let released = (session, id, ballot, 0)..=(session, id, ballot, RequestId::MAX);
             self.cold.prepares.extract_if(released, |_| true).for_each(drop);
         }
         // A read is set aside when it is answered, so that it reads its record once.
-        let may_be_cold =
-            matches!(request, Prepare { .. } | Probe { .. } | Write { .. } | WriteBack { .. });
+        let may_be_cold = matches!(request, Prepare { .. } | Write { .. } | WriteBack { .. });
         let Some(account) = may_be_cold.then(|| self.sessions.account(session)).flatten() else {
             return self.request(session, request);
         };
@@ -257,7 +256,6 @@ impl<S: Storage> Replica<S> {
             Request::WriteBack { record, .. } => {
                 (record.key.id, Need::Outrank(record.version.height()))
             }
-            Request::Probe { id, height, .. } if writes => (*id, Need::Header(*height)),
             Request::Prepare { prepare, .. } if writes && prepare.want != Want::Fingerprint => {
                 (prepare.id, Need::Record)
             }

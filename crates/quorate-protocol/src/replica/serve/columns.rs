@@ -1,19 +1,18 @@
-//! Answers a lookup: a column of fingerprints, a share of the values, and the probes of puts.
+//! Answers a lookup: a column of fingerprints, and a share of the values.
 
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
 
-use super::lookups::{CHUNK, Query, Question};
+use super::lookups::{CHUNK, Query};
 use crate::credential::Holder;
 use crate::record::{Fingerprint, Key, Version};
-use crate::replica::log::records::Need;
 use crate::replica::session::budget::Account;
 use crate::replica::{Outcome, Replica, RequestError, SessionId};
 use crate::storage::{Damaged, Storage};
 use crate::wire::{
-    Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, Probe, Refusal, Reply, Request, RequestId, Want,
+    Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, Refusal, Reply, Request, RequestId, Want,
     follow_up,
 };
 
@@ -91,14 +90,13 @@ impl<S: Storage> Replica<S> {
             session,
             request: follow_up(request, number),
             key: asked.key(number),
-            question: Question::Read(Want::Value),
+            want: Want::Value,
         }));
         Ok(())
     }
 
     fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Outcome {
-        let (Lookup { reads, probes, prepares, .. }, namespace) =
-            (&*asked.lookup, asked.holder.namespace);
+        let (Lookup { reads, prepares, .. }, namespace) = (&*asked.lookup, asked.holder.namespace);
         let may_promise = prepares
             .is_some_and(|p| self.may_promise_at_once(asked.session, asked.holder, &p.ballot));
         draft.found.fingerprints.reserve_exact(reads.len());
@@ -133,23 +131,6 @@ impl<S: Storage> Replica<S> {
                     }
                 }
             }
-        }
-        let Some(longest) = probes.iter().map(|probe| probe.length).max() else { return Ok(()) };
-        let may_probe = self.sessions.get(asked.session).is_some_and(|open| open.is_admitted)
-            && !self.waits_for_credential(&asked.holder);
-        let has_plenty = self.has_plenty(namespace, longest as usize);
-        let heights = probes.iter().map(|probe| (Key { namespace, id: probe.id }, probe.height));
-        let probes = probes.iter().zip(self.records.are_surely_below(heights));
-        for (number, (probe, is_below)) in (reads.len() as u16..).zip(probes) {
-            let cell = match may_probe && self.check_serves(&probe.id).is_ok() {
-                true if is_below && has_plenty => None,
-                true => match self.fill_probe(asked, probe, draft) {
-                    Err(RequestError::Damaged(Damaged::Record(_))) => Some(Cell::Deferred),
-                    cell => cell?,
-                },
-                false => Some(Cell::Deferred),
-            };
-            draft.found.cells.extend(cell.map(|cell| (number, cell)));
         }
         Ok(())
     }
@@ -210,33 +191,5 @@ impl<S: Storage> Replica<S> {
             self.value_cache.insert(&held, *version, ciphertext);
         }
         Ok(value)
-    }
-
-    /// A probe's cell. One that must wait or be refused is deferred, and learns why when it comes alone.
-    fn fill_probe(
-        &mut self,
-        asked: &Asked,
-        probe: &Probe,
-        draft: &mut Draft,
-    ) -> Outcome<Option<Cell>> {
-        let key = Key { namespace: asked.holder.namespace, id: probe.id };
-        let (mut header, read_before) = (None, self.records.bytes_read());
-        if !self.records.storage.is_surely_below(&key, probe.height) {
-            if draft.room == 0
-                || !self.records.has(&key, Need::Header(probe.height), self.cold.may_load())?
-            {
-                return Ok(Some(Cell::Deferred));
-            }
-            header = self.records.header_from(&key, probe.height)?;
-            draft.room = draft.room.saturating_sub(self.records.bytes_read() - read_before);
-        }
-        if self.check_growth(&key, probe.length as usize).is_err() {
-            return Ok(Some(Cell::Deferred));
-        }
-        Ok(header.map(|header| {
-            let writer = Holder { namespace: key.namespace, key: header.1.signer };
-            self.sessions.introduce(asked.session, writer, &self.verifier);
-            Cell::Header(Box::new(header))
-        }))
     }
 }

@@ -1,7 +1,7 @@
-//! Reads and probes of single keys wait for the end of their burst, so that the store can overlap their trips to
+//! Reads of single keys wait for the end of their burst, so that the store can overlap their trips to
 //! memory and disk.
 
-use crate::record::{Height, Key};
+use crate::record::Key;
 use crate::replica::session::budget::{Account, Level};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
@@ -10,16 +10,11 @@ use crate::wire::{Refusal, RequestId, Want};
 /// How many are prefetched together.
 pub(crate) const CHUNK: usize = 64;
 
-pub(crate) enum Question {
-    Read(Want),
-    Probe(Height),
-}
-
 pub(crate) struct Query {
     pub(crate) session: SessionId,
     pub(crate) request: RequestId,
     pub(crate) key: Key,
-    pub(crate) question: Question,
+    pub(crate) want: Want,
 }
 
 impl<S: Storage> Replica<S> {
@@ -71,20 +66,14 @@ impl<S: Storage> Replica<S> {
         let (mut lookups, mut keys) = (std::mem::take(&mut self.queries), Vec::new());
         for chunk in lookups.chunks(CHUNK) {
             keys.clear();
-            let reads = chunk.iter().filter(|lookup| matches!(lookup.question, Question::Read(_)));
-            keys.extend(reads.map(|lookup| lookup.key));
+            keys.extend(chunk.iter().map(|lookup| lookup.key));
             self.records.storage.prefetch(&keys);
-            for lookup @ &Query { session, request, key, .. } in chunk {
+            for &Query { session, request, key, want } in chunk {
                 let account = Account { session, namespace: key.namespace };
-                let outcome = match lookup.question {
-                    Question::Read(want @ Want::Fingerprint) => {
-                        read(self, session, request, key, want)
-                    }
-                    Question::Read(want) => self.metered_up_to(account, session_limit, |replica| {
-                        read(replica, session, request, key, want)
-                    }),
-                    Question::Probe(height) => self
-                        .metered(account, |replica| replica.probe(session, request, key, height)),
+                let read = |replica: &mut Self| read(replica, session, request, key, want);
+                let outcome = match want {
+                    Want::Fingerprint => read(self),
+                    _ => self.metered_up_to(account, session_limit, read),
                 };
                 self.conclude(session, request, outcome);
             }

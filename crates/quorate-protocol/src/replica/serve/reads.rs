@@ -1,10 +1,9 @@
-//! Answers to reads, probes and write-backs.
+//! Answers to reads and write-backs.
 
 use std::task::Poll;
 
 use super::space::Source;
-use crate::credential::Holder;
-use crate::record::{Fingerprint, Hashed, Height, Key, Record, Stamp};
+use crate::record::{Fingerprint, Hashed, Key, Record, Stamp};
 use crate::replica::log::staging::Waiter;
 use crate::replica::session::budget::Account;
 use crate::replica::{Outcome, Replica, SessionId};
@@ -60,24 +59,6 @@ impl<S: Storage> Replica<S> {
         };
         let answer = self.show(session, answer);
         self.sessions.reply(session, Reply::Holds { request, answer });
-        Ok(())
-    }
-
-    pub(crate) fn probe(
-        &mut self,
-        session: SessionId,
-        request: RequestId,
-        key: Key,
-        height: Height,
-    ) -> Outcome {
-        self.check_serves(&key.id)?;
-        self.counters.lookups += 1;
-        let header = self.records.header_from(&key, height)?.map(Box::new);
-        if let Some(header) = &header {
-            let writer = Holder { namespace: key.namespace, key: header.1.signer };
-            self.sessions.introduce(session, writer, &self.verifier);
-        }
-        self.sessions.reply(session, Reply::Probed { request, header });
         Ok(())
     }
 

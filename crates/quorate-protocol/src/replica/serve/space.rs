@@ -247,29 +247,3 @@ impl Overdrafts {
         self.facts.clear();
     }
 }
-
-/// The bytes of each namespace's puts that have passed their probe lately, and have yet to come.
-///
-/// Were they more than the disk has room for, the replicas with room would store what the others
-/// refuse, and no overdraft might cover the reads of those keys. A replica sees only some of the
-/// probes, so it lets through a small part of its free space at a time.
-#[derive(Default)]
-pub(crate) struct Expected(BTreeMap<Namespace, u64>);
-
-impl Expected {
-    pub(crate) fn add(&mut self, occupancy: &Occupancy, bytes: u64) -> Result<(), Refusal> {
-        let Room { free, reserve_size, .. } = occupancy.room;
-        let expected = self.0.entry(occupancy.namespace).or_default();
-        if *expected > (free / 16).max(reserve_size / 64) {
-            return Err(Refusal::Overloaded);
-        }
-        *expected += bytes;
-        Ok(())
-    }
-
-    pub(crate) fn arrived(&mut self, namespace: &Namespace, bytes: u64) {
-        if let Some(expected) = self.0.get_mut(namespace) {
-            *expected = expected.saturating_sub(bytes);
-        }
-    }
-}

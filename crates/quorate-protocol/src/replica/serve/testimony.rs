@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use super::cold::Stall;
 use crate::audit::{Challenge, Testimony};
 use crate::crypto::Signed;
-use crate::record::{Height, Key, Namespace, Stamp};
+use crate::record::{Key, Namespace};
 use crate::replica::log::records::Need;
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::sync::effort;
@@ -101,9 +101,8 @@ impl<S: Storage> Replica<S> {
             }
             audit.stall = Stall::default();
             let read_before = self.records.bytes_read();
-            let header = self.records.header_from(&key, Height::default())?;
+            let holds = self.records.stamp(&key)?;
             spent += effort::of_record(self.records.bytes_read() - read_before);
-            let holds = header.map_or(Stamp::ABSENT, |(stamp, _)| stamp);
             let (map, own) = (&self.state.map, self.state.identity.incarnation.as_ref());
             let incarnation = own.map_or(0, |own| own.body.tag());
             let testimony = Testimony { node, epoch: map.epoch(), incarnation, vote, key, holds };

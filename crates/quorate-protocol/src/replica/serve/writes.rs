@@ -1,6 +1,5 @@
 //! A writer's batch, from its arrival to the vote for it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::batch::{Batch, BatchEntry, HashedBatch, Item, MAX_ITEMS, is_well_formed};
@@ -31,13 +30,6 @@ pub(crate) struct Unchecked {
 impl Unchecked {
     fn account(&self) -> Account {
         Account { session: self.session, namespace: self.writer.namespace }
-    }
-
-    /// Its key and stamp, if it is a single put.
-    fn lone_put(&self) -> Option<(Key, Stamp)> {
-        let ([item], &[stamp]) = (&self.batch.items[..], &self.stamps[..]) else { return None };
-        let key = Key { namespace: self.writer.namespace, id: item.id };
-        (item.bid.is_none() && item.version.step == 0).then_some((key, stamp))
     }
 }
 
@@ -122,41 +114,8 @@ impl<S: Storage> Replica<S> {
 
     /// Checks the waiting batches' signatures together, and stages the valid ones.
     pub(crate) fn stage_unchecked(&mut self) {
-        let mut batches = std::mem::take(&mut self.unchecked);
+        let batches = std::mem::take(&mut self.unchecked);
         self.unchecked_bytes = 0;
-        let mut highest = BTreeMap::new();
-        for (key, stamp) in batches.iter().filter_map(Unchecked::lone_put) {
-            let known = highest.entry(key).or_insert(stamp);
-            *known = stamp.max(*known);
-        }
-        let is_outranked = |batch: &mut Unchecked| {
-            batch.lone_put().is_some_and(|(key, stamp)| stamp < highest[&key])
-        };
-        let mut outranked: Vec<_> = batches.extract_if(.., is_outranked).collect();
-        self.check_and_stage(batches);
-
-        // Of a crowd's puts of one key, only the highest is stored. A vote for a lower one says
-        // "this or higher", which is true whoever signed it.
-        let is_covered = |batch: &mut Unchecked| {
-            let account = batch.account();
-            batch.lone_put().is_some_and(|(key, stamp)| self.will_hold(account, &key, &stamp))
-        };
-        for covered in outranked.extract_if(.., is_covered).collect::<Vec<_>>() {
-            // With no stamps, nothing of it is staged.
-            self.settle(Unchecked { stamps: Vec::new(), ..covered }, true);
-        }
-        self.check_and_stage(outranked);
-    }
-
-    /// Whether it holds `stamp` or higher once everything staged is durable.
-    fn will_hold(&mut self, account: Account, key: &Key, stamp: &Stamp) -> bool {
-        let holds = |replica: &mut Self| {
-            Ok(!replica.is_highest(key, stamp)? && !replica.holds_orphan(key)?)
-        };
-        matches!(self.metered(account, holds), Ok(true))
-    }
-
-    fn check_and_stage(&mut self, batches: Vec<Unchecked>) {
         let signed = |Unchecked { writer, batch, tree, .. }: &Unchecked| {
             self.verifier.signed_root(writer.key, tree.root(), batch.signature)
         };
@@ -247,19 +206,12 @@ impl<S: Storage> Replica<S> {
     fn stage_records(&mut self, batch: &Arc<Verified<HashedBatch>>) -> Result<(), Damaged> {
         let items = (0..).zip(batch.batch.items.iter().zip(&batch.stamps));
         let records = items.filter(|(_, (item, _))| item.bid.is_none());
-        // A put's counter is the time, which the store can mostly compare without finding the key.
-        let is_put = |stamp: &Stamp| stamp.version.step == 0;
-        let puts = records.clone().filter(|(_, (_, stamp))| is_put(stamp));
-        let heights = puts.map(|(index, (item, _))| (batch.key(index), item.version.height()));
-        let mut is_surely_below = self.records.are_surely_below(heights);
-        for (index, _) in records.clone().filter(|(_, (_, stamp))| !is_put(stamp)) {
+        for (index, _) in records.clone() {
             self.acceptor.open.prefetch(&batch.key(index));
         }
         let mut higher = Vec::with_capacity(batch.stamps.len());
         for (index, (_, stamp)) in records {
-            if is_put(stamp) && is_surely_below.next() == Some(true)
-                || self.is_highest(&batch.key(index), stamp)?
-            {
+            if self.is_highest(&batch.key(index), stamp)? {
                 higher.push(Held::Batched(BatchEntry { batch: batch.clone(), index }));
             } else {
                 self.check_no_orphan(&batch.key(index))?;

@@ -10,7 +10,7 @@ use crate::map::Epoch;
 use crate::record::Key;
 use crate::replica::paxos::line::QueuedPrepare;
 use crate::replica::serve::columns::Asked;
-use crate::replica::serve::lookups::{Query, Question};
+use crate::replica::serve::lookups::Query;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
 use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
@@ -26,8 +26,8 @@ fn is_costly(request: &Request) -> bool {
 }
 
 fn begins_write(request: &Request) -> bool {
-    use Request::{Learn, Prepare, Probe, Write};
-    matches!(request, Probe { .. } | Write { .. } | Prepare { .. } | Learn(Fact::Ceiling(_)))
+    use Request::{Learn, Prepare, Write};
+    matches!(request, Write { .. } | Prepare { .. } | Learn(Fact::Ceiling(_)))
 }
 
 impl<S: Storage> Replica<S> {
@@ -145,16 +145,15 @@ impl<S: Storage> Replica<S> {
         }
         match request {
             Request::Read { request, id, want } => {
-                let question = Question::Read(want);
-                self.queries.push(Query { session, request, key: key(id), question });
+                self.queries.push(Query { session, request, key: key(id), want });
                 Ok(())
             }
             Request::Lookup { request, lookup, values }
-                if lookup.len() <= MAX_LOOKUP && (writes || !lookup.begins_writes()) =>
+                if lookup.len() <= MAX_LOOKUP && (writes || lookup.prepares.is_none()) =>
             {
                 let asked = Asked { session, request, holder, lookup, values };
-                // A writer that can't be admitted may still read. Its probes learn why alone.
-                if asked.lookup.begins_writes() {
+                // A writer that can't be admitted may still read. Its prepares learn why alone.
+                if asked.lookup.prepares.is_some() {
                     _ = self.admit_writer(session);
                 }
                 self.take_lookup(asked)
@@ -167,11 +166,6 @@ impl<S: Storage> Replica<S> {
             }
             Request::WriteBack { request, record } if record.key.namespace == namespace => {
                 self.write_back(session, request, *record)
-            }
-            Request::Probe { request, id, height, length } if writes => {
-                self.check_growth(&key(id), length as usize)?;
-                let question = Question::Probe(height);
-                self.queue_probe(holder, Query { session, request, key: key(id), question })
             }
             Request::Write { request, batch }
                 if writes

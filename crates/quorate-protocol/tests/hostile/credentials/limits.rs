@@ -1,6 +1,5 @@
 //! What revocations and rotations do not withstand. `journal/bugs.md` gives the argument for each.
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::map::slot;
 use quorate_protocol::proposal::{Ballot, Bid};
@@ -12,6 +11,7 @@ use quorate_protocol::wire::{Reply, Request};
 use super::{as_owner, holds, put, revoke, rotate, writer};
 use crate::group::{Group, OPERATOR, id, key};
 use crate::rotations::decree;
+use crate::writes;
 
 const LIAR: usize = 3;
 
@@ -40,7 +40,7 @@ fn known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal() {
         group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
         group.run(5 * MILLISECOND);
         group.send(caller, writer.ceiling(2, 10));
-        group.send(caller, writer.write(Item { id: id(1), version, bid, ciphertext: "v".into() }));
+        group.send(caller, writer.write(writes::item(id(1), version, bid, "v")));
         assert!(matches!(group.replies(caller).pop(), Some(Reply::Written { .. })));
     }
     let owner = as_owner(&mut group, 1);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::Item;
 use quorate_protocol::client::{
     Cipher, Client, Config, Event, Failure, Operation, Output, Success, Tuning,
 };
@@ -21,6 +20,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Caller, Group, Writer, deliver_replies, id, key};
+use crate::writes;
 
 const SWEEP: u32 = 7;
 const RUBBISH: &str = "rubbish";
@@ -64,8 +64,8 @@ fn rotating_in(mut group: Group, has_old_record: bool) -> (Group, Decree) {
     for member in 0..4 {
         let caller = group.writer(1).call(&mut group, member);
         if has_old_record {
-            let version = Version { generation: 1, counter: 5, tag: 0, step: 0 };
-            let item = Item { id: id(1), version, bid: None, ciphertext: "saved".into() };
+            let version = writes::version(5);
+            let item = writes::record(id(1), version, "saved");
             group.send(caller, group.writer(1).write(item));
             group.run(5 * MILLISECOND);
         }
@@ -81,7 +81,7 @@ fn send(group: &mut Group, member: usize, proposer: Option<u64>, ciphertext: &'s
     let writer = group.writer(1);
     let caller = writer.call(group, member);
     let bid = proposer.map(|proposer| Bid { base: ORIGIN, ballot: Ballot { time: 10, proposer } });
-    let item = Item { id: id(1), version: CARRIED, bid, ciphertext: ciphertext.into() };
+    let item = writes::item(id(1), CARRIED, bid, ciphertext);
     group.send(caller, writer.ceiling(2, 10));
     group.send(caller, writer.write(item));
     group.run(5 * MILLISECOND);
@@ -162,7 +162,7 @@ fn carry(group: &mut Group, decree: &Decree) -> usize {
                     let member = (0..4).position(|at| group.node(at) == node).unwrap();
                     let is_lost = match &request {
                         Request::Prepare { .. } => member == 3,
-                        Request::Lookup { lookup, .. } if lookup.begins_writes() => member == 3,
+                        Request::Lookup { lookup, .. } if lookup.prepares.is_some() => member == 3,
                         Request::Lookup { .. } => member == 0,
                         _ => false,
                     };
@@ -216,10 +216,7 @@ fn a_sweep_finishes_a_carry_while_others_fill_the_room() {
     for member in 1..4 {
         let caller = writer.call(&mut group, member);
         group.send(caller, writer.ceiling(2, 10));
-        group.send(
-            caller,
-            writer.write(Item { id: id(2), version: CARRIED, bid, ciphertext: "other".into() }),
-        );
+        group.send(caller, writer.write(writes::item(id(2), CARRIED, bid, "other")));
     }
     group.run(5 * MILLISECOND);
     let decree = sweeping(&group);
@@ -243,7 +240,7 @@ impl Stepped {
 
     /// Begins a put of the first key, and stops once it is signed. No member gets it.
     fn strand_put(&mut self, group: &mut Group, value: &str, timeout: Micros) {
-        let put = Operation::Put(Envelope::plain(b"key", Some(value.as_bytes())).encode());
+        let put = Operation::put(Envelope::plain(b"key", Some(value.as_bytes())).encode());
         self.client.submit(group.clock(), 0, id(1), put, group.now + timeout);
         (0..4).for_each(|at| self.client.handle(group.clock(), Event::Connected(group.node(at))));
         let mut is_signed = false;
@@ -287,10 +284,9 @@ impl Stepped {
     }
 }
 
-/// A rotation with no sweep passes two puts. The client of the higher has given up, and its next update
-/// ends that put with a delete.
+/// A rotation with no sweep passes two puts. The client of the second has given up, and reads the key.
 #[test]
-fn the_delete_of_a_void_put_does_not_stand_in_for_another_clients_put() {
+fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
     let mut group = Group::new();
     let [mut lower, mut higher] = [1, 2].map(|seed| Stepped::new(&mut group, seed));
     lower.strand_put(&mut group, "lower", 100 * SECOND);
@@ -304,8 +300,7 @@ fn the_delete_of_a_void_put_does_not_stand_in_for_another_clients_put() {
     group.run(10 * MILLISECOND);
     assert!(higher.client.learn_rotation(&complete));
     higher.run(&mut group, Operation::Update(Box::new(|_| None)));
-    let deleted = higher.run(&mut group, Operation::Get).found.expect("it has written a delete");
-    assert_eq!(Envelope::decode(&deleted).unwrap().value(), None);
+    assert_eq!(higher.run(&mut group, Operation::Get).found, None);
 
     lower.finish(&mut group, false).unwrap();
     let found = higher.run(&mut group, Operation::Get).found.unwrap();

@@ -2,27 +2,16 @@
 
 use std::sync::Arc;
 
-use super::{BatchedUpdate, Function, Next, Own, Updates};
+use super::{Next, Own, Updates};
 use crate::client::context::Context;
-use crate::client::jobs::{Completion, JobId};
+use crate::client::jobs::Completion;
 use crate::client::ops::carry::{Fate, Stranded};
 use crate::client::{Cause, Cipher};
-use crate::record::{Stamp, Version};
+use crate::record::Stamp;
 use crate::rotation::{Disks, Sweep};
 use crate::rules::proposer::Base;
 
 impl Updates {
-    /// Takes on a put that a rotation caught. If that turns out to be lost, it begins again.
-    pub(crate) fn push_put(&mut self, job: JobId, put: Stranded) {
-        let (stranded, update) = (Arc::new(put), BatchedUpdate::new(job, Function::Read));
-        self.queue.push(BatchedUpdate {
-            wrote: true,
-            stranded: Some(stranded),
-            is_put: true,
-            ..update
-        });
-    }
-
     /// Gives up the step under way, now that its generation is closed.
     pub(crate) fn strand(&mut self, cx: &mut Context<impl Cipher>) {
         self.proposer.end_step(cx);
@@ -64,14 +53,11 @@ impl Updates {
                 }
                 Some(_) => {
                     cx.jobs.set_may_apply(update.job, false);
-                    if let Some(put) = update.stranded.take().filter(|_| update.is_put) {
-                        cx.lost_puts.push((update.job, self.id, put.plaintext.clone()));
-                    }
+                    update.stranded = None;
                 }
             }
         }
-        let is_lost_put = |update: &BatchedUpdate| update.is_put && update.stranded.is_none();
-        self.batched.retain(|update| cx.jobs.is_open(update.job) && !is_lost_put(update));
+        self.batched.retain(|update| cx.jobs.is_open(update.job));
         let has_covered = self.batched.iter().any(|update| update.stranded.is_some());
         if has_covered {
             self.queue.splice(..0, self.batched.extract_if(.., |update| update.stranded.is_none()));
@@ -90,12 +76,8 @@ impl Updates {
         if !generations.is_old(&base.stamp.version) {
             // A get might find the key absent, and so leave a chosen carry beneath this record unsaved.
             self.is_unconfirmed |= cx.is_sweeping();
-            if !self.settle(cx, |stranded| stranded.after(&base.stamp.version, generations)) {
-                return None;
-            }
-            // The base stands in for those puts, and storing it again gets them a certificate.
-            let record = (base.stamp.version, base.ciphertext.clone());
-            return Some(self.store_again(cx, instance, record));
+            self.settle(cx, |stranded| stranded.after(&base.stamp.version, generations));
+            return None;
         }
         if let Some(unfinished) = base.unfinished.take() {
             return Some(self.send(cx, Some(instance), unfinished));
@@ -106,20 +88,11 @@ impl Updates {
             Sweep::Ended if base.stamp == Stamp::ABSENT => Fate::Lost,
             Sweep::Running(_) | Sweep::Ended => Fate::Unknown,
         });
-        // A void put's delete is needed only if nothing else ends the instance.
-        let is_empty = !has_covered && plaintext.is_none();
-        let in_doubt = (cx.stranded_in_doubt(self.id))
-            .filter(|put| is_empty || !generations.is_void(&put.stamp.version));
         let stranded = self.batched.iter().filter_map(|update| update.stranded.as_deref());
-        let (highest, plaintext) =
-            (stranded.chain(&in_doubt).map(|own| (own.stamp, &own.plaintext)))
-                .chain(plaintext.map(|plaintext| (base.stamp, plaintext)))
-                .max_by_key(|(stamp, _)| *stamp)?;
-        // That delete carries no record, so its tag must not say that it covers another client's write.
-        let version = match is_empty && generations.is_void(&highest.version) {
-            true => Version { step: 1, ..instance },
-            false => generations.carried(&highest.version),
-        };
+        let (highest, plaintext) = (stranded.map(|own| (own.stamp, &own.plaintext)))
+            .chain(plaintext.map(|plaintext| (base.stamp, plaintext)))
+            .max_by_key(|(stamp, _)| *stamp)?;
+        let version = generations.carried(&highest.version);
         let first = (version, cx.cipher.seal(&cx.key_of(self.id), &version, plaintext));
         let plaintext = plaintext.clone();
         // Updates that write nothing have read the value that is carried, once that is saved.
