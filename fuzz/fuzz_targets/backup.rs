@@ -12,6 +12,7 @@ use std::sync::LazyLock;
 
 use manifest::Manifest;
 use quorate_client::Entry;
+use quorate_client::collections::Data;
 use quorate_client::keys::{Owner, Role};
 use quorate_fuzz::Edit;
 use quorate_fuzz::keys::{KEYS, MAP, WRITER};
@@ -24,10 +25,19 @@ static SIGNED: LazyLock<(Manifest, Vec<u8>)> = LazyLock::new(|| {
 });
 
 fn export() -> Vec<u8> {
-    let text = Entry { name: b"k".into(), value: "é\n".into(), deadline: None };
-    let bytes = Entry { name: vec![0xff], value: vec![0xfe, 0], deadline: Some(7) };
-    [lines::export_entry(0, text), lines::export_entry(1, bytes), lines::export_end(2).into()]
-        .concat()
+    let values = [
+        Data::String("é\n".into()),
+        Data::String(vec![0xfe, 0]),
+        Data::Hash(vec![("a".into(), vec![0xff])]),
+        Data::List(vec!["a".into(), "".into()]),
+        Data::SortedSet(vec![("a".into(), 0.1), ("b".into(), f64::INFINITY)]),
+    ];
+    let line = |(earlier, data): (u64, Data)| {
+        let (name, content) = (vec![0x7e + earlier as u8], data.encode().unwrap());
+        let deadline = earlier.checked_sub(2);
+        lines::export_entry(earlier, Entry { name, kind: content.kind, value: content.bytes, deadline })
+    };
+    (0..).zip(values).flat_map(line).chain(lines::export_end(5).bytes()).collect()
 }
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
@@ -38,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     while lines::read(&mut input, &mut line).unwrap() {
         if let Ok(Some(entry)) = decoder.decode(&line) {
             let again =
-                lines::encode(entry.name.clone(), Some(entry.value.clone()), entry.deadline);
+                lines::encode(entry.clone());
             assert_eq!(decoder.decode(&again).unwrap(), Some(entry));
         }
     }

@@ -1,5 +1,7 @@
 """Sends random pipelines to the gateway and to Valkey, and compares the replies' bytes.
 
+Every command that the gateway lists as a read or a write must have been compared without an error.
+
 Usage: differential.py GATEWAY_SOCKET VALKEY_SOCKET [SEED]
 """
 
@@ -7,6 +9,9 @@ import io
 import random
 import socket
 import sys
+from typing import NamedTuple
+
+import families
 
 PIPELINES = 1000
 UNNAMED_PIPELINES = 250
@@ -25,6 +30,8 @@ IN_TRANSACTIONS = b"PING,ECHO a,GET,SET a,MSET a b c,UNWATCH".split(b",")
 # Times that have passed, are invalid, or are years away in every unit, so that no run sees one pass.
 TIMES = b"0 -1 x 4000000000000 4000000001500".split()
 UNITS = [b"EX", b"px", b"EXAT", b"PXAT"]
+# Valkey lacks these.
+NOT_COMPARED = {b"SETTLE", b"ERASE"}
 
 
 def expiry(chance: random.Random, key: bytes) -> list[list[bytes]]:
@@ -45,7 +52,7 @@ def expiry(chance: random.Random, key: bytes) -> list[list[bytes]]:
         [b"GETEX", key, unit, time],
     ]
     if chance.random() < 0.3:
-        return [chance.choice(relative), [b"PERSIST", key], [b"TTL", key]]
+        return [chance.choice(relative), [b"PERSIST", key], [chance.choice([b"TTL", b"PTTL"]), key]]
     return [chance.choice(absolute), [chance.choice([b"EXPIRETIME", b"PEXPIRETIME"]), key]]
 
 
@@ -54,7 +61,9 @@ def commands(chance: random.Random, count: int) -> list[list[bytes]]:
     chosen: list[list[bytes]] = []
     for _ in range(count):
         key, kind = chance.choice(KEYS), chance.random()
-        if kind < 0.25:
+        if chance.random() < 0.7:
+            chosen += families.commands(chance)
+        elif kind < 0.25:
             chosen += expiry(chance, key)
         elif kind < 0.3:
             # Only a write that changes the value is sure to disturb a watch.
@@ -62,6 +71,8 @@ def commands(chance: random.Random, count: int) -> list[list[bytes]]:
             watch = [[b"WATCH", key, chance.choice(KEYS)], *change] * chance.randrange(2)
             inner = [command(chance, IN_TRANSACTIONS) for _ in range(chance.randrange(4))]
             inner += expiry(chance, key) * chance.randrange(2)
+            for _ in range(chance.randrange(6)):
+                inner += families.commands(chance)
             chosen += [*watch, [b"MULTI"], *inner, chance.choice([[b"EXEC"]] * 5 + [[b"DISCARD"]])]
         else:
             chosen.append(command(chance, OTHERS))
@@ -87,6 +98,41 @@ def command(chance: random.Random, others: list[bytes]) -> list[bytes]:
     )
 
 
+class Reply(NamedTuple):
+    head: bytes
+    items: list["Reply"]
+
+
+def comparable(name: bytes, reply: Reply) -> Reply:
+    """The reply without what Redis leaves to chance."""
+    head, items = reply
+    if name in families.RANDOM:
+        kind = head[:1] if head[:1] in b"$," and head != b"$-1\r\n" else head
+        return Reply(kind, [comparable(name, item) for item in items])
+    if name in families.UNORDERED and name.endswith(b"SCAN") and items:
+        return Reply(head, [items[0], Reply(items[1].head, sorted(items[1].items))])
+    if name == b"HGETALL":
+        pairs = zip(items[::2], items[1::2], strict=True)
+        return Reply(head, sorted(Reply(b"", list(pair)) for pair in pairs))
+    return Reply(head, sorted(items)) if name in families.UNORDERED else reply
+
+
+def results(pipeline: list[list[bytes]], replies: list[Reply]) -> list[tuple[list[bytes], Reply]]:
+    """Each command with its reply. Those that were queued come again with their parts of EXEC's."""
+    found: list[tuple[list[bytes], Reply]] = []
+    queued: list[list[bytes]] = []
+    for words, reply in zip(pipeline, replies, strict=True):
+        if words == [b"EXEC"] and reply.items:
+            found += results(queued, reply.items)
+        else:
+            found.append((words, comparable(words[0].upper(), reply)))
+        if reply.head == b"+QUEUED\r\n":
+            queued.append(words)
+        elif words in ([b"EXEC"], [b"DISCARD"]):
+            queued = []
+    return found
+
+
 class Server:
     def __init__(self, path: str) -> None:
         self.socket = socket.socket(socket.AF_UNIX)
@@ -94,7 +140,7 @@ class Server:
         self.socket.connect(path)
         self.replies: io.BufferedReader = self.socket.makefile("rb")
 
-    def ask(self, commands: list[list[bytes]]) -> list[bytes]:
+    def ask(self, commands: list[list[bytes]]) -> list[Reply]:
         parts = []
         for words in commands:
             parts.append(b"*%d\r\n" % len(words))
@@ -102,22 +148,22 @@ class Server:
         self.socket.sendall(b"".join(parts))
         return [self.reply() for _ in commands]
 
-    def reply(self) -> bytes:
+    def reply(self) -> Reply:
         line = self.replies.readline()
         if line[:1] == b"$" and line != b"$-1\r\n":
-            return line + self.replies.read(int(line[1:]) + 2)
-        per_entry = {b"*": 1, b"%": 2}.get(line[:1])
+            return Reply(line + self.replies.read(int(line[1:]) + 2), [])
+        per_entry = {b"*": 1, b"~": 1, b"%": 2}.get(line[:1])
         nested = max(0, int(line[1:])) * per_entry if per_entry else 0
-        return line + b"".join(self.reply() for _ in range(nested))
+        return Reply(line, [self.reply() for _ in range(nested)])
 
 
-def compare(chance: random.Random, paths: list[str], is_named: bool) -> int:
+def compare(chance: random.Random, paths: list[str], is_named: bool, untried: set[bytes]) -> int:
     """Compares the replies on a new connection to each server, and returns their number."""
     servers = [Server(path) for path in paths]
     if is_named:
         for server in servers:
             assert server.ask([[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]]) == [
-                b"+OK\r\n"
+                Reply(b"+OK\r\n", [])
             ]
     compared = 0
     for _ in range(PIPELINES if is_named else UNNAMED_PIPELINES):
@@ -127,17 +173,26 @@ def compare(chance: random.Random, paths: list[str], is_named: bool) -> int:
         if not is_named:
             # A caller with no name that writes in lower case has one timeout for a whole pipeline.
             pipeline = [[name.upper(), *arguments] for name, *arguments in pipeline]
-        ours, theirs = (server.ask([hello, *pipeline])[1:] for server in servers)
-        for words, our, their in zip(pipeline, ours, theirs, strict=True):
+        ours, theirs = (results(pipeline, it.ask([hello, *pipeline])[1:]) for it in servers)
+        for (words, our), (_, their) in zip(ours, theirs, strict=True):
             if our != their:
                 sys.exit(f"{words}: the gateway said {our!r}, and Valkey {their!r}")
+            if not our.head.startswith((b"-", b"+QUEUED")):
+                untried.discard(words[0].upper())
         compared += len(pipeline)
     return compared
 
 
 def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
     chance, paths = random.Random(seed), [gateway_path, valkey_path]
-    compared = compare(chance, paths, is_named=True) + compare(chance, paths, is_named=False)
+    # In its other encoding, Valkey treats a negative offset otherwise, and ZSCAN pads scores.
+    Server(valkey_path).ask([[b"CONFIG", b"SET", b"zset-max-listpack-value", b"1000"]])
+    [table] = Server(gateway_path).ask([[b"COMMAND"]])
+    on_keys = (entry.items[0].head.split()[1] for entry in table.items if entry.items[2].items)
+    untried = {name.upper() for name in on_keys} - NOT_COMPARED
+    compared = sum(compare(chance, paths, is_named, untried) for is_named in (True, False))
+    if untried:
+        sys.exit(f"these commands were never compared: {sorted(untried)}")
     print(f"{compared} replies matched")
 
 

@@ -151,7 +151,8 @@ impl Client {
         self.room
     }
 
-    /// Reads the latest saved value of `name`, or a newer one.
+    /// Reads the latest saved value of `name`, or a newer one. Like every call that reads a string, it
+    /// fails with [`Reason::WrongKind`] if the key holds a [collection](crate::collections).
     pub fn get(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
         self.start(name, [], || (Operation::Get, Finish::get(name)))
@@ -219,7 +220,8 @@ impl Client {
         self.start(name, [new], || {
             let (own_name, new) = (Name::from_slice(name), new.map(<[u8]>::to_vec));
             let swap = move |found: Option<&[u8]>| {
-                Some(envelope::successor(&own_name, found, new.as_deref()))
+                let is_string = envelope::value(&own_name, found).is_ok();
+                is_string.then(|| envelope::successor(&own_name, found, new.as_deref()))
             };
             (Operation::Swap(Box::new((version.0, Box::new(swap)))), Finish::update(name, None))
         })

@@ -4,12 +4,12 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Operation, Success, Times};
-use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::envelope::{Content, Envelope, Space, into_content};
 use quorate_protocol::time::{Micros, Now};
 
 use crate::client::{catch_panic, vetoable};
 use crate::pending::{Finish, Name};
-use crate::{Client, Error, MAX_VALUE, Pending, Reason, Updated};
+use crate::{Client, Error, MAX_VALUE, Pending, Reason, Updated, Version};
 
 /// The plaintext that `function` wants written after `found`, if it changes anything.
 pub(crate) fn change_content(
@@ -89,9 +89,28 @@ impl Client {
         })
     }
 
-    /// Like [`get`](Self::get), with the key's deadline.
+    /// Like [`get`](Self::get), with the key's deadline, and for a value of any kind.
     pub fn get_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
         self.start(name.as_ref(), [], || (Operation::Get, Finish::content(name.as_ref())))
+    }
+
+    /// Like [`get_content`](Self::get_content), with the key's version.
+    pub fn get_versioned_content(
+        &self,
+        name: impl AsRef<[u8]>,
+    ) -> Pending<(Option<Content>, Version)> {
+        let convert = |name: &[u8], Success { found, version, .. }| {
+            let version = Version(version.expect("a get succeeds only with a version"));
+            Ok((into_content(name, found)?, version))
+        };
+        self.start(name.as_ref(), [], || (Operation::Get, Finish::read(name.as_ref(), convert)))
+    }
+
+    /// Like [`settle`](Self::settle), with the key's deadline, and for a value of any kind.
+    pub fn settle_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
+        let name = name.as_ref();
+        let absent = || Envelope::plain(name, None).encode();
+        self.start(name, [], || (Operation::Settle(absent()), Finish::content(name)))
     }
 
     /// Like [`put`](Self::put), with a deadline. Count a new one from [`Times::later`].
@@ -116,7 +135,7 @@ impl Client {
             let own_name = Name::from_slice(name);
             let (update, veto) =
                 vetoable(move |found| change_content(&own_name, found, &mut function));
-            (update, Finish::update(name, Some(veto)))
+            (update, Finish::update_content(name, veto))
         })
     }
 }

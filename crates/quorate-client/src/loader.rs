@@ -25,7 +25,7 @@ const DELAY: Micros = 10 * MILLISECOND;
 ///
 /// let mut loader = Loader::new(&client);
 /// for value in ["first", "last"] {
-///     loader.put(Entry { name: "a".into(), value: value.into(), deadline: None })?;
+///     loader.put(Entry { name: "a".into(), value: value.into(), ..Entry::default() })?;
 /// }
 /// loader.drain()?;
 /// assert_eq!(client.get("a").wait()?, Some("last".into()));
@@ -156,6 +156,6 @@ impl Loader {
     }
 }
 
-fn split(Entry { name, value, deadline }: Entry) -> (Vec<u8>, Content) {
-    (name, Content { deadline, ..Content::string(value) })
+fn split(Entry { name, kind, value, deadline }: Entry) -> (Vec<u8>, Content) {
+    (name, Content { kind, deadline, bytes: value })
 }

@@ -10,7 +10,7 @@ use quorate_protocol::composite::{Seen, Spawned};
 use quorate_protocol::time::Now;
 
 use crate::pending::Name;
-use crate::transaction::value;
+use crate::transaction::string;
 use crate::{Client, Error, Provenance, Queue, may_be_torn};
 
 const WINDOW: usize = 1024;
@@ -74,7 +74,7 @@ impl MultiGet {
             }
             self.queue.poll_with_provenance(waker, |index, result, provenance| {
                 self.provenances[index as usize] = provenance.filter(|_| result.is_ok());
-                self.results[index as usize] = result.map(|content| Some(content?.bytes));
+                self.results[index as usize] = result.and_then(string);
                 self.room += 1;
             });
             if self.room == 0 || self.results.len() == self.names.len() {
@@ -117,7 +117,7 @@ impl Future for MultiGet {
             for result in reads.results.iter_mut().filter(|result| result.is_ok()) {
                 match later.as_mut().map(|later| later.next().flatten()) {
                     Ok(None) => {}
-                    Ok(seen) => *result = Ok(seen.and_then(value)),
+                    Ok(seen) => *result = string(seen.and_then(|seen| seen.content)),
                     Err(error) => *result = Err(error.clone()),
                 }
             }

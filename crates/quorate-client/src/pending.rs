@@ -24,7 +24,7 @@ pub(crate) type Veto = Arc<Mutex<Option<Reason>>>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Updated {
-    /// The value that it found.
+    /// The value that it found. `update_content` gives a collection in its stored form.
     pub previous: Option<Vec<u8>>,
     /// Present if it wrote. A client applies its waiting updates of one key together, and they
     /// share the certificate of their combined result.
@@ -96,9 +96,7 @@ impl Finish<Versioned> {
     pub(crate) fn versioned(name: &[u8]) -> Self {
         let convert = |name: &[u8], Success { found, version, .. }| {
             let version = Version(version.expect("a get succeeds only with a version"));
-            let content = envelope::into_content(name, found)?;
-            let deadline = content.as_ref().and_then(|content| content.deadline);
-            Ok(Versioned { value: content.map(|content| content.bytes), deadline, version })
+            Ok(Versioned { value: envelope::into_value(name, found)?, version })
         };
         Self::read(name, convert)
     }
@@ -137,6 +135,15 @@ impl Finish<Certificate> {
 }
 
 impl Finish<Updated> {
+    /// For an update that writes whatever kind it finds.
+    pub(crate) fn update_content(name: &[u8], veto: Veto) -> Self {
+        Self::write(name, Some(veto), |name, Success { found, certificate, .. }| {
+            let previous = envelope::into_content(name, found)?.map(|content| content.bytes);
+            Ok(Updated { previous, certificate })
+        })
+    }
+
+    /// For an update that writes nothing if it finds a collection.
     pub(crate) fn update(name: &[u8], veto: Option<Veto>) -> Self {
         let convert = |name: &[u8], Success { found, certificate, .. }| {
             Ok(Updated { previous: envelope::into_value(name, found)?, certificate })

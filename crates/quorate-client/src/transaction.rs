@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_protocol::composite::{self, Commitment, Committed, Seen, Transaction};
+use quorate_protocol::composite::{self, Commitment, Committed, Transaction};
 use quorate_protocol::credential::Role;
 use quorate_protocol::envelope::{Content, TransactionId};
 use quorate_protocol::time::{Micros, Now};
@@ -21,6 +21,10 @@ pub type Declared = composite::Declared<Version>;
 pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Commitment>);
 
 impl<T> Running<T> {
+    pub(crate) fn new(call: impl Future<Output = Result<T, Error>> + Send + 'static) -> Self {
+        Self(call.boxed(), None)
+    }
+
     /// Ends a declared transaction at once, even if the client's thread is late. The error says that
     /// it is not applied, or has the id to resolve. Any other call, and a transaction whose result
     /// is already on the way, is given back.
@@ -42,8 +46,8 @@ impl<T> Future for Running<T> {
     }
 }
 
-pub(crate) fn value(seen: Seen) -> Option<Vec<u8>> {
-    seen.content.map(|content| content.bytes)
+pub(crate) fn string(content: Option<Content>) -> Result<Option<Vec<u8>>, Error> {
+    content.map(Content::into_string).transpose().map_err(Error::NotApplied)
 }
 
 impl Client {
@@ -133,7 +137,7 @@ impl Client {
     ) -> Running<Vec<Option<Vec<u8>>>> {
         let names = names.into_iter().map(|name| name.as_ref().to_vec()).collect();
         let seen = self.spawner().snapshot(self.deadline(), names);
-        Running(seen.map_ok(|seen| seen.into_iter().map(value).collect()).boxed(), None)
+        Running::new(seen.map(|seen| seen?.into_iter().map(|seen| string(seen.content)).collect()))
     }
 
     /// The key's version, for a transaction to require. Unlike [`get_versioned`](Self::get_versioned),

@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::record;
-use quorate_protocol::time::Micros;
 
 /// Names one state of one key. Every write gives the key another, even if the value stays the same.
 /// So do [`settle`](crate::Client::settle) and a rotation of the data key.
@@ -17,8 +16,6 @@ pub struct Version(pub(crate) record::Version);
 pub struct Versioned {
     /// The value, or `None` for an absent key.
     pub value: Option<Vec<u8>>,
-    /// When the key expires, in microseconds since the Unix epoch.
-    pub deadline: Option<Micros>,
     /// An absent key has a version too.
     pub version: Version,
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
-use quorate_protocol::record::MAX_VALUE;
+use bytes::Bytes;
+use quorate_protocol::envelope::Kind;
 use quorate_protocol::time::MILLISECOND;
 
 use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
@@ -14,6 +14,8 @@ use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
 #[allow(missing_docs, reason = "the variants are named for their commands")]
 pub enum Action {
     Get,
+    /// What `MGET` does, which gives null for a collection.
+    GetIfString,
     Exists,
     Length,
     Type,
@@ -69,7 +71,8 @@ impl Action {
     /// Whether it never changes its key.
     pub fn is_read(&self) -> bool {
         match self {
-            Self::Get | Self::Exists | Self::Length | Self::Type | Self::Deadline { .. } => true,
+            Self::Get | Self::GetIfString | Self::Length => true,
+            Self::Exists | Self::Type | Self::Deadline { .. } => true,
             Self::Write { .. } | Self::Add(_) | Self::Append(_) | Self::Expire { .. } => false,
             Self::Invoke(invocation) => invocation.spec.is_read(),
         }
@@ -80,7 +83,7 @@ impl Action {
         match self {
             Self::Write { answer, .. } | Self::Expire { answer, .. } => *answer == Answer::Previous,
             Self::Invoke(invocation) => invocation.spec.returns_value(),
-            _ => matches!(self, Self::Get),
+            _ => matches!(self, Self::Get | Self::GetIfString),
         }
     }
 
@@ -127,10 +130,11 @@ impl Action {
 
     fn try_apply(&self, cell: &mut Cell) -> Result<Reply, Reply> {
         Ok(match self {
-            Self::Get => Reply::optional(cell.string().cloned()),
+            Self::Get => Reply::optional(cell.string()?.cloned()),
+            Self::GetIfString => Reply::optional(cell.string().unwrap_or(None).cloned()),
             Self::Exists => Reply::Integer(cell.is_present().into()),
-            Self::Length => Reply::count(cell.string().map_or(0, Bytes::len)),
-            Self::Type => Reply::status(if cell.is_present() { "string" } else { "none" }),
+            Self::Length => Reply::count(cell.string()?.map_or(0, Bytes::len)),
+            Self::Type => Reply::status(cell.kind().map_or("none", Kind::name)),
             Self::Deadline { is_relative, unit } => Reply::Integer(match cell.deadline() {
                 None if cell.is_present() => -1,
                 None => -2,
@@ -142,13 +146,9 @@ impl Action {
                 }
             }),
             Self::Write { value, condition, answer, expiry } => {
-                let holds = match condition {
-                    Condition::Always => true,
-                    Condition::Absent => !cell.is_present(),
-                    Condition::Present => cell.is_present(),
-                    Condition::Equals(expected) => cell.string() == Some(expected),
-                };
-                let reply = answer.reply(holds, cell);
+                let holds = condition.holds(cell)?;
+                let reply = answer.reply(holds, cell)?;
+                cell.is_written |= value.is_none() && *condition == Condition::Present;
                 match value {
                     _ if !holds => {}
                     Some(value) => {
@@ -160,46 +160,51 @@ impl Action {
                 reply
             }
             Self::Expire { expiry, guard, answer } => {
-                let (new, _) = expiry.after(cell.deadline(), cell.times);
-                let holds = cell.is_present() && guard.allows(cell.deadline(), new);
-                let reply = answer.reply(holds, cell);
+                let (new, has_passed) = expiry.after(cell.deadline(), cell.times);
+                let is_allowed = guard.allows(cell.deadline(), new);
+                let holds = cell.is_present() && is_allowed;
+                let reply = answer.reply(holds, cell)?;
+                cell.is_written |= has_passed && is_allowed || *expiry == Expiry::Never;
                 if holds {
                     expiry.apply(cell);
                 }
                 reply
             }
             Self::Add(amount) => {
-                let number = cell.string().map_or(Some(0), |text| integer(text));
+                let number = cell.string()?.map_or(Some(0), |text| integer(text));
                 let sum = number.ok_or_else(Reply::not_an_integer)?.checked_add(*amount);
                 let sum = sum.ok_or_else(Reply::overflow)?;
                 cell.store(Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes()));
                 Reply::Integer(sum)
             }
             Self::Append(more) => {
-                let length = cell.string().map_or(0, Bytes::len) + more.len();
-                if length > MAX_VALUE {
-                    cell.has_overflowed = true;
-                    return Err(Reply::error(
-                        "string exceeds maximum allowed size (proto-max-bulk-len)",
-                    ));
-                }
-                let mut bytes = cell.take_string().map_or_else(BytesMut::new, BytesMut::from);
-                bytes.extend_from_slice(more);
-                cell.store(bytes.freeze());
-                Reply::count(length)
+                let old = cell.string()?.map_or(0, Bytes::len);
+                cell.edit(old + more.len(), |bytes| bytes[old..].copy_from_slice(more))?;
+                Reply::count(old + more.len())
             }
             Self::Invoke(invocation) => invocation.run(std::slice::from_mut(cell), &[0]),
         })
     }
 }
 
+impl Condition {
+    pub(crate) fn holds(&self, cell: &Cell) -> Result<bool, Reply> {
+        Ok(match self {
+            Self::Always => true,
+            Self::Absent => !cell.is_present(),
+            Self::Present => cell.is_present(),
+            Self::Equals(expected) => cell.string()? == Some(expected),
+        })
+    }
+}
+
 impl Answer {
-    fn reply(self, holds: bool, before: &Cell) -> Reply {
-        match self {
+    fn reply(self, holds: bool, before: &Cell) -> Result<Reply, Reply> {
+        Ok(match self {
             Self::Status if holds => Reply::OK,
             Self::Status => Reply::Null,
             Self::Count => Reply::Integer(holds.into()),
-            Self::Previous => Reply::optional(before.string().cloned()),
-        }
+            Self::Previous => Reply::optional(before.string()?.cloned()),
+        })
     }
 }

@@ -1,24 +1,56 @@
 //! What a key holds while commands run on it.
 
+use std::cell::OnceCell;
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use quorate_protocol::client::Times;
-use quorate_protocol::envelope::Content;
+use quorate_protocol::envelope::{Content, Kind};
+use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::Micros;
+
+use crate::collection::{Collection, TooLarge};
+use crate::{Reply, members};
 
 /// What a key holds.
 pub type Value = Content<Bytes>;
 
-/// One key's content, as a run of commands goes by.
+/// One key's content, as a run of commands goes by. A collection is decoded when the first of them
+/// looks inside it, and encoded after the last.
 #[derive(Clone)]
 pub struct Cell {
-    held: Option<Bytes>,
+    held: Option<Held>,
     deadline: Option<Micros>,
-    /// Whether a write has succeeded, even one that left the value as it was.
+    /// Whether the key must be written, even if its value is as it was. That includes a write whose goal
+    /// held already, such as a delete of an absent key. Otherwise an earlier write of unknown outcome
+    /// could undo it later. Errors, failed conditions and pops of nothing don't count.
     pub is_written: bool,
     /// Whether a write has failed because the value would have been too long. Redis has no such limit,
     /// so a transaction or script in which that happens should apply nothing.
     pub has_overflowed: bool,
+    /// Whether a command has failed because it needed another kind.
+    is_mistaken: std::cell::Cell<bool>,
     pub(crate) times: Option<Times>,
+}
+
+#[derive(Clone)]
+struct Held {
+    kind: Kind,
+    /// A string, or a collection that has not been opened.
+    bytes: Bytes,
+    /// Set once a collection has been opened, and `None` if it was damaged.
+    opened: OnceCell<Option<Box<Collection>>>,
+}
+
+impl Held {
+    fn new(kind: Kind, bytes: Bytes) -> Self {
+        Self { kind, bytes, opened: OnceCell::new() }
+    }
+
+    fn of(collection: Box<Collection>) -> Option<Self> {
+        let held = Self::new(collection.kind(), Bytes::new());
+        (!collection.is_empty()).then(|| Self { opened: Some(collection).into(), ..held })
+    }
 }
 
 impl Cell {
@@ -26,13 +58,40 @@ impl Cell {
     /// [needs it](crate::Effect::needs_time).
     pub fn new(value: Option<Value>, times: Option<Times>) -> Self {
         let deadline = value.as_ref().and_then(|value| value.deadline);
-        let held = value.map(|value| value.bytes);
-        Self { held, deadline, is_written: false, has_overflowed: false, times }
+        let held = value.map(|value| Held::new(value.kind, value.bytes));
+        Self {
+            held,
+            deadline,
+            is_written: false,
+            has_overflowed: false,
+            is_mistaken: false.into(),
+            times,
+        }
     }
 
     /// What the commands have left.
     pub fn into_value(self) -> Option<Value> {
-        Some(Value { deadline: self.deadline, ..Value::string(self.held?) })
+        let Held { kind, bytes, opened } = self.held?;
+        let bytes = opened.into_inner().flatten().map_or(Some(bytes), |it| it.encode())?;
+        Some(Value { kind, deadline: self.deadline, bytes })
+    }
+
+    /// All that it holds, as `GET`, `HGETALL`, `LRANGE`, `SMEMBERS` or `ZRANGE` with scores gives it.
+    pub fn show(&self) -> Reply {
+        match &self.held {
+            Some(Held { kind: Kind::String, bytes, .. }) => Reply::Bulk(bytes.clone()),
+            Some(held) => self.collection(held.kind).map_or_else(|error| error, members::all),
+            None => Reply::Null,
+        }
+    }
+
+    /// The kind that it holds, if a command has needed another.
+    pub fn wrong_kind(&self) -> Option<Kind> {
+        self.kind().filter(|_| self.is_mistaken.get())
+    }
+
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        self.held.as_ref().map(|held| held.kind)
     }
 
     pub(crate) fn is_present(&self) -> bool {
@@ -43,18 +102,80 @@ impl Cell {
         self.deadline
     }
 
-    pub(crate) fn string(&self) -> Option<&Bytes> {
-        self.held.as_ref()
+    fn expect(&self, kind: Kind) -> Result<Option<&Held>, Reply> {
+        match &self.held {
+            Some(held) if held.kind != kind => {
+                self.is_mistaken.set(true);
+                Err(Reply::wrong_type())
+            }
+            held => Ok(held.as_ref()),
+        }
     }
 
-    /// Takes the string out, for a caller that stores another.
-    pub(crate) fn take_string(&mut self) -> Option<Bytes> {
-        self.held.take()
+    pub(crate) fn string(&self) -> Result<Option<&Bytes>, Reply> {
+        Ok(self.expect(Kind::String)?.map(|held| &held.bytes))
     }
 
-    /// Stores a string, and keeps the deadline.
+    /// Stores a string, whatever it holds, and keeps the deadline.
     pub(crate) fn store(&mut self, bytes: Bytes) {
-        (self.held, self.is_written) = (Some(bytes), true);
+        (self.held, self.is_written) = (Some(Held::new(Kind::String, bytes)), true);
+    }
+
+    /// Changes its string in place, after padding it with zeros to at least `length`.
+    pub(crate) fn edit<T>(
+        &mut self,
+        length: usize,
+        edit: impl FnOnce(&mut [u8]) -> T,
+    ) -> Result<T, Reply> {
+        self.string()?;
+        if length > MAX_VALUE {
+            self.has_overflowed = true;
+            return Err(Reply::error("string exceeds maximum allowed size (proto-max-bulk-len)"));
+        }
+        let mut bytes = self.held.take().map_or_else(Vec::new, |held| held.bytes.into());
+        bytes.resize(length.max(bytes.len()), 0);
+        let result = edit(&mut bytes);
+        self.store(bytes.into());
+        Ok(result)
+    }
+
+    /// Its collection of this kind, which is empty if the key is absent.
+    pub(crate) fn collection(&self, kind: Kind) -> Result<&Collection, Reply> {
+        static EMPTY: LazyLock<Collection> = LazyLock::new(|| Collection::new(Kind::Set));
+        let Some(held) = self.expect(kind)? else { return Ok(&EMPTY) };
+        let open = || Collection::open(kind, held.bytes.clone()).map(Box::new);
+        held.opened.get_or_init(open).as_deref().ok_or_else(Reply::damaged)
+    }
+
+    /// Changes its collection of this kind. An absent key has an empty one, and one that ends up
+    /// empty deletes the key.
+    pub(crate) fn change<T>(
+        &mut self,
+        kind: Kind,
+        change: impl FnOnce(&mut Collection) -> Result<T, TooLarge>,
+    ) -> Result<T, Reply> {
+        self.collection(kind)?;
+        let opened = self.held.take().and_then(|held| held.opened.into_inner().flatten());
+        let mut collection = opened.unwrap_or_else(|| Collection::new(kind).into());
+        let result = change(&mut collection);
+        self.is_written |= result.is_ok();
+        collection.compact();
+        self.held = Held::of(collection);
+        self.deadline = self.deadline.filter(|_| self.held.is_some());
+        result.map_err(|TooLarge| self.overflow())
+    }
+
+    /// Stores a new collection with no deadline, whatever it holds. Replies with its length.
+    pub(crate) fn replace(&mut self, new: Result<Collection, TooLarge>) -> Result<Reply, Reply> {
+        let new = new.map_err(|TooLarge| self.overflow())?;
+        let length = Reply::count(new.len());
+        (self.held, self.deadline, self.is_written) = (Held::of(new.into()), None, true);
+        Ok(length)
+    }
+
+    /// Takes over another key's content, with its deadline.
+    pub(crate) fn assign(&mut self, other: Self) {
+        (self.held, self.deadline, self.is_written) = (other.held, other.deadline, true);
     }
 
     pub(crate) fn set_deadline(&mut self, deadline: Option<Micros>) {
@@ -63,6 +184,11 @@ impl Cell {
 
     pub(crate) fn delete(&mut self) {
         (self.held, self.deadline, self.is_written) = (None, None, true);
+    }
+
+    fn overflow(&mut self) -> Reply {
+        self.has_overflowed = true;
+        Reply::too_large()
     }
 }
 

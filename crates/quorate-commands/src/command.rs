@@ -22,21 +22,33 @@ pub struct Spec {
     pub(crate) handler: Handler,
 }
 
-/// It may change its keys.
-pub(crate) const WRITE: u8 = 1;
-/// Its reply may be as large as a value.
-pub(crate) const VALUE: u8 = 2;
+/// It may change its first key.
+pub(crate) const STORE: u8 = 1;
+/// It may change its other keys.
+pub(crate) const COPY: u8 = 2;
+pub(crate) const WRITE: u8 = STORE | COPY;
+/// It has one key, and its reply may be as large as a value.
+pub(crate) const VALUE: u8 = 4;
+/// It has several keys, and needs the time.
+pub(crate) const TIME: u8 = 8;
 
 /// Which of a command's arguments are keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Keys {
     /// The first.
     One,
+    /// The first two.
+    Two,
     /// All of them.
     All,
     /// Every other one, from the first.
     Pairs,
+    /// An argument says how many there are.
+    Movable(FindKeys),
 }
+
+/// Is given a command's name and arguments.
+type FindKeys = fn(&str, &[Bytes]) -> Result<Vec<Bytes>, Reply>;
 
 pub(crate) type Outcome = Result<Reply, Reply>;
 
@@ -44,7 +56,9 @@ pub(crate) enum Handler {
     /// Makes an action of the arguments after the key.
     Action(fn(&[Bytes]) -> Result<Action, Reply>),
     /// Does the same to each key.
-    Each(Action, Gather),
+    Each(fn() -> Action, Gather),
+    /// A function of its one key, given all its arguments.
+    One(fn(&mut Cell, &Invocation) -> Outcome),
     /// A function of all its keys, given all its arguments.
     Joint(fn(&mut Cells, &Invocation) -> Outcome),
 }
@@ -127,13 +141,15 @@ impl Spec {
 
     /// The keys among its arguments.
     pub fn keys_of<'a>(&self, arguments: &'a [Bytes]) -> Result<Cow<'a, [Bytes]>, Reply> {
-        let is_unpaired = self.keys == Keys::Pairs && !arguments.len().is_multiple_of(2);
+        let is_unpaired = matches!(self.keys, Keys::Pairs) && !arguments.len().is_multiple_of(2);
         if !self.accepts(arguments.len()) || is_unpaired {
             return Err(Reply::wrong_arity(self.name));
         }
         Ok(match self.keys {
             Keys::One => arguments[..1].into(),
+            Keys::Two => arguments[..2].into(),
             Keys::All => arguments.into(),
+            Keys::Movable(find) => find(self.name, arguments)?.into(),
             Keys::Pairs => arguments.iter().step_by(2).cloned().collect(),
         })
     }
@@ -149,7 +165,8 @@ impl Spec {
         let invocation = || Arc::new(Invocation { spec: self, arguments: arguments.into(), seed });
         let effect = match &self.handler {
             Handler::Action(parse) => Effect::Each(parse(&arguments[1..])?, Gather::Only),
-            Handler::Each(action, gather) => Effect::Each(action.clone(), *gather),
+            Handler::Each(action, gather) => Effect::Each(action(), *gather),
+            Handler::One(_) => Effect::Each(Action::Invoke(invocation()), Gather::Only),
             Handler::Joint(_) => Effect::Joint(invocation()),
         };
         Ok(Command { keys, effect })
@@ -167,7 +184,10 @@ impl Effect {
 
     /// Whether its cells must have the time.
     pub fn needs_time(&self) -> bool {
-        matches!(self, Self::Each(action, _) if action.needs_time())
+        match self {
+            Self::Each(action, _) => action.needs_time(),
+            Self::Joint(invocation) => invocation.spec.flags & TIME != 0,
+        }
     }
 
     /// The bytes of its arguments.
@@ -204,8 +224,8 @@ impl Gather {
 }
 
 impl Invocation {
-    fn writes(&self, _: usize) -> bool {
-        !self.spec.is_read()
+    fn writes(&self, position: usize) -> bool {
+        self.spec.flags & if position == 0 { STORE } else { COPY } != 0
     }
 
     pub(crate) fn size(&self) -> usize {
@@ -214,6 +234,7 @@ impl Invocation {
 
     pub(crate) fn run(&self, all: &mut [Cell], places: &[usize]) -> Reply {
         let outcome = match self.spec.handler {
+            Handler::One(function) => function(&mut all[places[0]], self),
             Handler::Joint(function) => function(&mut Cells { all, places }, self),
             Handler::Action(_) | Handler::Each(..) => unreachable!("these parse into actions"),
         };
@@ -246,6 +267,11 @@ impl std::fmt::Debug for Invocation {
 impl Cells<'_> {
     pub(crate) fn len(&self) -> usize {
         self.places.len()
+    }
+
+    /// Whether the keys at two positions are the same.
+    pub(crate) fn are_one(&self, first: usize, second: usize) -> bool {
+        self.places[first] == self.places[second]
     }
 }
 

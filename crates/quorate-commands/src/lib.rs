@@ -19,10 +19,21 @@
 //! ```
 
 mod action;
+mod bits;
 mod cell;
+mod collection;
 mod command;
+mod data;
 mod expiry;
+mod floats;
+mod hashes;
+mod keys;
+mod lists;
+mod members;
+mod pattern;
 mod reply;
+mod sets;
+mod sorted_sets;
 mod strings;
 mod table;
 mod words;
@@ -30,7 +41,9 @@ mod words;
 pub use action::{Action, Answer, Condition};
 pub use cell::{Cell, Value, convert};
 pub use command::{Command, Effect, Gather, Invocation, Keys, Spec, check_keys, parse};
+pub use data::{Data, Unstorable, is_sound};
 pub use expiry::{Expiry, Guard, too_distant};
+pub use pattern::Pattern;
 pub use reply::{Protocol, Reply, format_double};
 pub use table::{Index, SPECS, find};
 pub use words::{integer, is, quote};

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use bytes::Bytes;
+use quorate_protocol::record::MAX_VALUE;
 
 /// phpredis reads no more of an error to `EXEC`, and takes the rest for the next reply.
 const MAX_ERROR: usize = 250;
@@ -65,6 +66,34 @@ impl Reply {
     /// A number of things.
     pub fn count(count: usize) -> Self {
         Self::Integer(count as i64)
+    }
+
+    /// The error for a key that holds another kind of value than the command needs.
+    pub fn wrong_type() -> Self {
+        Self::Error("WRONGTYPE Operation against a key holding the wrong kind of value".into())
+    }
+
+    /// The error for a stored collection that no client would have written.
+    pub fn damaged() -> Self {
+        Self::Error(
+            "DAMAGED the key's collection can't be read; delete or overwrite the key".into(),
+        )
+    }
+
+    /// The error for a change that a collection has no room for. Its code is not `ERR`, for which
+    /// phpredis would only return `false`.
+    pub fn too_large() -> Self {
+        Self::Error(format!(
+            "NOTAPPLIED the collection would be longer than {MAX_VALUE} bytes; use several keys"
+        ))
+    }
+
+    pub(crate) fn no_such_key() -> Self {
+        Self::error("no such key")
+    }
+
+    pub(crate) fn not_a_float() -> Self {
+        Self::error("value is not a valid float")
     }
 
     pub(crate) fn overflow() -> Self {

@@ -1,20 +1,22 @@
-//! The table of commands.
+//! The table of commands. The module of each family has its rows.
 
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use foldhash::HashMap;
 
-use crate::command::{Cells, Handler, Outcome, VALUE, WRITE};
-use crate::expiry::{self, Unit};
-use crate::strings::{self, delete, delete_if, store};
-use crate::words::number;
-use crate::{Action, Answer, Condition, Gather, Invocation, Keys, Reply, Spec};
+use crate::command::{Cells, Handler, Outcome};
+use crate::words::counted_keys;
+use crate::{Action, Cell, Gather, Invocation, Keys, Reply, Spec};
+use crate::{bits, hashes, keys, lists, sets, sorted_sets, strings};
 
-const READ: u8 = 0;
+pub(crate) const READ: u8 = 0;
+/// The keys of `LMPOP` and `ZMPOP`.
+pub(crate) const COUNTED: Keys =
+    Keys::Movable(|_, arguments| counted_keys(arguments)?.ok_or_else(Reply::syntax_error));
 const LONGEST_NAME: usize = 32;
 
-const fn action(
+pub(crate) const fn action(
     name: &'static str,
     arity: i64,
     flags: u8,
@@ -23,11 +25,25 @@ const fn action(
     Spec { name, arity, keys: Keys::One, flags, handler: Handler::Action(parse) }
 }
 
-const fn each(name: &'static str, flags: u8, action: Action, gather: Gather) -> Spec {
+pub(crate) const fn one(
+    name: &'static str,
+    arity: i64,
+    flags: u8,
+    function: fn(&mut Cell, &Invocation) -> Outcome,
+) -> Spec {
+    Spec { name, arity, keys: Keys::One, flags, handler: Handler::One(function) }
+}
+
+pub(crate) const fn each(
+    name: &'static str,
+    flags: u8,
+    action: fn() -> Action,
+    gather: Gather,
+) -> Spec {
     Spec { name, arity: -2, keys: Keys::All, flags, handler: Handler::Each(action, gather) }
 }
 
-const fn joint(
+pub(crate) const fn joint(
     name: &'static str,
     arity: i64,
     flags: u8,
@@ -38,47 +54,11 @@ const fn joint(
 }
 
 /// Every command that is a function of its keys' contents.
-pub static SPECS: LazyLock<Vec<&Spec>> =
-    LazyLock::new(|| [&KEYS[..], &STRINGS].into_iter().flatten().collect());
-
-#[rustfmt::skip]
-static KEYS: [Spec; 13] = [
-    each("exists", READ, Action::Exists, Gather::Count),
-    each("del", WRITE, delete(Answer::Count), Gather::Deleted),
-    each("unlink", WRITE, delete(Answer::Count), Gather::Deleted),
-    action("type", 2, READ, |_| Ok(Action::Type)),
-    action("expire", -3, WRITE, |rest| expiry::expire(rest, Unit::Seconds, "expire")),
-    action("pexpire", -3, WRITE, |rest| expiry::expire(rest, Unit::Millis, "pexpire")),
-    action("expireat", -3, WRITE, |rest| expiry::expire(rest, Unit::UnixSeconds, "expireat")),
-    action("pexpireat", -3, WRITE, |rest| expiry::expire(rest, Unit::UnixMillis, "pexpireat")),
-    action("persist", 2, WRITE, |_| Ok(expiry::PERSIST)),
-    action("ttl", 2, READ, |_| Ok(Action::Deadline { is_relative: true, unit: 1000 })),
-    action("pttl", 2, READ, |_| Ok(Action::Deadline { is_relative: true, unit: 1 })),
-    action("expiretime", 2, READ, |_| Ok(Action::Deadline { is_relative: false, unit: 1000 })),
-    action("pexpiretime", 2, READ, |_| Ok(Action::Deadline { is_relative: false, unit: 1 })),
-];
-
-#[rustfmt::skip]
-static STRINGS: [Spec; 18] = [
-    action("get", 2, VALUE, |_| Ok(Action::Get)),
-    each("mget", VALUE, Action::Get, Gather::List),
-    action("strlen", 2, READ, |_| Ok(Action::Length)),
-    action("set", -3, WRITE | VALUE, strings::set),
-    action("setnx", 3, WRITE, |rest| Ok(store(&rest[0], Condition::Absent, Answer::Count))),
-    action("setex", 4, WRITE, |rest| strings::setex(rest, Unit::Seconds, "setex")),
-    action("psetex", 4, WRITE, |rest| strings::setex(rest, Unit::Millis, "psetex")),
-    action("getset", 3, WRITE | VALUE, |rest| Ok(store(&rest[0], Condition::Always, Answer::Previous))),
-    action("getdel", 2, WRITE | VALUE, |_| Ok(delete(Answer::Previous))),
-    action("getex", -2, WRITE | VALUE, expiry::getex),
-    action("delifeq", 3, WRITE, |rest| Ok(delete_if(Condition::Equals(rest[0].clone()), Answer::Count))),
-    action("append", 3, WRITE, |rest| Ok(Action::Append(rest[0].clone()))),
-    action("incr", 2, WRITE, |_| Ok(Action::Add(1))),
-    action("decr", 2, WRITE, |_| Ok(Action::Add(-1))),
-    action("incrby", 3, WRITE, |rest| number(&rest[0]).map(Action::Add)),
-    action("decrby", 3, WRITE, strings::decrby),
-    joint("mset", -3, WRITE, Keys::Pairs, strings::mset),
-    joint("msetnx", -3, WRITE, Keys::Pairs, strings::msetnx),
-];
+pub static SPECS: LazyLock<Vec<&Spec>> = LazyLock::new(|| {
+    let strings = [keys::SPECS, strings::SPECS, bits::SPECS];
+    let collections = [hashes::SPECS, lists::SPECS, sets::SPECS, sorted_sets::SPECS];
+    strings.into_iter().chain(collections).flatten().collect()
+});
 
 /// Finds commands by their names, in any case.
 pub struct Index(HashMap<&'static [u8], usize>);

@@ -1,5 +1,7 @@
 //! The words of a request.
 
+use bytes::Bytes;
+
 use crate::Reply;
 
 /// Whether a word is this keyword, in any case.
@@ -26,6 +28,31 @@ pub fn integer(text: &[u8]) -> Option<i64> {
 /// An argument that must be an integer.
 pub(crate) fn number(word: &[u8]) -> Result<i64, Reply> {
     integer(word).ok_or_else(Reply::not_an_integer)
+}
+
+/// An integer that can be negated.
+pub(crate) fn symmetric(word: &[u8]) -> Result<i64, Reply> {
+    const MAX: i64 = i64::MAX;
+    let error =
+        || Reply::error(format_args!("value is out of range, value must between -{MAX} and {MAX}"));
+    Some(number(word)?).filter(|number| *number >= -MAX).ok_or_else(error)
+}
+
+/// An integer of at least `least`. Anything else gets this error.
+pub(crate) fn at_least(least: usize, word: &[u8], error: &str) -> Result<usize, Reply> {
+    let number = integer(word).and_then(|number| usize::try_from(number).ok());
+    number.filter(|number| *number >= least).ok_or_else(|| Reply::error(error))
+}
+
+/// How many entries to pop.
+pub(crate) fn count(word: &[u8]) -> Result<usize, Reply> {
+    at_least(0, word, "value is out of range, must be positive")
+}
+
+/// The keys that follow their number, if there are so many.
+pub(crate) fn counted_keys(arguments: &[Bytes]) -> Result<Option<Vec<Bytes>>, Reply> {
+    let count = at_least(1, &arguments[0], "numkeys should be greater than 0")?;
+    Ok(arguments.get(1..=count).map(Vec::from))
 }
 
 #[cfg(test)]

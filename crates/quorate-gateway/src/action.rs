@@ -88,6 +88,8 @@ impl Action {
                 (true, Some(_)) => Reach::Overdue,
                 (false, _) => Reach::GivenUp,
             }),
+            // Most of these replace a part of the key.
+            Self::Apply(KeyAction::Invoke(_)) => Some(Reach::GivenUp),
             _ => None,
         }
     }
@@ -116,7 +118,7 @@ impl Action {
     pub(crate) fn apply(&self, cell: &mut Cell) -> Reply {
         match self {
             Self::Apply(action) => action.apply(cell),
-            Self::Settle => KeyAction::Get.apply(cell),
+            Self::Settle => cell.show(),
             Self::Join => unreachable!("a call is not applied to one key"),
         }
     }

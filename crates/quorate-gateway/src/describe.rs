@@ -81,6 +81,8 @@ fn entry(command: &Command) -> Reply {
         Handler::Data(spec) => {
             let keys = match spec.keys {
                 Keys::One => [1, 1, 1],
+                Keys::Two => [1, 2, 1],
+                Keys::Movable(_) => [0, 0, 0],
                 Keys::All => [1, -1, 1],
                 Keys::Pairs => [1, -1, 2],
             };
@@ -93,7 +95,11 @@ fn entry(command: &Command) -> Reply {
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
     let flag = is_read.map(|is_read| if is_read { "readonly" } else { "write" });
-    let flags = Reply::Set(flag.into_iter().map(Reply::status).collect());
+    let is_movable =
+        matches!(command.handler, Handler::Data(spec) if matches!(spec.keys, Keys::Movable(_)));
+    let flags = Reply::Set(
+        flag.into_iter().chain(is_movable.then_some("movablekeys")).map(Reply::status).collect(),
+    );
     let mut fields = vec![Reply::text(command.name), Reply::Integer(command.arity), flags];
     fields.extend(keys.map(Reply::Integer));
     fields.resize(10, Reply::Set(Vec::new()));

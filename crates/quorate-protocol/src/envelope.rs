@@ -41,12 +41,40 @@ pub enum Space {
 }
 
 /// What a content's bytes stand for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[non_exhaustive]
 pub enum Kind {
     /// The bytes are the value.
+    #[default]
     String = 1,
+    /// Fields with values. Only `quorate-commands` knows the encoding of this and the other collections.
+    Hash = 2,
+    /// Elements in order.
+    List = 3,
+    /// Members, each once.
+    Set = 4,
+    /// Members with scores.
+    SortedSet = 5,
+}
+
+impl Kind {
+    /// What Redis's `TYPE` calls it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Hash => "hash",
+            Self::List => "list",
+            Self::Set => "set",
+            Self::SortedSet => "zset",
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::SortedSet { "sorted set" } else { self.name() })
+    }
 }
 
 /// What a key holds, unless it is absent.
@@ -113,6 +141,13 @@ impl BorshDeserialize for Annotated {
             first => Option::deserialize_reader(&mut io::Read::chain(&[first][..], reader))
                 .map(Self::from),
         }
+    }
+}
+
+impl<B> Content<B> {
+    /// The value, for a caller that expects a string.
+    pub fn into_string(self) -> Result<B, Reason> {
+        if self.kind == Kind::String { Ok(self.bytes) } else { Err(Reason::WrongKind(self.kind)) }
     }
 }
 
@@ -260,8 +295,7 @@ impl<'a> Envelope<'a> {
         let content = match kind {
             _ if flags & !(DEADLINE | MARK | INTENT | ANNOTATION) != 0 => return None,
             0 if bytes.is_empty() && deadline.is_none() => None,
-            1 => Some(Content { kind: Kind::String, deadline, bytes }),
-            _ => return None,
+            _ => Some(Content { kind: borsh::from_slice(&[kind]).ok()?, deadline, bytes }),
         };
         Some(Self { space, name, content, mark, intent, annotation })
     }
@@ -280,12 +314,13 @@ pub fn unless_plain(plaintext: &[u8]) -> Option<Envelope<'_>> {
     has_fields.then(|| Envelope::decode(plaintext)).flatten()
 }
 
-/// The value of `name`, given its record's plaintext if it has a record. Any intent has been resolved.
+/// The string that `name` holds, given its record's plaintext if it has a record. Any intent has been resolved.
 pub fn value<'a>(name: &[u8], found: Option<&'a [u8]>) -> Result<Option<&'a [u8]>, Reason> {
     match Envelope::of(Space::User, name, found)? {
         Envelope { intent: Some(_), .. } => Err(Reason::Malformed),
         Envelope { content, .. } => {
-            Ok(found.zip(content).map(|(plaintext, content)| &plaintext[..content.bytes.len()]))
+            let length = content.map(Content::into_string).transpose()?.map(<[u8]>::len);
+            Ok(found.zip(length).map(|(plaintext, length)| &plaintext[..length]))
         }
     }
 }
@@ -299,7 +334,7 @@ pub fn successor(name: &[u8], found: Option<&[u8]>, value: Option<&[u8]>) -> Vec
 
 /// Like [`value`], but reuses the buffer.
 pub fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
-    Ok(into_content(name, found)?.map(|content| content.bytes))
+    into_content(name, found)?.map(Content::into_string).transpose()
 }
 
 /// Like [`into_value`], with the rest of the content.
@@ -398,7 +433,7 @@ mod tests {
             plaintext[SMALLEST - from_end] = byte;
             plaintext
         };
-        let trailers = [(1, 3), (2, 16), (3, 2), (3, 0), (4, 1), (4, 3), (5, 1), (7, 1)];
+        let trailers = [(1, 3), (2, 16), (3, 6), (3, 0), (4, 1), (4, 3), (5, 1), (7, 1)];
         let others = [Envelope { name: b"other", ..good }, Envelope { intent: Some(ID), ..good }];
         let short = [&b""[..], b"k\x01\0\0\x02", b"k\x09\0\0\x01", b"vk\x01\0\x01\x01"];
         let trailers = trailers.into_iter().map(|(from_end, byte)| with(from_end, byte));

@@ -2,7 +2,7 @@
 
 use crate::client::{Cause, Failure};
 use crate::composite::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
-use crate::envelope::TransactionId;
+use crate::envelope::{Kind, TransactionId};
 use crate::record::{MAX_NAME, MAX_VALUE};
 use crate::wire::Denial;
 
@@ -98,8 +98,10 @@ pub enum ErrorKind {
     NoRoom,
     /// The credential does not allow it.
     Denied,
-    /// A name or value is too long, or an update's function panicked.
+    /// A name or value is too long, a command was refused, or an update's function panicked.
     InvalidInput,
+    /// The key holds another kind of value than the call works on.
+    WrongKind,
     /// The key's record can't be read or replaced until somebody mends it.
     BadRecord,
     /// This machine's clock is too far from the replicas' to judge a key's deadline.
@@ -121,6 +123,15 @@ pub enum Reason {
     /// The value has this many bytes.
     #[error("the value has {0} bytes, and the limit is {MAX_VALUE}")]
     ValueTooLong(usize),
+    /// The key holds this kind of value, and the call works on another.
+    #[error("the key holds a {0}, and the call is for another kind of value")]
+    WrongKind(Kind),
+    /// A command would have made its key's value too long.
+    #[error("the value would be longer than {MAX_VALUE} bytes; use several keys")]
+    WouldOverflow,
+    /// A command was refused with Redis's message, for its arguments or for what its key holds.
+    #[error("{0}")]
+    Refused(String),
     /// The transaction or snapshot has too many keys, or writes too much.
     #[error(
         "a transaction may have {MAX_TRANSACTION_KEYS} keys, and write {MAX_TRANSACTION_BYTES} bytes"
@@ -158,6 +169,8 @@ impl Reason {
             Self::TransactionTooLarge | Self::KeysTooLarge(_) | Self::Undeclared => {
                 ErrorKind::InvalidInput
             }
+            Self::WouldOverflow | Self::Refused(_) => ErrorKind::InvalidInput,
+            Self::WrongKind(_) => ErrorKind::WrongKind,
             Self::Undecided(undecided) => undecided.1.kind(),
             Self::Malformed => ErrorKind::BadRecord,
             Self::System(_) | Self::Stopped => ErrorKind::System,

@@ -12,7 +12,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use clap::ArgGroup;
 use clap::builder::TypedValueParser;
 use futures_executor::block_on;
-use quorate_client::{Certificate, Client, Content, MAX_VALUE};
+use quorate_client::collections::Data;
+use quorate_client::{Certificate, Client, Content, Kind, MAX_VALUE};
 use quorate_protocol::time::Now;
 use serde_json::{Value, json};
 
@@ -154,10 +155,16 @@ impl Command {
         let client = Client::open(global.config()?)?;
         let (target, certificate) = match self {
             Self::Get { key, raw } => {
-                return show(client.get(names::parse(&key)).wait()?, raw, global);
+                let content = client.get_content(names::parse(&key)).wait()?;
+                let kind = content.as_ref().map_or(Kind::String, |content| content.kind);
+                ensure!(
+                    kind == Kind::String || global.json,
+                    "the key holds a {kind}, which --json shows"
+                );
+                return show(content, raw, global);
             }
             Self::Settle { key, raw } => {
-                return show(client.settle(names::parse(&key)).wait()?, raw, global);
+                return show(client.settle_content(names::parse(&key)).wait()?, raw, global);
             }
             Self::Expire { key, time, never: _ } => {
                 let found = block_on(client.expire(names::parse(&key), time))?;
@@ -204,7 +211,19 @@ fn after_saving(report: anyhow::Result<()>) -> Exit {
     Exit::OutcomeUnknown
 }
 
-fn show(value: Option<Vec<u8>>, raw: bool, global: &Global) -> anyhow::Result<Exit> {
+/// A collection is shown as it is in an export.
+fn show(content: Option<Content>, raw: bool, global: &Global) -> anyhow::Result<Exit> {
+    let value = match content {
+        Some(Content { kind, bytes, .. }) if kind != Kind::String => {
+            let data = Data::decode(kind, bytes)
+                .with_context(|| format!("the key holds a damaged {kind}"))?;
+            let mut object = crate::bulk::value_as_json(data);
+            object["found"] = true.into();
+            say(object)?;
+            return Ok(Exit::Success);
+        }
+        string => string.map(|content| content.bytes),
+    };
     match &value {
         _ if global.json => say(with_value(json!({"found": value.is_some()}), value.as_deref()))?,
         None => note("the key is absent"),

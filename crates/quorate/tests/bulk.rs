@@ -5,6 +5,8 @@
 mod cluster;
 #[path = "bulk/incremental.rs"]
 mod incremental;
+#[path = "bulk/kinds.rs"]
+mod kinds;
 #[path = "bulk/live_keys.rs"]
 mod live_keys;
 #[path = "bulk/pipes.rs"]

@@ -10,7 +10,7 @@ fn blocking_calls_work_inside_the_executor_of_the_futures_crate() {
     let client = cluster.client();
     futures_executor::block_on(async {
         let mut loader = Loader::new(&client);
-        loader.put(Entry { name: "k".into(), value: "v".into(), deadline: None }).unwrap();
+        loader.put(Entry { name: "k".into(), value: "v".into(), ..Entry::default() }).unwrap();
         loader.drain().unwrap();
         assert_eq!(client.get("k").wait().unwrap(), Some("v".into()));
         assert_eq!(client.multi_get(["k"]).wait().len(), 1);

@@ -6,6 +6,7 @@ mod support;
 mod access;
 mod budget;
 mod checkups;
+mod collections;
 mod executors;
 mod expiry;
 mod operations;

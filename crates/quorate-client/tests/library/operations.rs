@@ -321,7 +321,7 @@ fn small_limits_on_what_is_in_flight_only_slow_bulk_work() {
         let (mut loader, value) = (Loader::new(&client), format!("{tuning:?}").into_bytes());
         for name in &names {
             loader
-                .put(Entry { name: name.clone().into(), value: value.clone(), deadline: None })
+                .put(Entry { name: name.clone().into(), value: value.clone(), ..Entry::default() })
                 .unwrap();
         }
         loader.drain().unwrap();

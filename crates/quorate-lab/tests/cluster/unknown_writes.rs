@@ -118,7 +118,7 @@ fn the_unknown_put_of_a_loader_that_has_ended_replaces_no_later_update() {
     hold_large_values(&cluster);
     leave_in_doubt(&loading, |client| {
         let mut loader = Loader::new(client);
-        loader.put(Entry { name: "k".into(), value: large.clone(), deadline: None })?;
+        loader.put(Entry { name: "k".into(), value: large.clone(), ..Entry::default() })?;
         loader.drain()
     });
     assert!(heir.create("k", "later").wait().unwrap().wrote());

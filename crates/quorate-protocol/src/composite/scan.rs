@@ -9,7 +9,7 @@ use futures_util::{Stream, StreamExt};
 
 use super::{MAX_BYTES, Runtime, ScanPosition, Window};
 use crate::client::{Operation, Success};
-use crate::envelope::{Envelope, Space};
+use crate::envelope::{Content, Envelope, Kind, Space};
 use crate::error::{Error, Reason};
 use crate::map::{Map, SLOTS, SlotSet};
 use crate::record::{Id, MAX_VALUE};
@@ -26,7 +26,9 @@ const OVERHEAD: usize = 64;
 pub struct Entry {
     /// The key's name.
     pub name: Vec<u8>,
-    /// Its value.
+    /// What kind of value it holds.
+    pub kind: Kind,
+    /// Its value. That of a collection is in its stored form.
     pub value: Vec<u8>,
     /// When it expires, in microseconds since the Unix epoch.
     pub deadline: Option<Micros>,
@@ -270,10 +272,9 @@ impl Entry {
             _ => return Err(Error::NotApplied(Reason::Malformed)),
         };
         let Some(content) = envelope.content else { return Ok(None) };
-        let (name, length, deadline) =
-            (envelope.name.to_vec(), content.bytes.len(), content.deadline);
-        plaintext.truncate(length);
-        Ok(Some(Entry { name, value: plaintext, deadline }))
+        let (name, Content { kind, deadline, bytes }) = (envelope.name.to_vec(), content);
+        plaintext.truncate(bytes.len());
+        Ok(Some(Entry { name, kind, value: plaintext, deadline }))
     }
 }
 

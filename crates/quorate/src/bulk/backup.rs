@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 
 use age::secrecy::ExposeSecret;
 use anyhow::{Context, Result, anyhow, ensure};
+use quorate_client::Client;
 use quorate_client::keys::Access;
-use quorate_client::{Client, Entry};
 use zeroize::Zeroizing;
 
 use super::checkpoint::{Checkpoint, now};
@@ -121,8 +121,8 @@ impl Backup {
                 let mut free = Place { part: next_part, line: 0 };
                 while ended.is_none() && part.len().max(index.len()) < PART_BYTES {
                     match source.next() {
-                        Ok(Some(Entry { name, value, deadline })) => {
-                            let line = lines::encode(name, Some(value), deadline);
+                        Ok(Some(entry)) => {
+                            let line = lines::encode(entry);
                             if indexer.add(&line, free, &mut index) {
                                 part.extend(line);
                                 free.line += 1;

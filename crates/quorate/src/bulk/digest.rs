@@ -13,6 +13,6 @@ pub(super) fn of(name: &[u8], content: Content<&[u8]>) -> Digest {
     hash.chain_update(content.bytes).finalize().into()
 }
 
-pub(super) fn of_entry(Entry { name, value, deadline }: &Entry) -> Digest {
-    of(name, Content { deadline: *deadline, ..Content::string(&value[..]) })
+pub(super) fn of_entry(Entry { name, kind, value, deadline }: &Entry) -> Digest {
+    of(name, Content { kind: *kind, deadline: *deadline, bytes: value })
 }

@@ -1,14 +1,17 @@
 //! JSON Lines: one object a line, with `key` and `value`. Bytes that are not UTF-8 go in
-//! `key_base64` or `value_base64` instead. A key that expires has `expires_at_us`.
+//! `key_base64` or `value_base64` instead. A key that expires has `expires_at_us`. A collection has
+//! `hash`, `list`, `set` or `sorted_set` in place of `value`, or one of those with `_base64`.
 //!
 //! An export marks its first and last entries, so that one which was cut short can be told from a
 //! file that somebody wrote. The marks are fields, so every line of a whole export is an entry.
 
+use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_client::{Entry, MAX_NAME, MAX_VALUE, Reason};
+use quorate_client::collections::Data;
+use quorate_client::{Content, Entry, MAX_NAME, MAX_VALUE, Reason};
 use serde::{Deserialize, Serialize};
 
 /// Room for the longest name and value, with every byte escaped.
@@ -36,6 +39,22 @@ struct Line {
     #[serde(skip_serializing_if = "Option::is_none")]
     value_base64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    hash: Option<BTreeMap<String, String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hash_base64: Option<BTreeMap<String, String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    list: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    list_base64: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    set: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    set_base64: Option<Vec<String>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sorted_set: Option<BTreeMap<String, Score>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sorted_set_base64: Option<BTreeMap<String, Score>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     expires_at_us: Option<u64>,
     #[serde(default, skip_serializing)]
     export_start: bool,
@@ -45,25 +64,167 @@ struct Line {
     export_failed: bool,
 }
 
-/// One line, with its newline. Without a value, it has the key only.
-pub(super) fn encode(name: Vec<u8>, value: Option<Vec<u8>>, deadline: Option<u64>) -> Vec<u8> {
-    let field = |bytes| match String::from_utf8(bytes) {
-        Ok(text) => (Some(text), None),
-        Err(error) => (None, Some(BASE64_STANDARD.encode(error.as_bytes()))),
-    };
-    let ((key, key_base64), (value, value_base64)) =
-        (field(name), value.map_or((None, None), field));
-    let line =
-        Line { key, key_base64, value, value_base64, expires_at_us: deadline, ..Line::default() };
-    let mut bytes = serde_json::to_vec(&line).expect("strings always serialize");
-    bytes.push(b'\n');
-    bytes
+/// JSON has no number for an infinity.
+#[derive(Serialize, Deserialize)]
+enum Score {
+    #[serde(rename = "inf")]
+    Highest,
+    #[serde(rename = "-inf")]
+    Lowest,
+    #[serde(untagged)]
+    Finite(f64),
+}
+
+impl From<f64> for Score {
+    fn from(score: f64) -> Self {
+        match score {
+            f64::INFINITY => Self::Highest,
+            f64::NEG_INFINITY => Self::Lowest,
+            _ => Self::Finite(score),
+        }
+    }
+}
+
+impl From<Score> for f64 {
+    fn from(score: Score) -> Self {
+        match score {
+            Score::Highest => Self::INFINITY,
+            Score::Lowest => Self::NEG_INFINITY,
+            Score::Finite(score) => score,
+        }
+    }
+}
+
+type AsText<'a> = &'a dyn Fn(&[u8]) -> Option<String>;
+type AsBytes<'a> = &'a dyn Fn(String) -> Result<Vec<u8>>;
+
+/// A field and its `_base64` twin. `build` makes the first if all its bytes are UTF-8, and else the second.
+fn encode_field<T>(build: impl Fn(AsText) -> Option<T>) -> (Option<T>, Option<T>) {
+    match build(&|bytes| str::from_utf8(bytes).ok().map(String::from)) {
+        None => (None, build(&|bytes| Some(BASE64_STANDARD.encode(bytes)))),
+        text => (text, None),
+    }
+}
+
+/// Makes something of each of a field and its `_base64` twin that is present.
+fn decode_field<T, U>(
+    field: &str,
+    (text, base64): (Option<T>, Option<T>),
+    build: impl Fn(T, AsBytes) -> Result<U>,
+) -> Result<Vec<U>> {
+    let decode =
+        |text| BASE64_STANDARD.decode(text).map_err(|_| anyhow!("`{field}_base64` is not base64"));
+    let text = text.map(|it| build(it, &|text| Ok(text.into())));
+    text.into_iter().chain(base64.map(|it| build(it, &decode))).collect()
+}
+
+impl Line {
+    fn with_key(mut self, name: &[u8]) -> Self {
+        (self.key, self.key_base64) = encode_field(|text| text(name));
+        self
+    }
+
+    fn of(data: Data) -> Self {
+        let mut line = Self::default();
+        let all =
+            |items: Vec<Vec<u8>>| encode_field(|text| items.iter().map(|it| text(it)).collect());
+        match data {
+            Data::String(bytes) => {
+                (line.value, line.value_base64) = encode_field(|text| text(&bytes))
+            }
+            Data::List(elements) => (line.list, line.list_base64) = all(elements),
+            Data::Set(members) => (line.set, line.set_base64) = all(members),
+            Data::Hash(fields) => {
+                (line.hash, line.hash_base64) = encode_field(|text| {
+                    fields.iter().map(|(name, value)| text(name).zip(text(value))).collect()
+                });
+            }
+            Data::SortedSet(members) => {
+                (line.sorted_set, line.sorted_set_base64) = encode_field(|text| {
+                    members
+                        .iter()
+                        .map(|(name, score)| Some((text(name)?, (*score).into())))
+                        .collect()
+                });
+            }
+        }
+        line
+    }
+
+    fn into_entry(self) -> Result<Entry> {
+        let names = decode_field("key", (self.key, self.key_base64), |text, bytes| bytes(text))?;
+        let Ok([name]) = <[_; 1]>::try_from(names) else {
+            bail!("expected exactly one of `key` and `key_base64`")
+        };
+        ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
+        let all = |items: Vec<String>, bytes: AsBytes| {
+            items.into_iter().map(bytes).collect::<Result<_>>()
+        };
+        let values = [
+            decode_field("value", (self.value, self.value_base64), |text, bytes| {
+                let value = bytes(text)?;
+                ensure!(value.len() <= MAX_VALUE, Reason::ValueTooLong(value.len()));
+                Ok(Data::String(value))
+            })?,
+            decode_field("list", (self.list, self.list_base64), |it, bytes| {
+                all(it, bytes).map(Data::List)
+            })?,
+            decode_field("set", (self.set, self.set_base64), |it, bytes| {
+                all(it, bytes).map(Data::Set)
+            })?,
+            decode_field("hash", (self.hash, self.hash_base64), |fields, bytes| {
+                let fields =
+                    fields.into_iter().map(|(name, value)| Ok((bytes(name)?, bytes(value)?)));
+                fields.collect::<Result<_>>().map(Data::Hash)
+            })?,
+            decode_field(
+                "sorted_set",
+                (self.sorted_set, self.sorted_set_base64),
+                |members, bytes| {
+                    let members =
+                        members.into_iter().map(|(name, score)| Ok((bytes(name)?, score.into())));
+                    members.collect::<Result<_>>().map(Data::SortedSet)
+                },
+            )?,
+        ];
+        let mut values = values.into_iter().flatten();
+        let (Some(data), None) = (values.next(), values.next()) else {
+            bail!(
+                "expected exactly one of `value` and `value_base64`, or of `hash`, `list`, `set` and \
+                 `sorted_set` for a collection"
+            )
+        };
+        let Content { kind, bytes, .. } = data.encode()?;
+        Ok(Entry { name, kind, value: bytes, deadline: self.expires_at_us })
+    }
+
+    fn into_bytes(self) -> Vec<u8> {
+        let mut bytes = serde_json::to_vec(&self).expect("strings always serialize");
+        bytes.push(b'\n');
+        bytes
+    }
+}
+
+/// An object with the one field that a line has for this value.
+pub(crate) fn value_as_json(data: Data) -> serde_json::Value {
+    serde_json::json!(Line::of(data))
+}
+
+/// One line, with its newline. A collection has been checked for damage.
+pub(super) fn encode(Entry { name, kind, value, deadline }: Entry) -> Vec<u8> {
+    let line = Line::of(Data::decode(kind, value).expect("it has been checked"));
+    Line { expires_at_us: deadline, ..line.with_key(&name) }.into_bytes()
+}
+
+/// A line that has only a key.
+pub(super) fn encode_name(name: Vec<u8>) -> Vec<u8> {
+    Line::default().with_key(&name).into_bytes()
 }
 
 /// What an export writes for an entry that follows `earlier` others. It leaves the line open, since
 /// this one may be the last.
-pub(super) fn export_entry(earlier: u64, Entry { name, value, deadline }: Entry) -> Vec<u8> {
-    let line = encode(name, Some(value), deadline);
+pub(super) fn export_entry(earlier: u64, entry: Entry) -> Vec<u8> {
+    let line = encode(entry);
     let open = line.strip_suffix(b"}\n").expect("a line is an object");
     match earlier {
         0 => [open, br#","export_start":true"#].concat(),
@@ -101,11 +262,7 @@ impl Decoder {
         ensure!(!line.export_failed, INCOMPLETE);
         self.starts += u64::from(line.export_start);
         self.ends += u64::from(line.export_end);
-        let name = decode_field("key", line.key, line.key_base64)?;
-        let value = decode_field("value", line.value, line.value_base64)?;
-        ensure!(name.len() <= MAX_NAME, Reason::NameTooLong(name.len()));
-        ensure!(value.len() <= MAX_VALUE, Reason::ValueTooLong(value.len()));
-        Ok(Some(Entry { name, value, deadline: line.expires_at_us }))
+        line.into_entry().map(Some)
     }
 
     /// Decodes a line only if it may have a mark, which is much faster.
@@ -157,16 +314,6 @@ fn parse(line: &[u8]) -> Result<Option<Line>> {
         let cause = quorate_files::without_data(cause);
         anyhow!("{}, at column {column}", cause.split(", `export_start`").next().unwrap_or(&cause))
     })
-}
-
-fn decode_field(field: &str, text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
-    match (text, base64) {
-        (Some(text), None) => Ok(text.into()),
-        (None, Some(base64)) => {
-            BASE64_STANDARD.decode(base64).map_err(|_| anyhow!("`{field}_base64` is not base64"))
-        }
-        _ => bail!("expected exactly one of `{field}` and `{field}_base64`"),
-    }
 }
 
 /// Replaces `line` with the next line, or with enough of it to show that it is too long. Returns

@@ -37,7 +37,7 @@ impl List {
         while let Some(Entry { name, .. }) = source.next()? {
             match name.starts_with(prefix.as_encoded_bytes()) {
                 false => {}
-                true if json => output.write_all(&lines::encode(name, None, None))?,
+                true if json => output.write_all(&lines::encode_name(name))?,
                 true => writeln!(output, "{}", names::show(&name))?,
             }
         }

@@ -27,6 +27,7 @@ use quorate_client::keys::Access;
 use quorate_client::{Client, ClientConfig};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+pub(crate) use self::lines::value_as_json;
 use crate::cli::Global;
 
 const WRITE_FAILED: &str = "a write failed; run the command again to go on";

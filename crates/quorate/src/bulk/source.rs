@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quorate_client::cut::{Cut, Settings};
-use quorate_client::{Client, Entry, Error, Scan};
+use quorate_client::{Client, Entry, Error, Reason, Scan};
+use quorate_commands::is_sound;
 use serde_json::Value;
 
 use super::Progress;
@@ -59,7 +60,7 @@ enum Reader {
 pub(super) struct Source {
     reader: Reader,
     keys: u64,
-    /// How many of a snapshot's records it has left out, if it may.
+    /// How many records it has left out itself, if it may.
     skipped: Option<u64>,
 }
 
@@ -79,12 +80,17 @@ impl Source {
     }
 
     fn read(&mut self) -> Result<Option<Entry>, Error> {
-        let cut = match &mut self.reader {
-            Reader::Scan(scan) => return scan.wait_next().transpose(),
-            Reader::Cut(cut) => cut,
+        // A collection that is damaged could not be imported again.
+        let check = |entry: Entry| match is_sound(entry.kind, &entry.value) {
+            true => Ok(entry),
+            false => Err(Error::NotApplied(Reason::Malformed)),
         };
         loop {
-            match (cut.next().transpose(), &mut self.skipped) {
+            let next = match &mut self.reader {
+                Reader::Scan(scan) => scan.wait_next(),
+                Reader::Cut(cut) => cut.next(),
+            };
+            match (next.map(|entry| entry.and_then(check)).transpose(), &mut self.skipped) {
                 (Err(error), Some(count)) if error.reason().is_unreadable_record() => *count += 1,
                 (entry, _) => return entry,
             }
@@ -104,10 +110,8 @@ impl Source {
     }
 
     pub(super) fn skipped(&self) -> u64 {
-        match &self.reader {
-            Reader::Scan(scan) => scan.skipped(),
-            Reader::Cut(_) => self.skipped.unwrap_or(0),
-        }
+        let by_scan = if let Reader::Scan(scan) = &self.reader { scan.skipped() } else { 0 };
+        by_scan + self.skipped.unwrap_or(0)
     }
 
     /// Says that the job has finished. With `json`, it prints that with its own fields added.

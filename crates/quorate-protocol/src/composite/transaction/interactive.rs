@@ -60,7 +60,15 @@ impl Transaction {
         &mut self,
         names: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> impl Future<Output = Result<Vec<Option<Vec<u8>>>, Error>> {
-        self.read(names.into_iter().map(|name| name.as_ref().to_vec()).collect())
+        let contents =
+            self.get_contents(names.into_iter().map(|name| name.as_ref().to_vec()).collect());
+        let string = |content: Option<Content>| content.map(Content::into_string).transpose();
+        contents.map(move |contents| {
+            contents?
+                .into_iter()
+                .map(|content| string(content).map_err(Error::NotApplied))
+                .collect()
+        })
     }
 
     /// Writes `value` if the transaction commits. If this run has read the key, it keeps its deadline,
@@ -79,7 +87,16 @@ impl Transaction {
         self.writes.insert(name.as_ref().to_vec(), None);
     }
 
-    async fn read(&mut self, names: Vec<Name>) -> Result<Vec<Option<Vec<u8>>>, Error> {
+    /// Writes a value of any kind with its deadline, or deletes the key, if the transaction commits.
+    pub fn set_content(&mut self, name: impl AsRef<[u8]>, content: Option<Content>) {
+        self.writes.insert(name.as_ref().to_vec(), content);
+    }
+
+    /// Like [`get_all`](Self::get_all), with the keys' deadlines, and for values of any kind.
+    pub async fn get_contents(
+        &mut self,
+        names: Vec<Vec<u8>>,
+    ) -> Result<Vec<Option<Content>>, Error> {
         self.reads.extend(names.iter().filter(|name| !self.writes.contains_key(*name)).cloned());
         let is_new =
             |name: &&Name| !self.writes.contains_key(*name) && !self.known.contains_key(*name);
@@ -97,7 +114,7 @@ impl Transaction {
             self.known.extend(fetched);
         }
         let content = |name| self.writes.get(name).unwrap_or_else(|| &self.known[name].content);
-        Ok(names.iter().map(|name| content(name).as_ref().map(|it| it.bytes.clone())).collect())
+        Ok(names.iter().map(|name| content(name).clone()).collect())
     }
 
     /// What it has read. A read that was dropped before it ended gave the function nothing.

@@ -3,7 +3,7 @@
 use std::iter;
 
 use anyhow::{Context, Result};
-use quorate_client::{Client, Content, Entry, Error, Pending, Version, Versioned};
+use quorate_client::{Client, Content, Entry, Error, Pending, Version};
 use quorate_protocol::composite::MAX_BYTES;
 
 use crate::bulk::digest::{self, Digest};
@@ -34,14 +34,13 @@ impl Held {
         if let Self::Value(_, digest) = self { Some(digest) } else { None }
     }
 
-    fn of(name: &[u8], read: Result<Versioned, Error>) -> Result<Self> {
-        let Versioned { value, deadline, version, .. } = match read {
+    fn of(name: &[u8], read: Result<(Option<Content>, Version), Error>) -> Result<Self> {
+        let (content, version) = match read {
             Err(error) if error.reason().is_unreadable_record() => return Ok(Self::Unreadable),
             read => read.context(READ_FAILED)?,
         };
-        let Some(value) = value else { return Ok(Self::Absent(version)) };
-        let content = Content { deadline, ..Content::string(&value[..]) };
-        Ok(Self::Value(version, digest::of(name, content)))
+        let Some(content) = content else { return Ok(Self::Absent(version)) };
+        Ok(Self::Value(version, digest::of(name, content.borrowed())))
     }
 }
 
@@ -50,10 +49,11 @@ pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Hel
     let mut size = FIRST_ROUND;
     let rounds = iter::from_fn(move || {
         let round = entries.split_off(..size.min(entries.len())).filter(|r| !r.is_empty())?;
-        let reads = Vec::from_iter(round.iter().map(|entry| client.get_versioned(&entry.name)));
+        let reads =
+            Vec::from_iter(round.iter().map(|entry| client.get_versioned_content(&entry.name)));
         let reads = Vec::from_iter(reads.into_iter().map(Pending::wait));
-        let values = reads.iter().flatten().filter_map(|read| read.value.as_ref());
-        let largest = values.map(Vec::len).max().unwrap_or(0);
+        let values = reads.iter().flatten().filter_map(|(content, _)| content.as_ref());
+        let largest = values.map(|content| content.bytes.len()).max().unwrap_or(0);
         let served = reads.iter().filter(|read| !is_refused(read)).count();
         size = if served < size { served } else { 2 * size };
         size = size.min(MAX_BYTES / largest.max(1)).clamp(1, MAX_ROUND);
@@ -61,11 +61,14 @@ pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Hel
     });
     let describe = |(Entry { name, .. }, read): (&Entry, _)| {
         // The round may have been too large. Nothing else is in flight now.
-        Held::of(name, if is_refused(&read) { client.get_versioned(name).wait() } else { read })
+        Held::of(
+            name,
+            if is_refused(&read) { client.get_versioned_content(name).wait() } else { read },
+        )
     };
     rounds.flatten().map(describe).collect()
 }
 
-fn is_refused(read: &Result<Versioned, Error>) -> bool {
+fn is_refused(read: &Result<(Option<Content>, Version), Error>) -> bool {
     read.as_ref().is_err_and(Error::is_retryable)
 }
