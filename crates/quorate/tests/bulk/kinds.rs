@@ -41,7 +41,12 @@ fn every_way_of_copying_a_namespace_keeps_kinds() {
     assert_eq!(scores, [f64::NEG_INFINITY, 2.225_073_858_507_201e-308, 3.0, f64::INFINITY]);
 
     old.owner.save(&here.join("owner")).unwrap();
-    succeeds(quorate(&old, here, "namespace rotate --owner owner"));
+    let own = quorate_client::keys::Access::load(&credential_file(&old)).unwrap().key.public();
+    succeeds(quorate(
+        &old,
+        here,
+        &format!("namespace rotate --owner owner --keep {own} --unlisted"),
+    ));
     assert_eq!(entries(&old), expected);
 
     succeeds(quorate(&old, here, "export exported"));
