@@ -172,6 +172,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="QuorateGatewayMissesReplica", replica="a"}', value: 1}
           - {labels: '{alertname="QuorateReplicaSilent", replica="b"}', value: 1}
+  - name: one replica stays behind for changing causes, and another catches up
+    interval: 1m
+    input_series:
+      - {series: 'quorate_gateway_replica_behind{instance="g", replica="a", cause="no_room"}', values: '3x19 stale'}
+      - {series: 'quorate_gateway_replica_behind{instance="g", replica="a", cause="rotation"}', values: '_x20 3x20'}
+      - {series: 'quorate_gateway_replica_behind{instance="g", replica="b", cause="catching_up"}', values: '9x19 stale'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="QuorateReplicaBehind", replica="a"}', value: 1}
   - name: one replica keeps failing its checkups, and another catches up
     interval: 1m
     input_series:

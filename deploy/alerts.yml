@@ -125,12 +125,19 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} is connected, and leaves requests unanswered"
       - alert: QuorateReplicaFailsCheckups
-        # A replica that is catching up can fail a few.
+        # An overloaded replica can fail a few.
         expr: sum by (replica) (quorate_gateway_replica_failed_checkup) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.replica }} keeps showing old records, or refusing reads"
+          summary: "{{ $labels.replica }} keeps refusing reads, or showing old records with no cause"
+      - alert: QuorateReplicaBehind
+        # The cause is the replica's word, and a liar could change it, so it is not a label of the alert.
+        expr: max by (replica) (quorate_gateway_replica_behind) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} lags on {{ $value }} tested keys; `quorate status` shows the cause"
       - alert: QuorateCredentialExpires
         expr: quorate_gateway_credential_expiry_timestamp_seconds - time() < 14 * 24 * 3600
         labels: {severity: warning}

@@ -16,10 +16,13 @@
 //! ```
 
 mod checkup;
+mod findings;
 mod forks;
 mod lock;
+mod ordinary;
 mod quorums;
 mod sampler;
+mod tap;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -38,7 +41,9 @@ use quorate_protocol::wire::{Denial, Refusal, Reply, Request, RequestId};
 
 use crate::error::OpenError;
 use crate::keys::Access;
-pub use checkup::{Checkup, Fault, Finding};
+pub use checkup::Checkup;
+pub use findings::{Excuse, Fault, Finding};
+pub(crate) use tap::Tap;
 
 /// The pause before asking a replica again.
 const RETRY: Duration = Duration::from_millis(10);

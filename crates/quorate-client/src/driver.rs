@@ -18,6 +18,7 @@ use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
+use crate::admin::Tap;
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
 use crate::health::Monitor;
@@ -64,6 +65,7 @@ pub(crate) fn spawn(
         notify: Box::new(move || waker.wake()),
         jobs,
     };
+    let tap = inbox.report().tap.clone();
     // An executor stays on the thread that made it.
     let driver = move || Driver {
         executor: {
@@ -82,6 +84,7 @@ pub(crate) fn spawn(
         review_at: None,
         liars: BTreeSet::new(),
         monitor: Monitor::default(),
+        tap,
     };
     std::thread::Builder::new().name("quorate-client".into()).spawn(|| {
         if let Err(error) = driver().run() {
@@ -123,6 +126,7 @@ struct Driver {
     /// Those already logged.
     liars: BTreeSet<NodeId>,
     monitor: Monitor,
+    tap: Arc<Tap>,
 }
 
 impl Driver {
@@ -184,6 +188,7 @@ impl Driver {
             }
             let Some(event) = client_event(event) else { return };
             self.monitor.saw(now.steady, &event);
+            self.tap.saw(&event);
             self.machine.handle(now, event);
         })?;
         Ok(Now::read())
@@ -204,6 +209,7 @@ impl Driver {
             match output {
                 Output::Send(node, request) => {
                     self.monitor.sent(now.steady, node, &request);
+                    self.tap.sent(node, &request);
                     self.endpoint.send(node, &request);
                 }
                 Output::Connect(id, node) => self.endpoint.connect(id, &node),

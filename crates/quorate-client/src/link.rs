@@ -22,6 +22,7 @@ use slab::Slab;
 
 use self::budget::Budget;
 pub(crate) use self::budget::Charge;
+use crate::admin::Tap;
 use crate::error::{Error, Reason};
 use crate::health::Health;
 use crate::seal::Namer;
@@ -71,6 +72,7 @@ pub(crate) struct Report {
     pub(crate) counters: Counters,
     pub(crate) traffic: Traffic,
     pub(crate) cpu_time: Duration,
+    pub(crate) tap: Arc<Tap>,
 }
 
 impl Report {
@@ -140,6 +142,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         counters,
         traffic,
         cpu_time,
+        tap: Arc::default(),
     });
     let shared = Arc::new(Shared { queue, report });
     (Link { shared: shared.clone(), waker }, Inbox(shared))

@@ -18,6 +18,7 @@ use quorate_client::{Client, Counters, Health, Reason, Reputation};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use self::checkups::Verdicts;
 use crate::budget::Budget;
 use crate::clients::Current;
 use crate::forward::Lease;
@@ -153,12 +154,20 @@ impl Collector for Readings {
         labelled(&mut out, "replica_up", help, "replica", flags(|it| it != Health::Unreachable))?;
         let help = "Whether the replica is connected, and has left requests unanswered for 2 s";
         labelled(&mut out, "replica_silent", help, "replica", flags(|it| it == Health::Silent))?;
-        let failed = clients.checkups.failed(&map);
+        let Verdicts { failed, behind } = clients.checkups.verdicts(&map, &clients.all[0]);
         let verdicts =
             map.nodes.iter().map(|(id, it)| (it.name.as_str(), gauge(failed.contains(id).into())));
-        let help =
-            "Whether the replica showed old records or refused reads when it was last tested";
+        let help = "Whether the replica refused reads, or showed old records with no cause, when last tested";
         labelled(&mut out, "replica_failed_checkup", help, "replica", verdicts)?;
+        let help = "On how many tested keys the replica lags, by the cause that it claims";
+        let mut family =
+            out.encode_descriptor("replica_behind", help, None, ConstGauge::<f64>::TYPE)?;
+        for (node, (keys, cause)) in
+            behind.iter().filter_map(|(id, it)| Some((map.nodes.get(id)?, it)))
+        {
+            let labels = [("replica", node.name.as_str()), ("cause", cause.label())];
+            gauge(*keys as u64).encode(family.encode_family(&labels)?)?;
+        }
         let counts = |count: fn(Reputation) -> u64| {
             replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))
         };

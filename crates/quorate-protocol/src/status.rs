@@ -26,6 +26,8 @@ pub struct Status {
     pub seconds_left: Option<u64>,
     /// Whether its disk is too full for writes that grow a record.
     pub disk_full: bool,
+    /// Whether it has passed over records of its peers, because their namespace has no room.
+    pub lacks_room: bool,
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,
     /// How many damaged records it has yet to mend. It gives no answer for their keys.
@@ -52,6 +54,7 @@ impl Status {
             copied: true,
             seconds_left: None,
             disk_full: false,
+            lacks_room: false,
             free_bytes: 0,
             unreadable: 0,
             commit_age: 0,

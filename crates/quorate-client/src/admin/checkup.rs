@@ -7,11 +7,13 @@ use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::{Id, Key, Namespace, Stamp};
 use quorate_protocol::status::Status;
 use quorate_protocol::verifier::Verifier;
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Want};
+use quorate_protocol::wire::{Answer, Lookup, Reply, Request, RequestId, Want};
 use rand::RngExt;
 
+use super::ordinary::{Shown, lasting_dissents};
 use super::sampler::{SAMPLE, Sampler};
-use super::{Admin, Answers, Heard, Problem, RETRY, Step, status_in};
+use super::{Admin, Answers, Excuse, Fault, Finding, Heard, Problem, RETRY, Step, status_in, tap};
+use crate::Client;
 
 /// What [`Admin::checkup`] found.
 #[derive(Debug, Default)]
@@ -24,31 +26,6 @@ pub struct Checkup {
     pub keys: usize,
 }
 
-/// How one replica fared.
-#[derive(Clone, Debug, Default)]
-pub struct Finding {
-    /// The median time of its reads.
-    pub read_time: Option<Duration>,
-    /// What it did wrong, if anything.
-    pub fault: Option<Fault>,
-}
-
-/// What a replica did wrong.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
-pub enum Fault {
-    #[error("a read failed: {0}")]
-    Failed(Problem),
-    /// No honest replica does this.
-    #[error("it answered a read with something that no writer signed")]
-    Invalid,
-    /// It lies, or is an honest replica that has fallen behind.
-    #[error("it keeps showing an older record than its peers do")]
-    Stale,
-    #[error("its disk did not finish a commit")]
-    Stalled,
-}
-
 impl Admin {
     /// Asks every server for its report, and tests those that say they vote. Each step waits for at
     /// most `timeout`. It writes no key.
@@ -56,19 +33,28 @@ impl Admin {
     /// The reads are of the credential's namespace. The operator's key has none, and so gets only
     /// the reports.
     pub fn checkup(&mut self, timeout: Duration) -> Checkup {
+        self.examine(None, timeout)
+    }
+
+    /// [`Admin::checkup`], which also samples the keys that `live` uses for one `timeout`, and has it get
+    /// those again. That finds a liar which tells a checkup's sessions from an application's. Make one
+    /// such call at a time for each client.
+    pub fn checkup_beside(&mut self, live: &Client, timeout: Duration) -> Checkup {
+        self.examine(Some(live), timeout)
+    }
+
+    fn examine(&mut self, live: Option<&Client>, timeout: Duration) -> Checkup {
         let Some(namespace) = self.credential.as_ref().map(|c| c.holder().namespace) else {
             return Checkup { statuses: self.statuses(timeout), ..Checkup::default() };
         };
         loop {
             // A session is shown each credential and rotation only once.
-            for id in std::mem::take(&mut self.sessions).into_keys() {
-                self.endpoint.disconnect(id);
-            }
+            self.unlock();
             let map = self.map.clone();
             let verifier = Verifier::new(map.cluster, rand::random());
-            let signers = Signers { map: &map, namespace, verifier, oldest: 0 };
+            let signers = Signers { map: &map, namespace, verifier, oldest: 0, latest: None };
             let found = Checkup::default();
-            let checkup = Exam { admin: self, map: &map, timeout, signers, found }.run();
+            let checkup = Exam { admin: self, map: &map, timeout, signers, found }.run(live);
             // Only the operator can make an epoch, so this ends.
             if self.map.epoch() == map.epoch() {
                 return checkup;
@@ -85,6 +71,8 @@ struct Signers<'a> {
     /// The oldest generation that counts. Records of an older one are void, so replicas may differ
     /// on those.
     oldest: u32,
+    /// The generation of the latest rotation, and whether that is complete.
+    latest: Option<(u32, bool)>,
 }
 
 impl Signers<'_> {
@@ -95,10 +83,11 @@ impl Signers<'_> {
             }
             Reply::Rotation { decree, .. }
                 if decree.namespace == self.namespace
-                    && decree.generations().oldest() > self.oldest
+                    && Some((decree.generation, decree.complete)) > self.latest
                     && decree.is_valid(&self.map.cluster) =>
             {
-                self.oldest = decree.generations().oldest();
+                self.oldest = self.oldest.max(decree.generations().oldest());
+                self.latest = Some((decree.generation, decree.complete));
             }
             _ => {}
         }
@@ -134,7 +123,7 @@ struct Exam<'a> {
 type Arrears = BTreeMap<NodeId, Vec<(Id, Stamp)>>;
 
 impl Exam<'_> {
-    fn run(mut self) -> Checkup {
+    fn run(mut self, live: Option<&Client>) -> Checkup {
         let request = self.admin.next_request();
         let (nodes, requests) = (self.map.nodes.clone(), [Request::Status { request }]);
         self.found.statuses = self.admin.ask(nodes.clone(), &requests, self.timeout, |reply| {
@@ -153,9 +142,15 @@ impl Exam<'_> {
             }
         }
         let sample = self.choose_keys();
-        let arrears = self.read(sample);
+        let (arrears, undisputed) = self.read(sample);
         self.await_commits();
         self.await_repair(arrears);
+        self.read_as_a_client(&undisputed);
+        if let Some(client) = live {
+            let (ids, timeout) = (tap::sample(client, self.timeout), self.timeout);
+            let read = |ids: &[Id]| tap::read(client, ids, timeout);
+            self.blame_dissents(lasting_dissents(&ids, self.map.quorum(), timeout, read));
+        }
         self.found
     }
 
@@ -167,6 +162,63 @@ impl Exam<'_> {
 
     fn blame(&mut self, node: NodeId, fault: Fault) {
         self.found.findings.entry(node).or_default().fault.get_or_insert(fault);
+    }
+
+    /// Blames a replica that differs from its peers on so many `keys`, unless there is a cause for that.
+    fn blame_unless_behind(&mut self, node: NodeId, keys: usize, fault: Fault) {
+        let (all, is_rotating) =
+            (&self.found.statuses, matches!(self.signers.latest, Some((_, false))));
+        let cause = all[&node].as_ref().ok().and_then(|own| Excuse::of(own, all, is_rotating));
+        self.blame(node, cause.map_or(fault, |cause| Fault::Behind { keys, cause }));
+    }
+
+    fn blame_dissents(&mut self, dissents: BTreeMap<NodeId, usize>) {
+        let sound = self.sound();
+        for (node, keys) in dissents.into_iter().filter(|(node, _)| sound.contains(node)) {
+            self.blame_unless_behind(node, keys, Fault::Inconsistent);
+        }
+    }
+
+    /// Reads keys again, over new sessions that make only the requests of gets.
+    fn read_as_a_client(&mut self, ids: &[Id]) {
+        let lookup = |request, reads| Request::Lookup {
+            request,
+            lookup: Lookup { reads, ..Lookup::default() }.into(),
+            values: (0, 0),
+        };
+        self.admin.unlock();
+        let (map, request) = (self.map, self.admin.next_request());
+        let nodes = self.sound().into_iter().map(|id| (id, map.nodes[&id].clone())).collect();
+        let is_found = |reply| match reply {
+            Reply::Found { .. } => Step::Finish(()),
+            _ => Step::Ignore,
+        };
+        for (node, answer) in
+            self.admin.ask(nodes, &[lookup(request, Vec::new())], self.timeout, is_found)
+        {
+            answer.unwrap_or_else(|why| self.blame(node, Fault::Failed(why)));
+        }
+        let dissents = lasting_dissents(ids, map.quorum(), self.timeout, |ids| {
+            let own = |node| {
+                let group = map.layout.group_with(node);
+                Vec::from_iter(
+                    ids.iter().copied().filter(|id| Some(map.layout.group_of(id)) == group),
+                )
+            };
+            let mut shown = Shown::new();
+            for (node, (reply, _)) in self.round(self.sound(), |node, id| lookup(id, own(node))) {
+                match (reply, own(node)) {
+                    (Reply::Found { found, .. }, ids) if found.fingerprints.len() == ids.len() => {
+                        for (id, answer) in ids.into_iter().zip(found.fingerprints) {
+                            shown.entry(id).or_default().insert(node, answer);
+                        }
+                    }
+                    _ => self.blame(node, Fault::Invalid),
+                }
+            }
+            shown
+        });
+        self.blame_dissents(dissents);
     }
 
     /// Picks each group's keys from every member's listing, so that liars can't pick them all.
@@ -209,8 +261,9 @@ impl Exam<'_> {
         layout.groups.keys().map(choose).collect()
     }
 
-    /// Reads one key of each group at a time, from all its members.
-    fn read(&mut self, sample: BTreeMap<GroupId, Vec<Id>>) -> Arrears {
+    /// Reads one key of each group at a time, from all its members. Also returns the keys on which all agreed.
+    fn read(&mut self, sample: BTreeMap<GroupId, Vec<Id>>) -> (Arrears, Vec<Id>) {
+        let mut undisputed = Vec::new();
         let (layout, began) = (&self.map.layout, Instant::now());
         let (mut arrears, mut times) = (Arrears::new(), BTreeMap::<NodeId, Vec<Duration>>::new());
         for n in 0..=SAMPLE {
@@ -226,10 +279,11 @@ impl Exam<'_> {
                     members.filter_map(|m| Some((shown.get(m)?.0, *m))).collect();
                 stamps.sort_unstable();
                 // An honest member holds this or better, so repair will take it to the others. During
-                // a rotation, a member that lacks an old record stays stale until the key is carried.
+                // a rotation, a member that lacks an old record stays behind until the key is carried.
                 let Some(&(least, _)) = stamps.iter().rev().nth(self.map.faults()) else {
                     continue;
                 };
+                undisputed.extend(stamps.iter().all(|(stamp, _)| *stamp == least).then_some(id));
                 if least.version.generation >= self.signers.oldest {
                     self.found.keys += usize::from(least > Stamp::ABSENT);
                     for &(_, node) in stamps.iter().filter(|(stamp, _)| *stamp < least) {
@@ -245,7 +299,7 @@ impl Exam<'_> {
             times.sort_unstable();
             self.found.findings.entry(node).or_default().read_time = Some(times[times.len() / 2]);
         }
-        arrears
+        (arrears, undisputed)
     }
 
     fn read_round(&mut self, asks: BTreeMap<NodeId, Id>) -> BTreeMap<NodeId, (Stamp, Duration)> {
@@ -307,7 +361,7 @@ impl Exam<'_> {
                 if arrears.entry(node).or_default().pop_if(is_paid).is_none() {
                     is_behind = true;
                     if is_late {
-                        self.blame(node, Fault::Stale);
+                        self.blame_unless_behind(node, arrears[&node].len(), Fault::Stale);
                     }
                 }
             }

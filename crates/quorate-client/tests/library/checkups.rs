@@ -1,15 +1,19 @@
-//! Where the checkup of `status` and of a gateway misjudges a server.
+//! How the checkup of `status` and of a gateway tells a laggard from a liar.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quorate_client::Options;
-use quorate_client::admin::{Admin, Fault};
+use quorate_client::admin::{Admin, Excuse, Fault};
 use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::Rotator;
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_client::{Client, Options, Reputation};
+use quorate_protocol::record::Fingerprint;
+use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::storage::DiskFull;
 use quorate_protocol::time::Now;
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
 
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
@@ -24,11 +28,14 @@ fn with_a_laggard() -> (TestCluster, Access) {
 }
 
 /// What is wrong with the first server. A busy machine may make it late, which gives no verdict.
-fn verdict(cluster: &TestCluster, access: &Access) -> Option<Fault> {
+fn verdict(cluster: &TestCluster, access: &Access, live: Option<&Client>) -> Option<Fault> {
     cluster.wait_until_voting();
     let first = cluster.map.node_with_key(&cluster.servers[0].node.key).unwrap();
     let mut admin = Admin::as_client(cluster.map.clone(), access).unwrap();
-    let mut checkups = (0..20).map(|_| admin.checkup(Duration::from_secs(2)));
+    let mut checkups = (0..20).map(|_| match live {
+        Some(live) => admin.checkup_beside(live, Duration::from_secs(2)),
+        None => admin.checkup(Duration::from_secs(2)),
+    });
     let verdict = checkups.find_map(|checkup| match checkup.findings.get(&first)?.fault.clone() {
         Some(Fault::Failed(_) | Fault::Stalled) => None,
         fault => (checkup.keys > 0).then_some(fault),
@@ -36,9 +43,17 @@ fn verdict(cluster: &TestCluster, access: &Access) -> Option<Fault> {
     verdict.expect("no checkup has read the key")
 }
 
+/// A server that has just started may give another cause at first, but it is never blamed.
+fn assert_behind(cluster: &TestCluster, access: &Access, cause: Excuse) {
+    let gives_cause = |_| match verdict(cluster, access, None) {
+        Some(Fault::Behind { keys: 1, cause: given }) => given == cause,
+        other => panic!("an honest server is found to be {other:?}"),
+    };
+    assert!((0..10).any(gives_cause), "it never gives the cause {cause:?}");
+}
+
 #[test]
-#[should_panic(expected = "an honest server is blamed")]
-fn known_issue_an_honest_server_that_lacks_an_old_record_is_stale_during_a_rotation() {
+fn an_honest_server_that_lacks_an_old_record_is_behind_during_a_rotation() {
     let (mut cluster, writer) = with_a_laggard();
     let options = Options { timeout: PATIENCE, ..Options::default() };
     let mut rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
@@ -47,7 +62,7 @@ fn known_issue_an_honest_server_that_lacks_an_old_record_is_stale_during_a_rotat
     rotator.deliver(&decree).unwrap();
     drop(rotator);
     cluster.servers[0].start(|replica| replica);
-    assert_eq!(verdict(&cluster, &writer), None, "an honest server is blamed");
+    assert_behind(&cluster, &writer, Excuse::Rotation);
 }
 
 /// A disk that takes no record.
@@ -64,33 +79,105 @@ impl Meddler for Full {
 }
 
 #[test]
-#[should_panic(expected = "an honest server is blamed")]
-fn known_issue_an_honest_server_whose_disk_is_full_is_stale() {
+fn an_honest_server_whose_disk_is_full_is_behind() {
     let (mut cluster, writer) = with_a_laggard();
     cluster.servers[0].start(|replica| Meddled(replica, Full));
-    assert_eq!(verdict(&cluster, &writer), None, "an honest server is blamed");
+    assert_behind(&cluster, &writer, Excuse::DiskFull);
 }
 
-/// Ignores the requests of gets and puts, which a checkup does not make.
-struct Choosy;
+type IsCheckup = Arc<dyn Fn(&Request) -> bool + Send + Sync>;
+
+/// Tells gets that every key is absent, except in the sessions that it takes for a checkup's.
+struct Choosy {
+    is_checkup: IsCheckup,
+    checkups: BTreeSet<SessionId>,
+}
 
 impl Meddler for Choosy {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
-        if !matches!(event, Event::Request(_, Request::Lookup { .. } | Request::Write { .. })) {
-            replica.handle(now, event);
+        if let Event::Request(session, request) = &event
+            && (self.is_checkup)(request)
+        {
+            self.checkups.insert(*session);
         }
+        replica.handle(now, event);
     }
 
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         replica.poll(now, outputs);
+        for output in outputs {
+            if let Output::Reply(session, Reply::Found { found, .. }) = output
+                && !self.checkups.contains(session)
+            {
+                found.fingerprints.fill(Fingerprint::ABSENT);
+                found.cells.clear();
+            }
+        }
     }
 }
 
-#[test]
-#[should_panic(expected = "a liar has passed")]
-fn known_issue_a_liar_that_serves_only_checkups_passes_them() {
+fn with_a_choosy_liar(is_checkup: IsCheckup) -> (TestCluster, Access) {
     let (mut cluster, writer) = with_a_laggard();
-    cluster.servers[0].start(|replica| Meddled(replica, Choosy));
+    let choosy = move |replica| {
+        Meddled(replica, Choosy { is_checkup: is_checkup.clone(), checkups: BTreeSet::new() })
+    };
+    cluster.servers[0].start(choosy);
+    (cluster, writer)
+}
+
+#[test]
+fn a_liar_that_is_honest_with_whoever_asks_for_its_status_is_named() {
+    let (cluster, writer) =
+        with_a_choosy_liar(Arc::new(|request| matches!(request, Request::Status { .. })));
     // Repair may not have brought it the key at first.
-    assert!((0..10).all(|_| verdict(&cluster, &writer).is_some()), "a liar has passed");
+    let is_named = |_| verdict(&cluster, &writer, None) == Some(Fault::Inconsistent);
+    assert!((0..10).any(is_named), "a liar has passed");
+}
+
+#[test]
+fn a_liar_that_lies_only_to_the_application_is_named_beside_it() {
+    // It is honest in every session that opens after the application's.
+    let is_late = Arc::new(AtomicBool::new(false));
+    let flag = is_late.clone();
+    let (cluster, writer) = with_a_choosy_liar(Arc::new(move |request| {
+        matches!(request, Request::Hello { .. }) && flag.load(Ordering::Relaxed)
+    }));
+    cluster.wait_until_voting();
+    let live = cluster.client_with(&writer);
+    let get = || assert_eq!(live.get("key").wait().unwrap().as_deref(), Some(&b"value"[..]));
+    let has_answered = |(_, it): &(_, Reputation)| it.latency > 0;
+    while live.reputations().iter().filter(|it| has_answered(it)).count() < 4 {
+        get();
+    }
+    is_late.store(true, Ordering::Relaxed);
+    assert!((0..10).any(|_| verdict(&cluster, &writer, None).is_none()));
+
+    std::thread::scope(|scope| {
+        let is_named = |_| verdict(&cluster, &writer, Some(&live)) == Some(Fault::Inconsistent);
+        let checkups = scope.spawn(move || (0..10).any(is_named));
+        while !checkups.is_finished() {
+            get();
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        assert!(checkups.join().unwrap(), "a liar has passed");
+    });
+}
+
+#[test]
+fn live_reads_of_a_key_that_keeps_changing_get_nobody_blamed() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.owner.issue(Role::Writer, None);
+    let live = cluster.client_with(&writer);
+    let mut admin = Admin::as_client(cluster.map.clone(), &writer).unwrap();
+    let checkup = std::thread::scope(|scope| {
+        let checkup = scope.spawn(|| admin.checkup_beside(&live, Duration::from_secs(2)));
+        while !checkup.is_finished() {
+            let put = live.put("key", "value");
+            live.get("key").wait().unwrap();
+            put.wait().unwrap();
+        }
+        checkup.join().unwrap()
+    });
+    let faults = Vec::from_iter(checkup.findings.values().map(|finding| finding.fault.clone()));
+    assert!(faults.len() == 4 && !faults.contains(&Some(Fault::Inconsistent)), "{faults:?}");
 }

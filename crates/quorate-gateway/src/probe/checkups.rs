@@ -1,14 +1,15 @@
 //! Tests each replica as `quorate status` does, for the metrics.
 //!
-//! Ordinary reads can't show a liar that serves old records or refuses requests. They end as soon as 2f+1
-//! members agree, and soon stop asking a member that is of no help.
+//! Ordinary reads end as soon as 2f+1 members agree, so by themselves they show no liar that serves old
+//! records or refuses requests. A checkup repeats a sample of them, and hears every member out.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use quorate_client::admin::{Admin, Checkup, Fault, Problem};
+use quorate_client::Client;
+use quorate_client::admin::{Admin, Checkup, Excuse, Fault, Problem};
 use quorate_client::keys::Access;
 use quorate_protocol::map::{Map, NodeId};
 
@@ -17,9 +18,16 @@ const REST: Duration = Duration::from_secs(60);
 /// How long each step of a checkup waits for a replica.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Default)]
+pub(crate) struct Verdicts {
+    pub(crate) failed: BTreeSet<NodeId>,
+    /// Those that lag on so many of the keys that were checked, for a cause that an honest replica may have.
+    pub(crate) behind: BTreeMap<NodeId, (usize, Excuse)>,
+}
+
 #[derive(Default)]
 struct Latest {
-    failed: BTreeSet<NodeId>,
+    verdicts: Verdicts,
     ended: Option<Instant>,
     is_running: bool,
 }
@@ -34,24 +42,27 @@ impl Checkups {
         Self { access: access.clone(), latest: Arc::default() }
     }
 
-    /// The replicas that failed the latest checkup. It begins the next one if that is due, so a gateway
+    /// What the latest checkup found. It begins the next one if that is due, so a gateway
     /// whose metrics nobody reads makes none.
-    pub(crate) fn failed(&self, map: &Map) -> BTreeSet<NodeId> {
+    pub(crate) fn verdicts(&self, map: &Map, live: &Client) -> Verdicts {
         let mut latest = self.latest.lock().unwrap();
         if !latest.is_running && latest.ended.is_none_or(|ended| ended.elapsed() >= REST) {
             let (map, access, shared) = (map.clone(), self.access.clone(), self.latest.clone());
+            let live = live.clone();
             let check = move || {
-                let found =
-                    Admin::as_client(map.clone(), &access).map(|mut it| it.checkup(PATIENCE));
+                let found = Admin::as_client(map.clone(), &access)
+                    .map(|mut it| it.checkup_beside(&live, PATIENCE));
                 let failed = found.as_ref().map(failed_in).unwrap_or_default();
                 let groups = map.layout.groups.keys().map(|&group| map.layout.members(group));
                 let failed = outvoted(&failed, groups, map.faults());
+                let verdicts =
+                    Verdicts { failed, behind: found.as_ref().map(behind_in).unwrap_or_default() };
                 *shared.lock().unwrap() =
-                    Latest { failed, ended: Some(Instant::now()), is_running: false };
+                    Latest { verdicts, ended: Some(Instant::now()), is_running: false };
             };
             latest.is_running = thread::Builder::new().name("checkup".into()).spawn(check).is_ok();
         }
-        latest.failed.clone()
+        latest.verdicts.clone()
     }
 }
 
@@ -59,10 +70,25 @@ impl Checkups {
 fn failed_in(checkup: &Checkup) -> BTreeSet<NodeId> {
     let has_failed = |node: &&NodeId| {
         let fault = checkup.findings.get(node).and_then(|finding| finding.fault.as_ref());
-        matches!(fault, Some(Fault::Stale | Fault::Invalid | Fault::Failed(Problem::Refused(_))))
-            || matches!(checkup.statuses[node], Err(Problem::Refused(_)))
+        matches!(
+            fault,
+            Some(
+                Fault::Stale
+                    | Fault::Inconsistent
+                    | Fault::Invalid
+                    | Fault::Failed(Problem::Refused(_))
+            )
+        ) || matches!(checkup.statuses[node], Err(Problem::Refused(_)))
     };
     checkup.statuses.keys().filter(has_failed).copied().collect()
+}
+
+fn behind_in(checkup: &Checkup) -> BTreeMap<NodeId, (usize, Excuse)> {
+    let lags = checkup.findings.iter().filter_map(|(&node, finding)| match finding.fault {
+        Some(Fault::Behind { keys, cause }) => Some((node, (keys, cause))),
+        _ => None,
+    });
+    lags.collect()
 }
 
 /// Those that have `failed` in groups where at most so many have. More can't all be liars, so they

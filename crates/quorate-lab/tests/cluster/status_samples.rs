@@ -17,11 +17,15 @@ fn start(attack: &str) -> (Fixture, String) {
     (cluster.once_liars_vote(), liar)
 }
 
-fn is_found(cluster: &mut Fixture, liar: &str) {
+fn is_found(cluster: &mut Fixture, liar: &str, state: &str, problem: &str) {
     cluster.eventually("status finds the liar", |cluster| {
         let (_, report) = run(cluster, &["status"]);
         let mut nodes = report["nodes"].as_array().unwrap().iter();
-        nodes.any(|node| node["name"] == liar && node["state"] == "stale")
+        nodes.any(|node| {
+            node["name"] == liar
+                && node["state"] == state
+                && node["problem"].to_string().contains(problem)
+        })
     });
 }
 
@@ -38,7 +42,7 @@ fn a_stale_liar_is_found_behind_many_keys_that_were_written_once() {
         round += 1;
         round >= 3 && cluster.lies().contains_key("stale")
     });
-    is_found(&mut cluster, &liar);
+    is_found(&mut cluster, &liar, "stale", "gives no cause");
 }
 
 #[test]
@@ -54,5 +58,8 @@ fn a_liar_is_found_before_a_rotation_has_carried_any_key() {
     let decree = owner.begin_rotation(None, &[kept.key.public()]).unwrap();
     rotator.agree(None, &decree).unwrap();
     rotator.deliver(&decree).unwrap();
-    is_found(&mut cluster, &liar);
+    // An honest server that missed those writes would look the same.
+    is_found(&mut cluster, &liar, "behind", "a rotation of the data key is unfinished");
+    let (code, report) = run(&cluster, &["status", "--strict"]);
+    assert_eq!((code, &report["groups"][0]["margin"]), (1, &0.into()), "{report}");
 }

@@ -345,7 +345,8 @@ impl<S: Storage> Machine for Replica<S> {
             self.followers.schedule.behind || self.is_merging() || !self.has_copied();
         let mut standing = self.sessions.standing().clone();
         // The feeds show no lag for records that repair has skipped, nor for peers that it can't reach.
-        standing.behind |= !self.followers.skipped.for_space.is_empty() || !self.is_informed();
+        let lacks_room = !self.followers.skipped.for_space.is_empty();
+        standing.behind |= lacks_room || !self.is_informed();
         Status {
             standing,
             wait: self.wait(),
@@ -353,6 +354,7 @@ impl<S: Storage> Machine for Replica<S> {
             copied: self.has_copied(),
             seconds_left: self.followers.seconds_left(self.now.steady).filter(|_| is_catching_up),
             disk_full: self.is_out_of_space(),
+            lacks_room,
             free_bytes: self.records.storage.space().free_bytes,
             unreadable: self.mending.count() as u64,
             commit_age: self.staging.commit_age(self.now.steady),

@@ -329,6 +329,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         copied: true,
         seconds_left: Some(6),
         disk_full: false,
+        lacks_room: false,
         free_bytes: 13,
         unreadable: 9,
         commit_age: 8,

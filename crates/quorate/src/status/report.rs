@@ -54,9 +54,9 @@ pub(super) struct Group {
 #[serde(rename_all = "snake_case")]
 pub(super) enum State {
     Voting,
-    /// Votes, and has much to fetch, or has had no room for some records.
+    /// Votes, and has much to fetch, or lacks records for a cause that an honest replica may have.
     Behind,
-    /// Votes, and kept showing an older record than its peers.
+    /// Votes, and kept showing an older record than its peers, with no such cause.
     Stale,
     /// Says that it votes, but left a read unanswered or answered it wrongly.
     Failing,
@@ -172,7 +172,7 @@ impl Group {
         } else {
             Health::Degraded
         };
-        let sound = voters().filter(|node| !node.misbehaving && node.state != State::Stale).count();
+        let sound = voters().filter(|node| !node.misbehaving && node.problem.is_none()).count();
         let ids = map.layout.members(group);
         let waits: Vec<_> =
             ids.iter().filter_map(|id| answers.get(id)?.as_ref().ok()?.wait.as_ref()).collect();
@@ -250,13 +250,17 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
         Condition::Voting if status.is_stalled() || fault == Some(&Fault::Stalled) => {
             State::DiskStalled
         }
-        Condition::Voting if matches!(fault, Some(Fault::Failed(_) | Fault::Invalid)) => {
+        Condition::Voting
+            if matches!(fault, Some(Fault::Failed(_) | Fault::Invalid | Fault::Inconsistent)) =>
+        {
             State::Failing
         }
         Condition::Voting if standing.adopting => State::Adopting,
         Condition::Voting if standing.epoch < map.epoch() => State::OldMap,
         Condition::Voting if status.disk_full => State::DiskFull,
-        Condition::Voting if standing.behind => State::Behind,
+        Condition::Voting if standing.behind || matches!(fault, Some(Fault::Behind { .. })) => {
+            State::Behind
+        }
         Condition::Voting if fault == Some(&Fault::Stale) => State::Stale,
         Condition::Voting => State::Voting,
     }
