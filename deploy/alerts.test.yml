@@ -182,7 +182,7 @@ tests:
       - expr: *firing
         eval_time: 25m
         exp_samples: []
-      - expr: *firing
+      - expr: count by (alertname, replica) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples:
           - {labels: '{alertname="QuorateReplicaBehind", replica="a"}', value: 1}

@@ -20,8 +20,27 @@ Each replica now keeps a session to one member of the next group, and offers it 
 | Rejected | Why |
 |---|---|
 | Lost whenever `merged` does not cover its slots | Every new cluster would need `salvage` |
-| Old owners keep the slots, and their keys, after a jump | Nobody fetches from them once the map is settled, and a server that was replaced while down would never erase its key |
 | Waiting for another group before voting | A group with the first map does not know that there is another. It can't tell its restore from a reboot of a cluster with one group |
+
+## Leftovers
+
+That fix still let restored old owners drop what could be the only copy of the keys that moved. Keeping them had been rejected twice: nobody would fetch them, and a server that was only down during the change would never free its space. Both objections fall to one rule.
+
+An old owner keeps the slots that it gives away, in every change, as *leftovers*. It opens sessions to their owners, and drops a slot once 2f+1 of those say that they vote on it, so that f+1 honest ones have merged. New owners that lack the keys are lost, and don't vote.
+A replica that is salvaged follows every other group, and waits until 2f+1 of each have said that they have no leftovers, or have been merged from.
+
+| Rejected | Why |
+|---|---|
+| Keep leftovers only after a jump over a switch | A copy that was made during the switch makes no jump |
+| Keep them only on a disk that is unproven | A restored group can vote before it hears the map |
+| Old owners announce their leftovers | A salvage that comes before they have started would lose the keys |
+
+The keys of a group that was removed still need the manual's rescue, since the current map does not name its servers.
+
+The claim below that an old map "takes a cut as well" was false. Other groups dial twice a second, but the restored members merged from each other sooner than that, and served in between. A replica that has voted before, and finds no 2f+1 voters, now votes no sooner than a second after its start.
+
+An ordinary change frees its space up to two seconds later, and the old owners have a session to each new one until then. A salvage now waits for a group that is down.
+`a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners` and `a_restored_group_serves_no_key_that_it_gave_away_while_another_group_runs` run real processes. The mutants are `leftovers-dropped-beside-lost-owners`, `salvage-ignores-leftovers` and `rebooted-group-votes-at-once`. The seeds 910000 to 911999 pass.
 
 ## What is left, and why it can't be fixed
 
@@ -35,9 +54,6 @@ only as they would after a long outage. To tell the two apart, something outside
 |---|---|
 | A group that has wholly rebooted waits for the operator | Every power cut would need the operator's key |
 | A map that expires | A cluster would stop whenever its offline key was not used in time, and a restore within that time would still pass |
-| Restored old owners keep the slots that they gave away | A server that was only down during the change looks the same, and nothing would ever free its space. The new owners may be intact and newer, and only the operator knows which data is wanted |
-
-So old owners drop the moved keys from the restored disks, and the copies must be kept. The keys are not denied in silence, since new owners that lack them wait for `salvage`.
 
 ## Cost
 

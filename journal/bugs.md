@@ -9,7 +9,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Mixed puts | A put or delete of unknown outcome from the library or the command line can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
 | B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
-| A17 | A whole group that is restored from before a change of groups drops the keys that moved. | [restored_group_that_hears_no_map_serves_keys_it_gave_away](../tests/known-issues/gaps/restored_group_that_hears_no_map_serves_keys_it_gave_away.py) | [restored-group-drops-moved-keys](bug-restored-group-drops-moved-keys.md) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
 
 ## Wrong answers and access
@@ -17,7 +16,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [known_issue_a_replica_that_is_cut_off_takes_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/returns.rs) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-| Checkups | `status` and a gateway's checkup call an honest server stale while a full disk, a quota or a rotation keeps it behind. | [The three tests of checkups](../crates/quorate-client/tests/library/checkups.rs). The quota's case has none | [no-alert-for-quiet-liars](bug-no-alert-for-quiet-liars.md), [status-misses-unsound-replicas](bug-status-misses-unsound-replicas.md) |
 
 ## Stalls and limits that don't hold
 
@@ -50,7 +48,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bug-false-override-loses-writes.md) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K13 | Two operator directories can fork the map if the operator wrongly gives `--only-signer`, or gives `--assume-newest` while a map is still being saved | [killed-apply-lets-the-map-fork](bug-killed-apply-lets-the-map-fork.md). The test is [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored. With members down in place of the liars, those calls and the next rotation wait for them | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure, and a `known_issue` test beside it the wait |
 | K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
 | A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
@@ -62,7 +59,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
-| K17 | Forwarding gateways trust each other's answers | [forwarding-gateways-trust-each-other](bug-forwarding-gateways-trust-each-other.md). The test is [known_issue_an_origin_believes_an_agent_that_has_only_a_readers_credential](../crates/quorate-gateway/src/forward/tests.rs) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |

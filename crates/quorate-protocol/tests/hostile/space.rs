@@ -142,6 +142,7 @@ fn neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota
     assert!(record(&group, &neighbour, 0, 0).is_some(), "it holds up no other's repair");
     assert_eq!(lies(&group), 0);
     assert!(group.replicas[0].status().standing.behind, "it reports what it lacks");
+    assert!(group.replicas[0].status().lacks_room, "it gives the cause");
 
     // Repair goes back for the rest once there is room.
     order(&mut group, 0, 2, Terms::Unlimited);
