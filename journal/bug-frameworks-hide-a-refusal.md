@@ -35,6 +35,6 @@ The gateway's tests `refusals` have the replies, and failed before. tests/redis-
 
 The new code [left phpredis inside `MULTI`](bug-phpredis-stays-inside-multi.md), which is fixed.
 
-## The limit that stays
+## Since 0.4.0
 
-Neither call works, and both now say so. They need a script interpreter, which Quorate has never promised. A refusal that reaches the caller is a right answer.
+The gateway runs [scripts](scripts.md), so both calls work, and the malformed reply is gone. django-redis still hides the error of a script that failed, which that entry deals with.
