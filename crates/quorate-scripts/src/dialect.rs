@@ -1,8 +1,9 @@
-//! Rewrites the two things in Lua 5.1's source that mean something else to Luau.
+//! Rewrites the things in Lua 5.1's source that mean something else to Luau.
 //!
 //! - `..` writes a number with 14 digits, where Luau writes up to 17. Luau has no hook for that, so
 //!   each `..` gets an operand whose metamethod does the joining. The prelude defines it.
 //! - `\x`, `\u` and `\z` in a string stand for those letters.
+//! - A string may hold a zero byte, where Luau sees the end of the source.
 
 const JOIN: &[u8] = b" .. __join .. ";
 
@@ -51,6 +52,7 @@ fn copy_string<'a>(quote: u8, mut source: &'a [u8], out: &mut Vec<u8>) -> &'a [u
         let (copied, rest) = match source {
             [] => return source,
             [b'\\', b'x' | b'u' | b'z', rest @ ..] => (&source[1..2], rest),
+            [0, rest @ ..] | [b'\\', 0, rest @ ..] => (&b"\\000"[..], rest),
             [b'\\', _, rest @ ..] => (&source[..2], rest),
             [_, rest @ ..] => (&source[..1], rest),
         };

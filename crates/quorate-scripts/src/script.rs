@@ -40,7 +40,11 @@ impl Script {
             return Err(format!("a script may have {MAX_SOURCE} bytes"));
         }
         let (is_read_only, body) = split_shebang(source)?;
-        let bytecode = Compiler::new().compile(dialect::translate(body)).map_err(|error| {
+        let body = dialect::translate(body);
+        if body.contains(&0) {
+            return Err("a script may have a zero byte only between quotes".into());
+        }
+        let bytecode = Compiler::new().compile(body).map_err(|error| {
             let cause = match error {
                 mlua::Error::SyntaxError { message, .. } => message,
                 other => other.to_string(),

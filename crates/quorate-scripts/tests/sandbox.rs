@@ -91,7 +91,7 @@ fn what_only_redis_has_stops_the_run() {
 #[test]
 fn bytecode_is_no_script() {
     let bytecode = mlua::chunk::Compiler::new().compile("return 1").unwrap();
-    assert!(Script::compile(&bytecode).unwrap_err().contains("Error compiling script"));
+    assert!(Script::compile(&bytecode).is_err());
 }
 
 #[test]
@@ -207,6 +207,12 @@ fn nesting_ends_in_an_error_and_not_at_the_end_of_the_stack() {
         assert!(Script::compile(source.as_bytes()).is_err(), "{unit}");
     }
     assert!(Script::compile(&[b' '; MAX_SOURCE + 1]).is_err());
+}
+
+#[test]
+fn a_zero_byte_does_not_cut_a_script_short() {
+    assert_eq!(run("return '\u{0}1\\\u{0}'"), Reply::text("\u{0}1\u{0}"));
+    assert!(Script::compile(b"redis.call('DEBIT') -- \0\nredis.call('CREDIT')").is_err());
 }
 
 #[test]
