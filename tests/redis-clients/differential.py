@@ -30,8 +30,8 @@ IN_TRANSACTIONS = b"PING,ECHO a,GET,SET a,MSET a b c,UNWATCH".split(b",")
 # Times that have passed, are invalid, or are years away in every unit, so that no run sees one pass.
 TIMES = b"0 -1 x 4000000000000 4000000001500".split()
 UNITS = [b"EX", b"px", b"EXAT", b"PXAT"]
-# Valkey lacks these.
-NOT_COMPARED = {b"SETTLE", b"ERASE"}
+# Valkey lacks the first two, and differential_scripts.py has the others.
+NOT_COMPARED = {b"SETTLE", b"ERASE", b"EVAL_RO", b"EVALSHA_RO"}
 
 
 def expiry(chance: random.Random, key: bytes) -> list[list[bytes]]:

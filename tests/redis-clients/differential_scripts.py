@@ -12,18 +12,21 @@ import re
 import sys
 from pathlib import Path
 
-from differential import KEYS, Server, commands
+import families
+from differential import Reply, Server, commands, results
+
+Words = list[bytes]
 
 PIPELINES = 150
-# A script can't call these, and Valkey words that otherwise. A PERSIST that a read-only script
-# refused would leave a TTL that depends on the clock.
-UNSCRIPTED = b"AUTH CLIENT COMMAND CONFIG DISCARD EXEC HELLO MULTI PERSIST UNWATCH WATCH".split()
+# A script can't call these, and Valkey words that otherwise.
+SESSION = b"AUTH CLIENT COMMAND CONFIG DISCARD EXEC HELLO MULTI UNWATCH WATCH".split()
+# Only the first leaves a reply in the shape that `results` can put in order.
 WRAPPERS = [
     b"return redis.call(unpack(ARGV))",
     b"return {redis.pcall(unpack(ARGV))}",
     b"redis.setresp(3) return redis.pcall(unpack(ARGV))",
-    b"#!lua flags=no-writes\nreturn redis.pcall(unpack(ARGV))",
 ]
+READ_ONLY = [(b"EVAL_RO", b" "), (b"EVAL", b"#!lua flags=no-writes\n")]
 DIGEST = hashlib.sha1(b"return 7").hexdigest().encode()
 MANAGEMENT = (
     b"SCRIPT,FLUSH|SCRIPT,EXISTS,D,x|EVALSHA,D,0|EVAL,return 7,0|EVALSHA_RO,D,0|SCRIPT,SHOW,D|"
@@ -34,34 +37,36 @@ MANAGEMENT = (
 ).split(b"|")
 
 
-def same_wording(reply: bytes) -> bytes:
+def same_wording(reply: Reply) -> Reply:
     """Leaves out a runtime error's text and line, and the note that says where an error was."""
+    head = re.sub(rb"(^-ERR user_script:).*|(?<=.) script: .*(?=\r)", rb"\1", reply.head)
     # Valkey's cast of the number 2^63 overflows on some processors.
-    reply = reply.replace(b":-9223372036854775808", b":9223372036854775807")
-    return re.sub(rb"(-ERR user_script:).*|(?<=.) script: .*(?=\r)", rb"\1", reply)
+    head = head.replace(b":-9223372036854775808", b":9223372036854775807")
+    return Reply(head, [same_wording(item) for item in reply.items])
 
 
-def check(servers: list[Server], pipeline: list[list[bytes]]) -> int:
-    ours, theirs = (server.ask(pipeline) for server in servers)
-    differences = [
-        f"{words}:\nthe gateway said {our!r},\n      and Valkey {their!r}"
-        for words, our, their in zip(pipeline, ours, theirs, strict=True)
-        if words[0] != b"HELLO" and same_wording(our) != same_wording(their)
-    ]
-    if differences:
-        sys.exit("\n".join(differences))
-    return len(pipeline)
+def check(servers: list[Server], protocol: bytes, sent: list[Words], meant: list[Words]) -> int:
+    """Sends commands, each of which stands for one that is `meant`."""
+    replies = (server.ask([[b"HELLO", protocol], *sent])[1:] for server in servers)
+    ours, theirs = (results(meant, [same_wording(it) for it in each]) for each in replies)
+    for (words, our), (_, their) in zip(ours, theirs, strict=True):
+        if our != their:
+            sys.exit(f"{words}: the gateway said {our!r}, and Valkey {their!r}")
+    return len(sent)
 
 
-def scripted(chance: random.Random, words: list[bytes]) -> list[bytes]:
-    """The command, or a script that calls it, and that may leave its keys undeclared."""
-    if words[0].upper() in UNSCRIPTED or chance.random() < 0.3:
-        return words
-    keys = [word for word in words[1:] if word in KEYS] if chance.random() < 0.7 else []
+def scripted(chance: random.Random, words: Words) -> list[Words]:
+    """The command, or a script that calls it, perhaps after one that may not write."""
+    name = words[0].upper()
+    if name in SESSION or chance.random() < 0.3:
+        return [words]
+    # Any word may be declared, and any key left out.
+    keys = [word for word in words[1:] if chance.random() < 0.7]
     # A script of its own, since one that has always declared its keys may be refused if it stops.
-    source = chance.choice(WRAPPERS) + b" -- %d" % chance.randrange(1 << 30)
-    name = chance.choice([b"EVAL"] * 7 + [b"EVAL_RO"])
-    return [name, source, b"%d" % len(keys), *keys, *words]
+    source = chance.choice(WRAPPERS[: 1 if name in families.RANDOM + families.UNORDERED else None])
+    source += b" -- %d" % chance.randrange(1 << 30)
+    forms = [chance.choice(READ_ONLY)] * (chance.random() < 0.2) + [(b"EVAL", b"")]
+    return [[form, shebang + source, b"%d" % len(keys), *keys, *words] for form, shebang in forms]
 
 
 def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
@@ -71,12 +76,15 @@ def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
     for line in filter(lambda line: line and not line.startswith(b"--"), lines):
         listed += [[b"EVAL", line, b"2", b"a", b"b", b"10", b"x", b""], [b"MGET", b"a", b"b"]]
     listed += [[DIGEST if it == b"D" else it for it in line.split(b",")] for line in MANAGEMENT]
-    compared = check(servers, [[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]])
-    for protocol in [b"2", b"3"]:
-        compared += check(servers, [[b"HELLO", protocol], [b"MSET", b"a", b"", b"b", b""], *listed])
+    servers[0].ask([[b"CLIENT", b"SETINFO", b"LIB-NAME", b"differential"]])
+    servers[1].ask([[b"CONFIG", b"SET", b"zset-max-listpack-value", b"1000"]])
+    listed.insert(0, [b"MSET", b"a", b"", b"b", b""])
+    compared = sum(check(servers, protocol, listed, listed) for protocol in [b"2", b"3"])
     for _ in range(PIPELINES):
-        pipeline = [scripted(chance, it) for it in commands(chance, chance.choice([1, 3, 10, 30]))]
-        compared += check(servers, [[b"HELLO", chance.choice([b"2", b"3"])], *pipeline])
+        plain = commands(chance, chance.choice([1, 3, 10, 30]))
+        pairs = [(sent, words) for words in plain for sent in scripted(chance, words)]
+        sent, meant = map(list, zip(*pairs, strict=True))
+        compared += check(servers, chance.choice([b"2", b"3"]), sent, meant)
     print(f"{compared} replies of scripts matched")
 
 

@@ -123,7 +123,10 @@ class Scripts(unittest.TestCase):
         hits = together(16, lambda: int(laravel('echo $limiter->hit("login", 600)')))
         self.assertEqual(sorted(hits), [*range(1, 17)])
         for call, result in [
-            ('$limiter->tooManyAttempts("login", 16), $limiter->remaining("login", 20)', "[true,4]"),
+            (
+                '$limiter->tooManyAttempts("login", 16), $limiter->remaining("login", 20)',
+                "[true,4]",
+            ),
             ('$cache->add("once", 1, 60), $cache->add("once", 2, 60)', "[true,false]"),
             (LOCKS, "[true,false,false,true,true]"),
         ]:

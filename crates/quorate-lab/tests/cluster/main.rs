@@ -7,6 +7,7 @@ mod by_hand;
 mod chaos;
 mod command;
 mod demo;
+mod exactly_once;
 mod fixture;
 mod known_faults;
 mod liar_metrics;

@@ -1,0 +1,165 @@
+//! Scripts and commands on collections take effect exactly once through two gateways, while a replica
+//! lies, and gateways and replicas are killed or stalled.
+//!
+//! No call is idempotent or sent twice. Each appends a name of its own to a list, and is told its place.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use quorate_lab::cluster::Rig;
+use redis::{Cmd, Connection, cmd, pipe};
+
+use crate::fixture::{Fixture, PATIENCE, names};
+use crate::scripts::{connect, eval};
+
+const CALLERS: usize = 12;
+const PUSH: &str = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
+const PAY: &str = "redis.call('HINCRBY', KEYS[2], 'balance', -1) \
+                   redis.call('ZINCRBY', KEYS[3], 1, 'balance')";
+/// Each is the name of a list, and a way to append to it.
+const KINDS: [&str; 5] = ["plain", "one-key", "payment", "undeclared", "slow"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Outcome {
+    At(usize),
+    NotApplied,
+    Unknown,
+}
+
+#[derive(Default)]
+struct History {
+    calls: Mutex<Vec<(usize, String, Outcome)>>,
+    /// How many calls of each kind have succeeded through each gateway.
+    successes: [[AtomicUsize; KINDS.len()]; 2],
+    is_over: AtomicBool,
+}
+
+/// Ends the callers, also when the test panics.
+struct Stop<'a>(&'a History);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, Ordering::Relaxed);
+    }
+}
+
+fn command(kind: &str, name: &str) -> Cmd {
+    let mut command = match kind {
+        "plain" => cmd("RPUSH").arg(kind).clone(),
+        "one-key" => eval(PUSH, &[kind]),
+        "payment" => eval(&format!("{PAY} {PUSH}"), &[kind, "payer", "merchant"]),
+        "undeclared" => eval("return redis.call('RPUSH', 'undeclared', ARGV[1])", &[]),
+        _ => eval(&format!("for i = 1, 3e4 do end {PUSH}"), &[kind]),
+    };
+    command.arg(name);
+    command
+}
+
+fn call(history: &History, caller: usize, address: SocketAddr) {
+    let mut connection = None::<Connection>;
+    for number in (0..).take_while(|_| !history.is_over.load(Ordering::Relaxed)) {
+        thread::sleep(Duration::from_millis(10));
+        let Some(mut open) = connection.take().or_else(|| connect(address).ok()) else { continue };
+        let (kind, name) = ((caller / 2 + number) % KINDS.len(), format!("{caller}.{number}"));
+        let reply = command(KINDS[kind], &name).query(&mut open);
+        let outcome = match reply.as_ref().map_err(|error| (error.code(), error)) {
+            Ok(&length) => Outcome::At(length),
+            Err((Some("NOTAPPLIED"), _)) => Outcome::NotApplied,
+            Err((Some("UNKNOWN") | None, _)) => Outcome::Unknown,
+            Err((_, error)) => panic!("{error}"),
+        };
+        history.successes[caller % 2][kind].fetch_add(reply.is_ok().into(), Ordering::Relaxed);
+        history.calls.lock().unwrap().push((kind, name, outcome));
+        connection = Some(open).filter(|_| reply.err().is_none_or(|error| error.code().is_some()));
+    }
+}
+
+/// Why a list can't be the result of these calls, if it can't.
+fn check<'a>(
+    list: &[String],
+    calls: impl Iterator<Item = (&'a str, Outcome)>,
+) -> Result<(), String> {
+    let mut places = BTreeMap::new();
+    for (name, place) in list.iter().zip(1..) {
+        places.insert(name.as_str(), place).map_or(Ok(()), |_| Err(format!("{name} is twice")))?;
+    }
+    for (name, outcome) in calls {
+        let found = places.remove(name).map_or(Outcome::NotApplied, Outcome::At);
+        if outcome != Outcome::Unknown && outcome != found {
+            return Err(format!("{name} was told {outcome:?}, and is {found:?}"));
+        }
+    }
+    places.pop_first().map_or(Ok(()), |(name, _)| Err(format!("nobody sent {name}")))
+}
+
+#[test]
+fn the_checker_rejects_each_bad_history() {
+    let calls = [("a", Outcome::At(1)), ("b", Outcome::NotApplied), ("c", Outcome::Unknown)];
+    let passes = |list: &str| {
+        check(&Vec::from_iter(list.chars().map(String::from)), calls.into_iter()).is_ok()
+    };
+    assert!(passes("a") && passes("ac"));
+    assert!(!["", "ca", "ab", "acc", "ad"].into_iter().any(passes));
+}
+
+#[test]
+fn scripts_and_collections_take_effect_exactly_once() {
+    let mut cluster = Fixture::start(2, |args| {
+        (args.dev.gateways, args.dev.groups) = (Some(2), Some(2));
+        (args.liars, args.attack) = (1, Some("mixed".into()));
+    });
+    let addresses = Vec::from_iter(cluster.manifest().gateways.iter().map(|it| it.address));
+    let history = &History::default();
+    let await_successes = |cluster: &mut Fixture, gateways: &[usize]| {
+        let counts = || gateways.iter().flat_map(|&it| &history.successes[it]);
+        counts().for_each(|count| count.store(0, Ordering::Relaxed));
+        let has_five = |count: &AtomicUsize| count.load(Ordering::Relaxed) >= 5;
+        cluster.eventually("every kind of call succeeds", |_| counts().all(has_five));
+    };
+    thread::scope(|scope| {
+        let _stop = Stop(history);
+        for (caller, &address) in addresses.iter().cycle().take(CALLERS).enumerate() {
+            scope.spawn(move || call(history, caller, address));
+        }
+        for round in 0..4 {
+            await_successes(&mut cluster, &[0, 1]);
+            let honest = names(&cluster.honest_nodes());
+            let victims = [Rig::gateway_name(round % 2), honest[5 * round % honest.len()].clone()];
+            cluster.kill(&victims).unwrap();
+            await_successes(&mut cluster, &[1 - round % 2]);
+            victims.iter().for_each(|name| cluster.revive(name).unwrap());
+            cluster.wait_until_voting(PATIENCE).unwrap();
+            await_successes(&mut cluster, &[0, 1]);
+
+            // Writes that are under way end as unknown, and can still take effect afterwards.
+            honest.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
+            thread::sleep(Duration::from_secs(2));
+            honest.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
+        }
+        await_successes(&mut cluster, &[0, 1]);
+    });
+
+    let mut read = pipe();
+    read.atomic().hget("payer", "balance").zscore("merchant", "balance");
+    KINDS.iter().for_each(|kind| _ = read.lrange(kind, 0, -1));
+    let mut found = None::<(i64, i64, Vec<String>, _, _, _, _)>;
+    cluster.eventually("the result is read", |_| {
+        found = connect(addresses[0]).and_then(|mut it| read.query(&mut it)).ok();
+        found.is_some()
+    });
+    let (payer, merchant, plain, one_key, payments, undeclared, slow) = found.unwrap();
+    let (lists, calls) =
+        ([plain, one_key, payments, undeclared, slow], history.calls.lock().unwrap());
+    assert_eq!([-payer, merchant], [lists[2].len() as i64; 2]);
+    for (at, list) in lists.iter().enumerate() {
+        let own = calls.iter().filter(|(kind, ..)| *kind == at);
+        check(list, own.map(|(_, name, outcome)| (name.as_str(), *outcome))).expect(KINDS[at]);
+    }
+    let unknown = calls.iter().filter(|(.., outcome)| *outcome == Outcome::Unknown).count();
+    println!("{} calls, of which {unknown} had an unknown outcome", calls.len());
+    assert!(unknown > 0 && cluster.lies().values().any(|lies| *lies > 0));
+}
