@@ -92,6 +92,10 @@ pub enum HashDomain {
     Write = 9,
     /// The writes of a batch that a replica has accepted, as the subject of its vote.
     Accepted = 10,
+    /// A group and its slots, in an endorsement.
+    Scope = 11,
+    /// The tops that a lookup expects.
+    Run = 12,
     /// A vote's signature, in an audit.
     Vote = 16,
     /// An incarnation, for its tag.

@@ -71,6 +71,10 @@ impl Ballot {
     /// The ballot of "absent", which is below every write's.
     pub const ZERO: Self = Self { form: Form::Record, ..Self::first_of(Era(0)) };
 
+    /// Stands for "no limit".
+    pub const MAX: Self =
+        Self { writer: u64::MAX, step: u64::MAX, ..Self::at(Era(u32::MAX), Micros::MAX) };
+
     /// The lowest ballot that a writer can use in `era`.
     pub const fn first_of(era: Era) -> Self {
         Self::at(era, 0)

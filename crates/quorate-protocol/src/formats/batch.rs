@@ -11,7 +11,7 @@ use super::ballot::Form;
 use super::write::{HashedWrite, Header, Write};
 use crate::batch::{BatchRoot, MAX_ITEMS};
 use crate::credential::Holder;
-use crate::crypto::{Claim, Cluster, Digest, SecretKey, Signature, Verified};
+use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Verified};
 use crate::merkle::Tree;
 use crate::record::{Id, Key, Proof, Record};
 use crate::wire::MAX_FRAME;
@@ -185,6 +185,14 @@ impl Deref for Held {
 }
 
 impl Held {
+    /// The key that signed it.
+    pub fn signer(&self) -> PublicKey {
+        match self {
+            Self::Batched(batch, _) => batch.writer.key,
+            Self::Loose(checked) => checked.0.1.signer,
+        }
+    }
+
     /// The write with its proof, to be sent or stored.
     pub fn signed(&self) -> SignedWrite {
         let proof = match self {

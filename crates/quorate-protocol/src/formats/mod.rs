@@ -9,11 +9,17 @@
 //! | [`certificate`] | The evidence that a call is saved |
 //! | [`bounds`] | The ballots that a replica keeps for a whole namespace |
 //! | [`messages`] | What a client and a replica say about one key |
+//! | [`horizon`] | Endorsements, and the certificate of a horizon |
+//! | [`ledger`] | What a replica stores about a whole namespace |
+//! | [`pass`] | What a follower and its peer say |
 
 pub mod ballot;
 pub mod batch;
 pub mod bounds;
 pub mod certificate;
+pub mod horizon;
+pub mod ledger;
 pub mod messages;
+pub mod pass;
 pub mod votes;
 pub mod write;

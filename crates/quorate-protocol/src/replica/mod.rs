@@ -8,6 +8,7 @@
 //! | `log` | The disk |
 //! | `paxos` | Compare-and-swap |
 //! | `sync` | Repair and merges |
+//! | `acceptor`, `pass` | Ballots, and their repair and merges, which it does not use yet |
 //! | `facts`, `fact_table` | Maps, incarnations, credentials and ceilings |
 //! | `orders` | The operator's quotas and evictions |
 //! | `reservation` | The draft for which the next epoch is reserved |
@@ -20,6 +21,7 @@ mod facts;
 mod identity_note;
 mod log;
 mod orders;
+pub mod pass;
 mod paxos;
 mod reservation;
 mod rotations;

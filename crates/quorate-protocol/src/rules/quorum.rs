@@ -69,6 +69,11 @@ impl Faults {
     ) -> Option<T> {
         reached_by(2 * self.0 + 1, shown)
     }
+
+    /// The highest value that all 3f+1 members have reached.
+    pub fn reached_by_all<T: Ord>(self, shown: impl IntoIterator<Item = (usize, T)>) -> Option<T> {
+        reached_by(3 * self.0 + 1, shown)
+    }
 }
 
 /// Takes pairs of a member and a value. A member counts with its highest.

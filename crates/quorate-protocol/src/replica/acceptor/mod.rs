@@ -184,6 +184,11 @@ impl Acceptor {
         }
     }
 
+    /// How many of the key's tops have yet to land. The store may already show one of them.
+    pub fn staged_tops(&self, id: &Id) -> usize {
+        self.active.get(id).map_or(0, |active| active.staged)
+    }
+
     /// The top that the store will show once everything staged is on disk.
     pub fn latest_top(&self, id: &Id) -> Option<Top> {
         self.tops.get(id)

@@ -1,0 +1,77 @@
+//! What a replica stores about a whole namespace, for one set of slots.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::ballot::{Ballot, Era};
+use super::bounds::{Ceiling, Horizon};
+use crate::crypto::Signed;
+use crate::incarnation::Condition;
+use crate::time::Micros;
+
+/// The bounds that outlast a restart. It is committed with the tops that it speaks of.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ledger {
+    /// Whether the replica has merged the namespace.
+    pub condition: Condition,
+    /// See [`Bounds`](super::bounds::Bounds).
+    pub ceiling: Ballot,
+    /// The highest ceiling that a writer has signed. An era's certificate vouches for a higher one.
+    pub signed_ceiling: Option<Signed<Ceiling>>,
+    /// The latest time that a writer has signed.
+    pub signed_clock: Micros,
+    /// See [`Bounds`](super::bounds::Bounds).
+    pub watermark: Ballot,
+    /// See [`Bounds`](super::bounds::Bounds).
+    pub endorsed: Ballot,
+    /// See [`Bounds`](super::bounds::Bounds).
+    pub horizon: Horizon,
+    /// Watermarks that all members had claimed, each with the wall clock then, oldest first.
+    pub claimed: Vec<(Micros, Ballot)>,
+    /// The first ballot of the last restore's era. Receipts and horizons below it are void.
+    pub restored: Ballot,
+    /// Until the watermark reaches this, the replica calls no lower top final, and compares every key.
+    pub suspect_below: Ballot,
+}
+
+impl Ledger {
+    /// For a namespace that has no top here. Its condition is [`Condition::Voting`] only if the replica
+    /// can never have voted in it.
+    pub fn new(condition: Condition) -> Self {
+        Self {
+            condition,
+            ceiling: Ballot::first_of(Era::FIRST),
+            signed_ceiling: None,
+            signed_clock: 0,
+            watermark: Ballot::ZERO,
+            endorsed: Ballot::ZERO,
+            horizon: Horizon::default(),
+            claimed: Vec::new(),
+            restored: Ballot::ZERO,
+            suspect_below: Ballot::ZERO,
+        }
+    }
+
+    /// For tops of which nothing is known but that they are below `ceiling`: the records of a release
+    /// before 0.4.0, or what is left after damage of unknown extent. They count as accepted.
+    pub fn of_unproven_tops(condition: Condition, ceiling: Ballot) -> Self {
+        Self { ceiling, suspect_below: ceiling, ..Self::new(condition) }
+    }
+
+    /// Enters the era of a restore, unless it has. `floor` is the lowest watermark on any disk's copy.
+    ///
+    /// The restore may have erased the watermarks behind older horizons and claims, so those are void.
+    pub fn restore(&mut self, era: Era, floor: Ballot) {
+        let first = Ballot::first_of(era);
+        if self.restored < first {
+            (self.restored, self.suspect_below) = (first, self.suspect_below.max(first));
+            (self.horizon.ballot, self.endorsed) = (floor, floor);
+            self.claimed.clear();
+            self.ceiling = self.ceiling.max(first);
+        }
+    }
+
+    /// Whether its watermark has yet to vouch for the tops below [`Ledger::suspect_below`].
+    pub fn is_suspect(&self) -> bool {
+        self.watermark < self.suspect_below
+    }
+}

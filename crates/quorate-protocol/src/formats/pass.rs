@@ -1,0 +1,158 @@
+//! What a follower asks of a peer, and what the peer answers.
+//!
+//! A session keeps its order, and has one request at a time. Each gets exactly one reply.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::ballot::{Ballot, Rank};
+use super::batch::{Batch, SignedWrite};
+use super::bounds::{Bounds, Ceiling, State};
+use super::horizon::{Certificates, Endorsement};
+use super::votes::Bitmap;
+use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
+use crate::incarnation::Condition;
+use crate::map::{Epoch, NodeId, SlotSet};
+use crate::record::{Fingerprint, Id, Namespace};
+
+/// How many keys of a lookup share one digest of the expected answers.
+pub const RUN: usize = 32;
+/// The most keys or batches in one request.
+pub const MAX_ASKED: usize = 1024;
+/// The most receipts in one page, and the most entries.
+pub const MAX_PAGE: usize = 4096;
+/// The most reports in one page.
+pub const MAX_REPORTS: usize = 256;
+/// The most namespaces in one request.
+pub const MAX_NAMESPACES: usize = 1 << 14;
+
+/// What a follower asks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Begins the session anew, for these slots. Answered by a page.
+    Open(SlotSet),
+    /// Asks for a page.
+    Pull {
+        /// Namespaces to report again, with all their evidence.
+        again: Vec<Namespace>,
+        /// Unless it is empty, a listing begins: of these namespaces' tops, from these ballots up.
+        list: Vec<(Namespace, Ballot)>,
+        /// Whether the page should go on with the listing.
+        wants_entries: bool,
+    },
+    /// Asks for the tops of some keys.
+    Lookup {
+        /// Their namespace.
+        namespace: Namespace,
+        /// The keys.
+        ids: Vec<Id>,
+        /// The [digest](run_digest) of each [`RUN`] of tops, if they are as expected. Without these, the
+        /// peer gives exact ballots, even if it must read its disk.
+        expected: Option<Vec<Digest>>,
+    },
+    /// Asks for these keys' writes.
+    Fetch(Namespace, Vec<Id>),
+    /// Asks for the batches with these roots.
+    Batches(Vec<(Namespace, Digest)>),
+}
+
+/// Stands for some final tops.
+pub fn run_digest(tops: &[Fingerprint]) -> Digest {
+    Digest::of(HashDomain::Run, tops)
+}
+
+/// Says that a member has durably accepted some writes of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// The batch's namespace.
+    pub namespace: Namespace,
+    /// Its root.
+    pub root: Digest,
+    /// Which writes, unless it is all of them.
+    pub accepted: Option<Bitmap>,
+}
+
+/// Tops of one namespace, in a listing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entries {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// None of them has a higher ballot.
+    pub bound: Ballot,
+    /// In the log's order.
+    pub tops: Vec<(Id, Fingerprint)>,
+}
+
+/// Signed statements, each of which a session carries once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Evidence {
+    /// For the member's ceiling.
+    pub ceiling: Option<Signed<Ceiling>>,
+    /// For its horizon.
+    pub certificates: Certificates,
+    /// Its latest.
+    pub endorsement: Option<Signed<Endorsement>>,
+}
+
+/// What a member says of itself in one namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stance {
+    /// Whether it votes, or did until its slots moved.
+    pub condition: Condition,
+    /// Its bounds. The watermark is its *claim*.
+    pub bounds: Bounds,
+    /// The first ballot of the last restore that it has entered.
+    pub restored: Ballot,
+}
+
+/// A member's stance in one namespace, and what backs it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The stance. In a page, its minimum ballot follows every receipt below that.
+    pub stance: Stance,
+    /// What the session has yet to carry.
+    pub evidence: Evidence,
+}
+
+/// The news since the last page.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// In order.
+    pub receipts: Vec<Receipt>,
+    /// The next part of the listing.
+    pub entries: Vec<Entries>,
+    /// Whether the listing has reached the log's end. Every change of stance has then been reported.
+    pub ends_listing: bool,
+    /// Whether receipts or reports were left for the next page.
+    pub has_more: bool,
+}
+
+/// What a reply holds. A follower replaces `W` and `B` once it has checked their signatures.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
+    /// The peer has no such session, and the follower must open one.
+    Closed,
+    /// Answers an opening or a pull.
+    Page(Page),
+    /// For each run of a lookup, its tops, or nothing if they are final and as expected. A ballot may be
+    /// an upper bound. The namespace's report comes with them.
+    Answers(Vec<Option<Vec<(Rank, State)>>>),
+    /// The present tops of the first one or more keys, if they have readable ones.
+    Writes(Vec<Option<W>>),
+    /// The first one or more batches with their signers, if they are still in memory.
+    Batches(Vec<Option<B>>),
+}
+
+/// What a peer answers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply<W = SignedWrite, B = (PublicKey, Batch)> {
+    /// The epoch that it has on disk.
+    pub epoch: Epoch,
+    /// The incarnation numbers that it has on disk. The signed incarnations travel ahead of the reply.
+    pub incarnations: Vec<(NodeId, u32)>,
+    /// The namespaces in which something has changed, or the one of a lookup.
+    pub reports: Vec<Report>,
+    /// The rest.
+    pub body: Body<W, B>,
+}

@@ -1,0 +1,91 @@
+//! When each of a namespace's unsettled keys is looked up. A mistake here can only make a pass slow.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::api::Settings;
+use crate::record::Id;
+use crate::table::{Table, table};
+use crate::time::Micros;
+
+/// A key stays from its first hint until it is [done](Agenda::done), and is in one lookup at a time.
+pub(super) struct Agenda {
+    /// How many lookups have left each key unsettled.
+    tries: Table<Id, u32>,
+    /// In the order of a peer's log, in which they are cheapest to fetch.
+    fresh: VecDeque<Id>,
+    later: BTreeSet<(Micros, Id)>,
+    /// Those that have been offered to writers.
+    offered: BTreeSet<Id>,
+    /// Whether the last lookup was of fresh keys.
+    was_fresh: bool,
+}
+
+impl Agenda {
+    pub(super) fn new(seed: u64) -> Self {
+        let (fresh, later, offered) = Default::default();
+        Self { tries: table(seed), fresh, later, offered, was_fresh: false }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.tries.len()
+    }
+
+    pub(super) fn contains(&self, id: &Id) -> bool {
+        self.tries.contains_key(id)
+    }
+
+    pub(super) fn has_fresh(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// When a key is next due.
+    pub(super) fn due(&self) -> Micros {
+        if self.has_fresh() { 0 } else { self.later.first().map_or(Micros::MAX, |(at, _)| *at) }
+    }
+
+    /// Adds a key that is due at once, or else `at` some time.
+    pub(super) fn add(&mut self, id: Id, at: Option<Micros>) {
+        if !self.contains(&id) {
+            self.tries.insert(id, 0);
+            match at {
+                Some(at) => drop(self.later.insert((at, id))),
+                None => self.fresh.push_back(id),
+            }
+        }
+    }
+
+    /// Takes keys for one lookup. Fresh ones and later ones take turns. Returns them, and the most tries of any.
+    pub(super) fn take(&mut self, now: Micros, limit: usize) -> (Vec<Id>, u32) {
+        let is_due = |later: &BTreeSet<(Micros, Id)>| later.first().is_some_and(|it| it.0 <= now);
+        self.was_fresh = self.has_fresh() && !(self.was_fresh && is_due(&self.later));
+        if self.was_fresh {
+            return (self.fresh.drain(..limit.min(self.fresh.len())).collect(), 0);
+        }
+        let due = std::iter::from_fn(|| is_due(&self.later).then(|| self.later.pop_first())?);
+        let ids = Vec::from_iter(due.take(limit).map(|(_, id)| id));
+        let tries = ids.iter().map(|id| self.tries[id]).max().unwrap_or(0);
+        (ids, tries)
+    }
+
+    pub(super) fn done(&mut self, id: &Id) {
+        self.tries.remove(id);
+        self.offered.remove(id);
+    }
+
+    pub(super) fn note_offer(&mut self, id: Id) {
+        self.offered.insert(id);
+    }
+
+    /// One key that waits for a writer.
+    pub(super) fn offered(&self) -> Option<Id> {
+        self.offered.first().copied()
+    }
+
+    /// The second try follows at once, since the first had no exact ballots.
+    pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id) {
+        let tries = self.tries.get_mut(&id).expect("the key was taken");
+        let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
+        *tries = tries.saturating_add(1);
+        self.later.insert((now + pause.min(settings.longest_pause), id));
+    }
+}

@@ -1,0 +1,188 @@
+//! What goes into the passes and what comes out.
+
+use super::check::Check;
+use crate::crypto::PublicKey;
+use crate::formats::ballot::{Ballot, Era};
+use crate::formats::horizon::{Certificates, Scope};
+use crate::formats::ledger::Ledger;
+use crate::formats::pass::{Reply, Request};
+use crate::map::{Epoch, NodeId};
+use crate::offence::Offence;
+use crate::record::{Id, Key, Namespace};
+use crate::replica::acceptor::{self, Notice, Top};
+use crate::storage::writes::{Update, WriteStore};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+/// What passes need of the rest of their replica.
+pub trait Host {
+    /// Its store.
+    fn store(&self) -> &dyn WriteStore;
+
+    /// Whether it knows that `signer` may sign the namespace's writes and ceilings in `era`.
+    fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool;
+
+    /// Whether the namespace's quota admits more writes. Those that are decided need no room in it.
+    fn is_within_quota(&self, namespace: &Namespace) -> bool;
+
+    /// Whether the disk is too full for any write.
+    fn is_full(&self) -> bool;
+}
+
+/// Durations and bounds. No answer depends on one.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Those of each namespace's acceptor.
+    pub acceptor: acceptor::Settings,
+    /// How long a follower rests between pages.
+    pub period: Micros,
+    /// How long it waits for a missed batch to come from its writer, and at least for a slow peer.
+    pub patience: Micros,
+    /// How late receipts may be before it asks the writer for votes, or looks a missed write up.
+    pub lateness: Micros,
+    /// The longest pause before a key is looked up or offered again.
+    pub longest_pause: Micros,
+    /// How long a watermark that all members have claimed waits to be endorsed.
+    pub grace: Micros,
+    /// How long a hurried era waits for all members' claims.
+    pub hurried_wait: Micros,
+    /// How often every key is compared while an override lasts.
+    pub comparison_pause: Micros,
+    /// The keys in a lookup or in a page of a listing, and a quarter of the receipts in a page.
+    pub page: usize,
+    /// The hints against one peer in one namespace. Its other namespaces may hold four times as many.
+    pub hints: usize,
+    /// The receipts that may wait for one follower.
+    pub unsent_receipts: usize,
+    /// The writes of the batches whose receipts one namespace tallies.
+    pub tallied_writes: usize,
+    /// A reply with writes ends once it has this many bytes.
+    pub reply_bytes: usize,
+    /// No write is fetched while this many bytes of fetched ones wait for the disk.
+    pub unlanded_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            acceptor: acceptor::Settings::default(),
+            period: 250 * MILLISECOND,
+            patience: 100 * MILLISECOND,
+            lateness: SECOND,
+            longest_pause: 16 * SECOND,
+            grace: 24 * 3600 * SECOND,
+            hurried_wait: 5 * SECOND,
+            comparison_pause: 600 * SECOND,
+            page: 512,
+            hints: 1 << 16,
+            unsent_receipts: 1 << 16,
+            tallied_writes: 1 << 21,
+            reply_bytes: 128 << 10,
+            unlanded_bytes: 32 << 20,
+        }
+    }
+}
+
+/// How far a move of the slots away from their group has gone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// The group votes and endorses. A replica outside it makes its first copy, which never ends.
+    Serving,
+    /// The group votes, but endorses nothing. A replica outside it merges up to the last endorsements.
+    Closing,
+    /// The group has stopped voting. A merge from it raises no watermark, since its minimum ballots say
+    /// nothing of the next group's writes.
+    Switched {
+        /// Its members that vote on in the next group.
+        staying: Vec<NodeId>,
+    },
+}
+
+/// The group that a replica follows for one set of slots, by the map on its disk.
+#[derive(Clone, Debug)]
+pub struct Group {
+    /// The map's epoch. Only peers in the same one count.
+    pub epoch: Epoch,
+    /// The members and the slots. The replica is not among them while it takes the slots over.
+    pub scope: Scope,
+    /// The other scopes that have held these slots, or some of them beside others. Their horizons hold too.
+    pub other_scopes: Vec<Scope>,
+    /// How far the slots have moved.
+    pub phase: Phase,
+}
+
+/// What the disk holds of a namespace.
+#[derive(Clone, Debug)]
+pub struct Stored {
+    /// Its ledger.
+    pub ledger: Ledger,
+    /// The evidence for its horizon.
+    pub certificates: Certificates,
+    /// Its open tops in these slots.
+    pub open: Vec<(Id, Top)>,
+}
+
+/// One namespace's part of a commit.
+#[derive(Clone, Debug)]
+pub struct Part {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// For the store's tops.
+    pub update: Update,
+    /// To be kept in a note, if it has changed.
+    pub ledger: Option<Ledger>,
+    /// To be kept in another, since they are longer and seldom change.
+    pub certificates: Option<Certificates>,
+}
+
+/// What the replica must do.
+#[derive(Debug)]
+pub enum Output {
+    /// Send this on its session to a peer.
+    Ask(NodeId, Request),
+    /// Send this on a follower's session.
+    Answer(NodeId, Reply),
+    /// Run this, on any thread, and hand back what it returns.
+    Check(Box<Check>),
+    /// What a namespace's acceptor has to say, or a request for a writer's votes.
+    Notice(Namespace, Notice),
+    /// Ask a writer of the key's namespace to decide it.
+    Offer(Key),
+    /// Ask a writer of the namespace to sign its clock, in a ceiling.
+    WantClock(Namespace),
+    /// A peer has sent what no honest one would.
+    Offence(NodeId, Offence),
+}
+
+/// Why a namespace's merge, watermark or horizon does not move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// This key has a write that only a writer can decide.
+    Undecided(Id),
+    /// The disk has no room for the writes that it lacks.
+    Full,
+    /// It is comparing every key with its peers.
+    Comparing,
+    /// It is fetching what it missed, or too few of these members answer and vote.
+    Following(Vec<NodeId>),
+    /// These members have lost their disks. That is too many, unless the operator salvages the group.
+    Lost(Vec<NodeId>),
+    /// These members have not claimed the watermark, so nobody endorses it.
+    Unclaimed(Vec<NodeId>),
+    /// An override, a salvage or a move forbids endorsements.
+    Suspended,
+}
+
+/// How a namespace's pass stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Whether the replica has yet to merge it.
+    pub is_merging: bool,
+    /// The watermark on disk.
+    pub watermark: Ballot,
+    /// When the watermark last rose, or had nowhere to rise to, on the steady clock.
+    pub moved_at: Micros,
+    /// What holds the merge or the watermark back, or else the endorsements. One that is seconds old is normal.
+    pub cause: Option<Cause>,
+    /// How many keys wait for a lookup.
+    pub unsettled_keys: usize,
+}

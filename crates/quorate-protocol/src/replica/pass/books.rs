@@ -1,0 +1,270 @@
+//! One namespace's acceptor and ledger: what is staged, what is durable, and what the replica may show.
+
+use std::mem::take;
+
+use super::api::{Part, Stored};
+use super::view::View;
+use crate::crypto::Signed;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::batch::Held;
+use crate::formats::bounds::{Bounds, Ceiling, Horizon, State};
+use crate::formats::horizon::{Certificates, HorizonCertificate};
+use crate::formats::ledger::Ledger;
+use crate::incarnation::Condition;
+use crate::record::{Id, Key, Namespace};
+use crate::replica::acceptor::{Acceptance, Acceptor, Top};
+use crate::storage::writes::{Dead, Update, WriteStore};
+use crate::time::Micros;
+
+pub(super) struct Books {
+    namespace: Namespace,
+    pub(super) acceptor: Acceptor,
+    latest: Ledger,
+    in_flight: Option<Ledger>,
+    durable: Ledger,
+    certificates: Certificates,
+    has_new_certificates: bool,
+    /// When the latest ledger must be on its way to the disk, if it has changed.
+    commit_by: Option<Micros>,
+    /// What the store was last told to drop.
+    dead: Dead,
+    /// How many commits have begun, and how many have landed.
+    commits: (u64, u64),
+}
+
+fn dead_by(ledger: &Ledger) -> Dead {
+    Dead { below: ledger.watermark.min(ledger.horizon.ballot), clock: ledger.horizon.clock }
+}
+
+impl Books {
+    pub(super) fn new(view: &View, namespace: Namespace, stored: Stored) -> Self {
+        let Stored { ledger, certificates, open } = stored;
+        let (settings, faults) = (view.settings.acceptor, view.faults());
+        let is_valid = |it: &HorizonCertificate| it.horizon().ballot >= ledger.restored;
+        Self {
+            namespace,
+            acceptor: Acceptor::new(settings, faults, view.seed, ledger.ceiling, open),
+            certificates: certificates.map(|certificate| certificate.filter(is_valid)),
+            has_new_certificates: false,
+            latest: ledger.clone(),
+            in_flight: None,
+            durable: ledger,
+            commit_by: Some(0),
+            dead: Dead::default(),
+            commits: (0, 0),
+        }
+    }
+
+    pub(super) fn key(&self, id: Id) -> Key {
+        Key { namespace: self.namespace, id }
+    }
+
+    pub(super) fn namespace(&self) -> Namespace {
+        self.namespace
+    }
+
+    /// The ledger once everything staged is on disk.
+    pub(super) fn latest(&self) -> &Ledger {
+        &self.latest
+    }
+
+    pub(super) fn durable(&self) -> &Ledger {
+        &self.durable
+    }
+
+    pub(super) fn certificates(&self) -> &Certificates {
+        &self.certificates
+    }
+
+    /// Edits the ledger, which must then be in a commit that begins by `deadline`.
+    fn edit(&mut self, deadline: Micros) -> &mut Ledger {
+        self.commit_by = Some(self.commit_by.map_or(deadline, |by| by.min(deadline)));
+        &mut self.latest
+    }
+
+    pub(super) fn is_merging(&self) -> bool {
+        self.latest.condition != Condition::Voting
+    }
+
+    pub(super) fn bounds(&self) -> Bounds {
+        let Ledger { watermark, endorsed, horizon, .. } = self.durable;
+        let (ceiling, minimum) = (self.acceptor.ceiling(), self.acceptor.minimum());
+        Bounds { ceiling, minimum, watermark, endorsed, horizon }
+    }
+
+    /// What it may say of a key. The ballot may be an upper bound.
+    pub(super) fn top(&self, store: &dyn WriteStore, id: Id) -> Top {
+        let listed = self.acceptor.durable_top(&id);
+        let Top { rank, state } = listed.unwrap_or_else(|| self.stored_top(store, id));
+        let is_suspect = self.durable.is_suspect()
+            && listed.is_none_or(|top| top.rank.ballot < self.durable.suspect_below);
+        Top { rank, state: if is_suspect { state.min(State::Accepted) } else { state } }
+    }
+
+    fn stored_top(&self, store: &dyn WriteStore, id: Id) -> Top {
+        let entry = store.entry(&self.key(id));
+        let mut rank =
+            entry.map_or(Rank::ABSENT, |it| Rank { ballot: it.bound, fingerprint: it.fingerprint });
+        // The store may show a commit that has yet to land. Nothing is known of such a top.
+        let may_be_staged = self.acceptor.latest_top(&id).is_some_and(|staged| {
+            staged.rank.fingerprint == rank.fingerprint || self.acceptor.staged_tops(&id) > 1
+        });
+        if may_be_staged {
+            rank.ballot = self.acceptor.staged_ceiling();
+            return Top { rank, state: State::Copied };
+        }
+        rank.ballot = rank.ballot.min(self.acceptor.unlisted_bound());
+        Top { rank, state: State::Final }
+    }
+
+    /// Takes in a ceiling whose signer may write.
+    pub(super) fn raise_ceiling(&mut self, now: Micros, signed: Signed<Ceiling>) {
+        self.acceptor.raise_ceiling(signed.body.ballot());
+        if signed.body.clock > self.latest.signed_clock {
+            self.edit(now).signed_clock = signed.body.clock;
+        }
+        if self.is_news(&signed.body) {
+            self.edit(now).signed_ceiling = Some(signed);
+        }
+    }
+
+    pub(super) fn is_news(&self, ceiling: &Ceiling) -> bool {
+        let order = |it: &Ceiling| (it.ballot(), it.clock);
+        self.latest.signed_ceiling.as_ref().is_none_or(|own| order(&own.body) < order(ceiling))
+    }
+
+    /// Whether a horizon would raise its own. A restore has voided those below its era.
+    pub(super) fn is_raised_by(&self, horizon: Horizon) -> bool {
+        horizon.ballot >= self.latest.restored
+            && self.latest.horizon.join(horizon) != self.latest.horizon
+    }
+
+    /// Takes in a horizon that is known to be certified. Returns `false` if no ceiling covers it yet.
+    pub(super) fn raise_horizon(&mut self, horizon: Horizon) -> bool {
+        let is_covered = horizon.ballot <= self.acceptor.staged_ceiling();
+        if is_covered && self.is_raised_by(horizon) {
+            self.edit(0).horizon = self.latest.horizon.join(horizon);
+            self.acceptor.raise_minimum(horizon.ballot);
+        }
+        is_covered
+    }
+
+    /// Whether a certificate shows more than those that it has.
+    pub(super) fn wants(&self, certificate: &HorizonCertificate) -> [bool; 2] {
+        let new = certificate.horizon();
+        let [by_ballot, by_clock] =
+            self.certificates.each_ref().map(|own| own.as_ref().map(|it| it.horizon()));
+        let is_valid = new.ballot >= self.latest.restored;
+        [
+            is_valid && by_ballot.is_none_or(|own| own.ballot < new.ballot),
+            is_valid && by_clock.is_none_or(|own| own.clock < new.clock),
+        ]
+    }
+
+    /// The same for a certificate that has been checked, which it keeps for its peers.
+    pub(super) fn learn_certificate(&mut self, certificate: &HorizonCertificate) -> bool {
+        let is_covered = self.raise_horizon(certificate.horizon());
+        for (part, is_wanted) in self.wants(certificate).into_iter().enumerate() {
+            if is_covered && is_wanted {
+                self.certificates[part] = Some(certificate.clone());
+                self.has_new_certificates = true;
+                self.edit(0);
+            }
+        }
+        is_covered
+    }
+
+    /// Raises the watermark toward `target`, as far as its own open tops allow. Returns whether it rose.
+    pub(super) fn raise_watermark(&mut self, target: Ballot, deadline: Micros) -> bool {
+        let target = target.min(self.acceptor.staged_ceiling());
+        // Every open top below the target is overdue after this.
+        self.acceptor.raise_minimum(target);
+        let lowest_open = self.acceptor.overdue().next().map(|(ballot, _)| ballot);
+        let watermark = lowest_open.map_or(target, |open| open.min(target));
+        let rises = watermark > self.latest.watermark;
+        if rises {
+            self.edit(deadline).watermark = watermark;
+        }
+        rises
+    }
+
+    pub(super) fn raise_endorsed(&mut self, endorsed: Ballot) {
+        if endorsed > self.latest.endorsed {
+            self.edit(0).endorsed = endorsed;
+        }
+    }
+
+    pub(super) fn set_claimed(&mut self, claimed: Vec<(Micros, Ballot)>) {
+        if claimed != self.latest.claimed {
+            self.edit(0).claimed = claimed;
+        }
+    }
+
+    /// It stops voting at once. A lost disk stays lost until a merge ends.
+    pub(super) fn begin_merge(&mut self, condition: Condition) {
+        assert!(condition != Condition::Voting, "a merging replica does not vote");
+        let is_lost =
+            [&self.latest, &self.durable].iter().any(|it| it.condition == Condition::Lost);
+        let condition = if is_lost { Condition::Lost } else { condition };
+        self.edit(0).condition = condition;
+        self.durable.condition = condition;
+        self.in_flight.iter_mut().for_each(|ledger| ledger.condition = condition);
+    }
+
+    /// Its promises are forgotten, so it refuses everything under the ceilings that it has heard of.
+    pub(super) fn end_merge(&mut self, endorsed: Ballot) {
+        self.acceptor.raise_minimum(self.acceptor.staged_ceiling());
+        let ledger = self.edit(0);
+        (ledger.condition, ledger.endorsed) = (Condition::Voting, endorsed.max(ledger.watermark));
+    }
+
+    /// Makes a current candidate the key's top. Returns `false` if no ceiling covers it yet.
+    pub(super) fn install(&mut self, id: Id, write: Option<Held>, state: State) -> bool {
+        let is_alive = |write: &Held| !dead_by(&self.latest).includes(write.header());
+        let write = write.filter(is_alive);
+        self.acceptor.install(id, write, state)
+    }
+
+    /// The number of the commit that will hold all the tops that are staged now.
+    pub(super) fn next_commit(&self) -> u64 {
+        self.commits.0 + u64::from(self.acceptor.wants_commit())
+    }
+
+    pub(super) fn has_landed(&self, commit: u64) -> bool {
+        self.commits.1 >= commit
+    }
+
+    /// When it needs a commit to begin.
+    pub(super) fn commit_by(&self) -> Micros {
+        let is_urgent = self.acceptor.wants_commit() || self.dead != dead_by(&self.durable);
+        if is_urgent { 0 } else { self.commit_by.unwrap_or(Micros::MAX) }
+    }
+
+    pub(super) fn take_part(&mut self) -> Part {
+        let changes = self.acceptor.take_changes();
+        if let Some(ceiling) = changes.ceiling {
+            self.edit(0).ceiling = ceiling;
+        }
+        self.commits.0 += 1;
+        self.in_flight = self.commit_by.take().map(|_| self.latest.clone());
+        // A key may show as absent only under a horizon that the replica shows too.
+        let dead = dead_by(&self.durable);
+        let dead = (std::mem::replace(&mut self.dead, dead) != dead).then_some(dead);
+        Part {
+            namespace: self.namespace,
+            update: Update { keys: changes.keys, dead },
+            ledger: self.in_flight.clone(),
+            certificates: take(&mut self.has_new_certificates).then(|| self.certificates.clone()),
+        }
+    }
+
+    pub(super) fn landed(&mut self, now: Micros) -> Vec<Acceptance> {
+        self.commits.1 += 1;
+        if let Some(ledger) = self.in_flight.take() {
+            assert!(ledger.watermark >= self.durable.watermark, "a watermark only rises");
+            assert!(ledger.watermark <= ledger.ceiling, "a restart keeps the minimum above it");
+            self.durable = ledger;
+        }
+        self.acceptor.landed(now)
+    }
+}

@@ -1,0 +1,188 @@
+//! Checks the signatures in a peer's reply, and forwarded votes.
+//!
+//! In an old store few writes share a signature, and checking them takes longer than all the rest of a
+//! rebuild. It needs none of the replica's state, so the driver may do it on other threads.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::ChaCha12Rng;
+
+use crate::batch::BatchRoot;
+use crate::credential::Holder;
+use crate::crypto::{Claim, Cluster, Digest, PublicKey, Verified};
+use crate::formats::batch::{Batch, HashedBatch, Held, SignedWrite};
+use crate::formats::horizon::Scope;
+use crate::formats::pass::{Body, Evidence, Reply, Report};
+use crate::formats::votes::Bitmap;
+use crate::formats::write::HashedWrite;
+use crate::map::{Epoch, NodeId};
+use crate::offence::Offence;
+use crate::record::{Key, Namespace};
+use crate::replica::acceptor::CheckedBatch;
+
+/// A reply whose signatures hold. Whether their signers may write is still to be seen.
+pub(super) type CheckedReply = Reply<Held, CheckedBatch>;
+
+/// A reply, with what it takes to check it.
+#[derive(Debug)]
+pub(super) struct Unchecked {
+    pub(super) reply: Reply,
+    /// Its sender's key.
+    pub(super) sender: PublicKey,
+    /// Those that its horizons name.
+    pub(super) scopes: Vec<Scope>,
+    /// What its request asked for.
+    pub(super) keys: Vec<Key>,
+    pub(super) roots: Vec<(Namespace, Digest)>,
+}
+
+/// A forwarded vote, which is as good as its member's receipt.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Forwarded {
+    pub(super) member: usize,
+    pub(super) incarnation: u32,
+    pub(super) accepted: Bitmap,
+}
+
+#[derive(Debug)]
+pub(super) enum Job {
+    Reply(NodeId, u64, Unchecked),
+    Votes(Epoch, Namespace, Digest, Vec<(Forwarded, Claim)>),
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Outcome {
+    Reply(NodeId, u64, Result<CheckedReply, Offence>),
+    Votes(Epoch, Namespace, Digest, Vec<Forwarded>),
+}
+
+/// Signatures that have yet to be checked.
+#[derive(Debug)]
+pub struct Check {
+    pub(super) cluster: Cluster,
+    /// Seeds the batch verification.
+    pub(super) seed: [u8; 32],
+    pub(super) job: Job,
+}
+
+/// The outcome of a [`Check`].
+#[derive(Clone, Debug)]
+pub struct Checked(pub(super) Outcome);
+
+impl Check {
+    /// Does the work, which may take some milliseconds.
+    pub fn run(self) -> Checked {
+        let mut rng = ChaCha12Rng::from_seed(self.seed);
+        Checked(match self.job {
+            Job::Reply(peer, serial, unchecked) => {
+                let mut claims = Vec::new();
+                let reply = unchecked.open(&self.cluster, &mut claims);
+                let are_signed = !Claim::check_all(claims, &mut rng).contains(&false);
+                let signed = |reply| are_signed.then_some(reply).ok_or(Offence::ForgedRecord);
+                Outcome::Reply(peer, serial, reply.and_then(signed))
+            }
+            Job::Votes(epoch, namespace, root, votes) => {
+                let (votes, claims): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
+                let checked = votes.into_iter().zip(Claim::check_all(claims, &mut rng));
+                let genuine = checked.filter_map(|(vote, holds)| holds.then_some(vote));
+                Outcome::Votes(epoch, namespace, root, genuine.collect())
+            }
+        })
+    }
+}
+
+/// How many signatures these reports hold.
+pub(super) fn signatures_in(reports: &[Report]) -> usize {
+    let count = |Evidence { ceiling, certificates, endorsement }: &Evidence| {
+        let endorsements: usize = certificates.iter().flatten().map(|it| it.0.len()).sum();
+        endorsements + ceiling.iter().count() + endorsement.iter().count()
+    };
+    reports.iter().map(|report| count(&report.evidence)).sum()
+}
+
+impl Unchecked {
+    pub(super) fn has_signatures(&self) -> bool {
+        signatures_in(&self.reply.reports) > 0
+            || matches!(self.reply.body, Body::Writes(_) | Body::Batches(_))
+    }
+
+    /// Hashes the reply, which holds only if all that it adds to `claims` do.
+    fn open(mut self, cluster: &Cluster, claims: &mut Vec<Claim>) -> Result<CheckedReply, Offence> {
+        for report in &self.reply.reports {
+            self.open_report(cluster, report, claims).ok_or(Offence::UnfitReply)?;
+        }
+        let body = match std::mem::replace(&mut self.reply.body, Body::Closed) {
+            Body::Closed => Some(Body::Closed),
+            Body::Page(page) => Some(Body::Page(page)),
+            Body::Answers(answers) => Some(Body::Answers(answers)),
+            Body::Writes(writes) => self.open_writes(cluster, writes, claims).map(Body::Writes),
+            Body::Batches(batches) => self.open_batches(cluster, batches).map(Body::Batches),
+        };
+        let Reply { epoch, incarnations, reports, .. } = self.reply;
+        Ok(Reply { epoch, incarnations, reports, body: body.ok_or(Offence::ForgedRecord)? })
+    }
+
+    fn open_report(
+        &self,
+        cluster: &Cluster,
+        report: &Report,
+        claims: &mut Vec<Claim>,
+    ) -> Option<()> {
+        let Evidence { ceiling, certificates, endorsement } = &report.evidence;
+        if let Some(ceiling) = ceiling {
+            (ceiling.body.namespace == report.namespace).then_some(())?;
+            claims.push(Claim::new(
+                cluster,
+                &ceiling.body.signer,
+                &ceiling.body,
+                &ceiling.signature,
+            ));
+        }
+        if let Some(own) = endorsement {
+            (own.body.namespace == report.namespace).then_some(())?;
+            claims.push(Claim::new(cluster, &self.sender, &own.body, &own.signature));
+        }
+        for certificate in certificates.iter().flatten() {
+            let scope = self.scopes.iter().find(|it| Some(it.digest()) == certificate.scope())?;
+            claims.extend(certificate.claims(cluster, scope, report.namespace)?);
+        }
+        Some(())
+    }
+
+    fn open_writes(
+        &self,
+        cluster: &Cluster,
+        writes: Vec<Option<SignedWrite>>,
+        claims: &mut Vec<Claim>,
+    ) -> Option<Vec<Option<Held>>> {
+        let mut last = None;
+        let mut open = |key: Key, SignedWrite { write, proof }| {
+            let write = write.is_well_formed().then(|| HashedWrite::new(key, write))?;
+            let signed = (proof.signer, proof.signature, proof.path.root(write.leaf())?);
+            if last.replace(signed) != Some(signed) {
+                claims.push(Claim::new(cluster, &signed.0, &BatchRoot(signed.2), &signed.1));
+            }
+            Some(Held::Loose(Arc::new(Verified((write, proof)))))
+        };
+        let each = |(write, key): (Option<_>, &Key)| {
+            write.map_or(Some(None), |it| open(*key, it).map(Some))
+        };
+        writes.into_iter().zip(&self.keys).map(each).collect()
+    }
+
+    fn open_batches(
+        &self,
+        cluster: &Cluster,
+        batches: Vec<Option<(PublicKey, Batch)>>,
+    ) -> Option<Vec<Option<CheckedBatch>>> {
+        let open = |(namespace, root): (Namespace, Digest), (key, batch)| {
+            let batch = HashedBatch::new(Holder { namespace, key }, batch)?;
+            (batch.root() == root).then(|| batch.verify(cluster))?.map(Arc::new)
+        };
+        let each = |(batch, asked): (Option<_>, &_)| {
+            batch.map_or(Some(None), |it| open(*asked, it).map(Some))
+        };
+        batches.into_iter().zip(&self.roots).map(each).collect()
+    }
+}

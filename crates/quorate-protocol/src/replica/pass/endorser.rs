@@ -1,0 +1,129 @@
+//! One namespace's endorsements: the replica's own, and the horizons that the members' make.
+
+use super::books::Books;
+use super::source::Source;
+use super::view::View;
+use crate::crypto::Signed;
+use crate::formats::ballot::Ballot;
+use crate::formats::horizon::{Endorsement, HorizonCertificate};
+use crate::rules::endorse::{certify, endorsable, is_of_latest};
+use crate::time::{Micros, Now};
+
+/// Claims are sampled, and clocks endorsed, this many times in a grace.
+const STEPS: Micros = 8;
+
+#[derive(Default)]
+pub(super) struct Endorser {
+    own: Option<Signed<Endorsement>>,
+    /// The first ballot of the latest hurried era, and until when it waits for all members' claims.
+    hurried: (Ballot, Micros),
+    /// When it may next ask a writer for the time.
+    ask_at: Micros,
+}
+
+/// The watermark that each member has claimed in its present incarnation.
+pub(super) fn claims(view: &View, books: &Books, sources: &[Source]) -> Vec<(usize, Ballot)> {
+    let claim = |(member, source): (usize, &Source)| {
+        (member, if view.me() == Some(member) { books.durable().watermark } else { source.claim })
+    };
+    sources.iter().enumerate().map(claim).collect()
+}
+
+impl Endorser {
+    pub(super) fn own(&self) -> Option<&Signed<Endorsement>> {
+        self.own.as_ref()
+    }
+
+    pub(super) fn hurry(&mut self, now: Micros, view: &View, first: Ballot) {
+        if first > self.hurried.0 {
+            self.hurried = (first, now + view.settings.hurried_wait);
+        }
+    }
+
+    pub(super) fn next_wake(&self, now: Micros, view: &View) -> Micros {
+        let step = now + view.settings.grace / STEPS;
+        if self.hurried.1 > now { step.min(self.hurried.1) } else { step }
+    }
+
+    /// Whether to ask a writer for the time now.
+    pub(super) fn wants_clock(&mut self, now: Now, view: &View, books: &Books) -> bool {
+        let step = view.settings.grace / STEPS;
+        let is_old = books.latest().signed_clock.saturating_add(step) <= now.wall;
+        let is_due = is_old && self.ask_at <= now.steady;
+        if is_due {
+            self.ask_at = now.steady + step;
+        }
+        is_due
+    }
+
+    /// Signs what a voter may endorse. It first waits until the ledger on disk says that it may have.
+    pub(super) fn endorse(&mut self, now: Now, view: &View, books: &mut Books, sources: &[Source]) {
+        if !view.may_endorse() || books.durable().is_suspect() {
+            return;
+        }
+        let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();
+        let ripe = ripen(now.wall, view.settings.grace, books, by_all);
+        let (first, waits_until) = self.hurried;
+        let hurried =
+            if first <= by_all || waits_until <= now.steady { first } else { Ballot::ZERO };
+        let watermark = endorsable(books.durable().watermark, by_all, ripe, hurried);
+        books.raise_endorsed(watermark);
+        if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
+            return;
+        }
+        let new = Endorsement {
+            scope: view.scope(),
+            namespace: books.namespace(),
+            watermark,
+            clock: now.wall.min(books.durable().signed_clock),
+            incarnations: view.durable_numbers(),
+        };
+        let is_news = |old: &Endorsement| {
+            old.watermark < new.watermark
+                || old.clock.saturating_add(view.settings.grace / STEPS) <= new.clock
+                || old.clock < new.clock
+                    && new.clock < now.wall.saturating_sub(view.settings.grace / STEPS)
+                || (old.scope, &old.incarnations) != (new.scope, &new.incarnations)
+        };
+        if self.own.as_ref().is_none_or(|own| is_news(&own.body)) {
+            self.own = Some(Signed::new(&view.cluster, &view.secret, new));
+        }
+    }
+
+    /// Makes the best horizons of the members' latest endorsements.
+    pub(super) fn certify(&self, view: &View, books: &mut Books, sources: &[Source]) {
+        let known = view.numbers();
+        let latest = sources.iter().enumerate().filter_map(|(member, source)| {
+            let signed = if view.me() == Some(member) { &self.own } else { &source.endorsement };
+            let body = &signed.as_ref()?.body;
+            let counts = is_of_latest(&known, member, &body.incarnations)
+                && body.scope == view.scope()
+                && body.watermark >= books.latest().restored;
+            counts.then_some((member, signed.as_ref()?))
+        });
+        let latest = Vec::from_iter(latest);
+        let best: [Option<HorizonCertificate>; 2] = [
+            certify(view.faults(), &latest, |it| it.watermark),
+            certify(view.faults(), &latest, |it| it.clock),
+        ];
+        for certificate in best.iter().flatten() {
+            books.learn_certificate(certificate);
+        }
+    }
+}
+
+/// Samples what all members claim, and returns what they claimed a grace ago.
+fn ripen(wall: Micros, grace: Micros, books: &mut Books, by_all: Ballot) -> Ballot {
+    let mut claimed = books.latest().claimed.clone();
+    // A clock that was once far ahead must not stop drops for as long.
+    claimed.iter_mut().for_each(|(at, _)| *at = wall.min(*at));
+    let (last_at, last) = claimed.last().copied().unwrap_or_default();
+    if last < by_all && (claimed.is_empty() || last_at + grace / STEPS <= wall) {
+        claimed.push((wall, by_all));
+    }
+    let ripe = claimed.partition_point(|(at, _)| at + grace <= wall).checked_sub(1);
+    let watermark = ripe.map_or(Ballot::ZERO, |ripe| claimed[ripe].1);
+    claimed.drain(..ripe.unwrap_or(0));
+    books.set_claimed(claimed);
+    watermark
+}

@@ -1,0 +1,391 @@
+//! The peer's side of sessions: it pages out receipts, reports and listings, and answers lookups and fetches.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::{Poll, ready};
+
+use super::api::Output;
+use super::namespace::Pass;
+use super::namespaces::Namespaces;
+use super::pace::{self, DISK_WAIT, Pace};
+use super::view::Context;
+use crate::crypto::{Digest, HashDomain};
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::State;
+use crate::formats::pass::{
+    Body, Entries, MAX_ASKED, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN, Receipt, Reply,
+    Report, Request, run_digest,
+};
+use crate::formats::write::HashedWrite;
+use crate::map::{NodeId, SlotSet, slot};
+use crate::offence::Offence;
+use crate::record::{Id, Key, Namespace};
+use crate::storage::{Damaged, Position};
+use crate::time::Micros;
+
+/// The part of its time that a replica which serves clients gives to its followers is one in this.
+const SHARE: Micros = 7;
+/// The most words of bits that one listing keeps. Past that it lists what it could have left out.
+const MOST_SHOWN: usize = 1 << 20;
+
+struct Listing {
+    wanted: BTreeMap<Namespace, Ballot>,
+    position: Position,
+    /// A bit for each later top that a lookup has shown, 64 to a word.
+    shown: BTreeMap<u64, u64>,
+}
+
+impl Listing {
+    fn note_shown(&mut self, position: Position) {
+        if position >= self.position && self.shown.len() < MOST_SHOWN {
+            *self.shown.entry(position / 64).or_default() |= 1 << (position % 64);
+        }
+    }
+
+    fn has_shown(&self, position: Position) -> bool {
+        self.shown.get(&(position / 64)).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    }
+}
+
+/// One follower's session.
+struct Feed {
+    slots: SlotSet,
+    receipts: VecDeque<Receipt>,
+    /// The namespaces whose reports have changed.
+    unreported: BTreeSet<Namespace>,
+    /// The digests of the ceiling, the certificates and the endorsement that it last sent of each.
+    sent: BTreeMap<Namespace, [Digest; 3]>,
+    listing: Option<Listing>,
+    /// The exact ranks so far, of a lookup that waits for the disk.
+    answers: Vec<Rank>,
+}
+
+type Served<T> = Poll<Result<T, Damaged>>;
+
+pub(super) struct Feeder {
+    feeds: BTreeMap<NodeId, Feed>,
+    /// At most one for each follower, oldest first.
+    requests: VecDeque<(NodeId, Request)>,
+    /// Until then, those that are left wait for the disk.
+    stalled_until: Micros,
+    pub(super) pace: Pace,
+}
+
+fn is_fit(request: &Request) -> bool {
+    match request {
+        Request::Open(_) => true,
+        Request::Pull { again, list, .. } => again.len().max(list.len()) <= MAX_NAMESPACES,
+        Request::Lookup { ids, expected, .. } => {
+            ids.len() <= MAX_ASKED
+                && expected.as_ref().is_none_or(|runs| runs.len() == ids.len().div_ceil(RUN))
+        }
+        Request::Fetch(_, ids) => (1..=MAX_ASKED).contains(&ids.len()),
+        Request::Batches(roots) => (1..=MAX_ASKED).contains(&roots.len()),
+    }
+}
+
+/// Receipts and reports are never held back, since other members' writes wait for them to become final.
+fn is_paced(request: &Request) -> bool {
+    !matches!(request, Request::Pull { wants_entries: false, .. })
+}
+
+impl Feeder {
+    pub(super) fn new() -> Self {
+        let (feeds, requests) = Default::default();
+        Self { feeds, requests, stalled_until: 0, pace: Pace::new(SHARE) }
+    }
+
+    pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
+        if !is_fit(&request) || self.requests.iter().any(|(other, _)| *other == follower) {
+            self.left(follower);
+            return Err(Offence::UnfitReply);
+        }
+        self.requests.push_back((follower, request));
+        self.stalled_until = 0;
+        Ok(())
+    }
+
+    pub(super) fn left(&mut self, follower: NodeId) {
+        self.feeds.remove(&follower);
+        self.requests.retain(|(other, _)| *other != follower);
+    }
+
+    /// Every follower must begin again.
+    pub(super) fn close_all(&mut self) {
+        self.feeds.clear();
+    }
+
+    /// A follower that is too far behind loses its session, and lists what it has missed.
+    pub(super) fn send_receipt(&mut self, receipt: &Receipt, limit: usize) {
+        self.feeds.retain(|_, feed| {
+            feed.receipts.push_back(receipt.clone());
+            feed.receipts.len() <= limit
+        });
+    }
+
+    pub(super) fn report(&mut self, namespace: Namespace) {
+        for feed in self.feeds.values_mut() {
+            feed.unreported.insert(namespace);
+        }
+    }
+
+    pub(super) fn next_wake(&self) -> Micros {
+        let due =
+            |(_, request): &(_, Request)| if is_paced(request) { self.pace.ready() } else { 0 };
+        self.requests.iter().map(due).min().unwrap_or(Micros::MAX).max(self.stalled_until)
+    }
+
+    pub(super) fn poll(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        out: &mut Vec<Output>,
+    ) -> Result<(), Damaged> {
+        for (follower, mut request) in std::mem::take(&mut self.requests) {
+            if !is_paced(&request) || self.pace.ready() <= cx.now {
+                let served = self.serve(cx, namespaces, follower, &mut request)?;
+                if let Poll::Ready((reports, body)) = served {
+                    let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());
+                    out.push(Output::Answer(
+                        follower,
+                        Reply { epoch, incarnations, reports, body },
+                    ));
+                    continue;
+                }
+                self.stalled_until = cx.now + DISK_WAIT;
+            }
+            self.requests.push_back((follower, request));
+        }
+        Ok(())
+    }
+
+    fn serve(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        follower: NodeId,
+        request: &mut Request,
+    ) -> Served<(Vec<Report>, Body)> {
+        if let Request::Open(slots) = request {
+            self.feeds.remove(&follower);
+            if cx.view.group().scope.slots.covers(slots) {
+                self.feeds.insert(follower, Feed::new(slots.clone(), namespaces));
+            }
+        }
+        let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
+        let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
+        let mut effort = 1;
+        let served = match request {
+            Request::Open(_) => feed.page(cx, namespaces, false, &mut effort),
+            Request::Pull { again, list, wants_entries } => {
+                feed.begin(namespaces, std::mem::take(again), std::mem::take(list));
+                feed.page(cx, namespaces, *wants_entries, &mut effort)
+            }
+            Request::Lookup { namespace, ids, expected } => match namespaces.get(namespace) {
+                Some(pass) if ids.iter().all(|id| feed.slots.contains(slot(id))) => {
+                    feed.look_up(cx, pass, ids, expected.as_deref(), &mut effort)
+                }
+                _ => closed,
+            },
+            Request::Fetch(namespace, ids) => fetch(cx, *namespace, ids, &mut effort),
+            Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots, &mut effort))),
+        };
+        self.pace.spend(cx.now, effort);
+        served
+    }
+}
+
+impl Feed {
+    fn new(slots: SlotSet, namespaces: &Namespaces) -> Self {
+        let (receipts, sent, answers) = Default::default();
+        let unreported = namespaces.names().collect();
+        Self { slots, receipts, unreported, sent, listing: None, answers }
+    }
+
+    fn begin(&mut self, all: &Namespaces, again: Vec<Namespace>, list: Vec<(Namespace, Ballot)>) {
+        for namespace in again.into_iter().filter(|it| all.get(it).is_some()) {
+            self.unreported.insert(namespace);
+            self.sent.remove(&namespace);
+        }
+        if !list.is_empty() {
+            let wanted = list.into_iter().collect();
+            self.listing = Some(Listing { wanted, position: 0, shown: BTreeMap::new() });
+        }
+    }
+
+    fn report(&mut self, cx: Context, pass: &Pass) -> Report {
+        fn digest(evidence: &impl borsh::BorshSerialize) -> Digest {
+            Digest::of(HashDomain::Facts, evidence)
+        }
+        let mut report = pass.report(cx.view);
+        let evidence = &mut report.evidence;
+        let new = [
+            digest(&evidence.ceiling),
+            digest(&evidence.certificates),
+            digest(&evidence.endorsement),
+        ];
+        if let Some(old) = self.sent.insert(report.namespace, new) {
+            evidence.ceiling.take_if(|_| old[0] == new[0]);
+            evidence.certificates.iter_mut().for_each(|it| drop(it.take_if(|_| old[1] == new[1])));
+            evidence.endorsement.take_if(|_| old[2] == new[2]);
+        }
+        report
+    }
+
+    /// A minimum ballot must follow all earlier receipts, and a listing's end all reports.
+    fn page(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        wants_entries: bool,
+        effort: &mut Micros,
+    ) -> Served<(Vec<Report>, Body)> {
+        let limit = MAX_PAGE.min(4 * cx.view.settings.page);
+        let has_all_receipts = self.receipts.len() <= limit;
+        let has_more = !has_all_receipts || self.unreported.len() > MAX_REPORTS;
+        let mut page = Page { has_more, ..Page::default() };
+        if wants_entries && !has_more {
+            // Receipts go out even while the listing waits for the disk.
+            let listed = self.list(cx, &mut page, effort)?;
+            if listed.is_pending() && self.receipts.is_empty() {
+                return Poll::Pending;
+            }
+        }
+        page.receipts.extend(self.receipts.drain(..limit.min(self.receipts.len())));
+        let mut reports = Vec::new();
+        while has_all_receipts && reports.len() < MAX_REPORTS {
+            let Some(namespace) = self.unreported.pop_first() else { break };
+            reports.extend(namespaces.get(&namespace).map(|pass| self.report(cx, pass)));
+        }
+        *effort += reports.len() as Micros;
+        Poll::Ready(Ok((reports, Body::Page(page))))
+    }
+
+    fn list(&mut self, cx: Context, page: &mut Page, effort: &mut Micros) -> Served<()> {
+        let Some(listing) = &mut self.listing else { return Poll::Ready(Ok(())) };
+        let mut groups = BTreeMap::<Namespace, Entries>::new();
+        let (limit, mut count) = (cx.view.settings.page.min(MAX_PAGE / 4), 0);
+        // Most of a long stretch may have been shown, and a round trip for each page of it would be slow.
+        for stretch in 0..8 {
+            let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
+            let found = match found {
+                Poll::Ready(found) => found,
+                Poll::Pending if stretch == 0 => return Poll::Pending,
+                Poll::Pending => break,
+            };
+            *effort += pace::of_probes(limit / 4);
+            for entry in found.entries.iter().filter(|it| !listing.has_shown(it.position)) {
+                let (Key { namespace, id }, bound) = (entry.key, entry.bound);
+                let is_wanted = listing.wanted.get(&namespace).is_some_and(|least| bound >= *least);
+                if is_wanted && self.slots.contains(slot(&id)) {
+                    let new = || Entries { namespace, bound, tops: Vec::new() };
+                    let group = groups.entry(namespace).or_insert_with(new);
+                    group.bound = group.bound.max(bound);
+                    group.tops.push((id, entry.fingerprint));
+                    count += 1;
+                }
+            }
+            (listing.position, page.ends_listing) = (found.next, found.is_last);
+            if found.is_last || 2 * count >= limit {
+                break;
+            }
+        }
+        listing.shown = listing.shown.split_off(&(listing.position / 64));
+        self.listing.take_if(|_| page.ends_listing);
+        page.entries = groups.into_values().collect();
+        Poll::Ready(Ok(()))
+    }
+
+    fn look_up(
+        &mut self,
+        cx: Context,
+        pass: &Pass,
+        ids: &[Id],
+        expected: Option<&[Digest]>,
+        effort: &mut Micros,
+    ) -> Served<(Vec<Report>, Body)> {
+        let (books, store) = (pass.books(), cx.host.store());
+        // Exact ballots are read first, so that the tops and the bounds are all of one moment.
+        if expected.is_none() {
+            let is_unlisted = |id: &Id| books.acceptor.latest_top(id).is_none();
+            let rest = ids[self.answers.len()..].iter().filter(|id| is_unlisted(id));
+            store.read_ahead(&Vec::from_iter(rest.map(|id| books.key(*id))));
+            for id in &ids[self.answers.len()..] {
+                let read =
+                    is_unlisted(id).then(|| Damaged::tolerate(store.try_write(&books.key(*id))));
+                let write = ready!(read.transpose()?.flatten().unwrap_or(Poll::Ready(None)));
+                *effort += write.as_ref().map_or(0, |it| pace::of_write(it.write.ciphertext.len()));
+                let rank = write.map(|it| HashedWrite::new(books.key(*id), it.write).rank());
+                self.answers.push(rank.unwrap_or(Rank::ABSENT));
+            }
+        }
+        let exact = std::mem::take(&mut self.answers);
+        let mut listing =
+            self.listing.as_mut().filter(|it| it.wanted.contains_key(&books.namespace()));
+        let mut answer = |(index, id): (usize, &Id)| {
+            let top = books.top(store, *id);
+            if let Some(listing) = &mut listing {
+                let entry = store.entry(&books.key(*id));
+                let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
+                shown.into_iter().for_each(|it| listing.note_shown(it.position));
+            }
+            let is_same = |it: &Rank| it.fingerprint == top.rank.fingerprint && !it.is_absent();
+            (exact.get(index).copied().filter(is_same).unwrap_or(top.rank), top.state)
+        };
+        let tops = Vec::from_iter(ids.iter().enumerate().map(&mut answer));
+        let runs = tops.chunks(RUN).enumerate().map(|(index, run)| {
+            let digest = || run_digest(&Vec::from_iter(run.iter().map(|it| it.0.fingerprint)));
+            let is_final = run.iter().all(|(_, state)| *state == State::Final);
+            let is_expected = is_final && expected.is_some_and(|runs| runs[index] == digest());
+            (!is_expected).then(|| run.to_vec())
+        });
+        *effort += pace::of_probes(ids.len());
+        let body = Body::Answers(runs.collect());
+        Poll::Ready(Ok((vec![self.report(cx, pass)], body)))
+    }
+}
+
+fn fetch(
+    cx: Context,
+    namespace: Namespace,
+    ids: &[Id],
+    effort: &mut Micros,
+) -> Served<(Vec<Report>, Body)> {
+    let keys = Vec::from_iter(ids.iter().map(|&id| Key { namespace, id }));
+    cx.host.store().read_ahead(&keys);
+    let (mut writes, mut bytes) = (Vec::new(), 0);
+    for key in &keys {
+        let write = match Damaged::tolerate(cx.host.store().try_write(key))? {
+            Some(Poll::Pending) if writes.is_empty() => return Poll::Pending,
+            Some(Poll::Pending) => break,
+            Some(Poll::Ready(write)) => write,
+            None => None,
+        };
+        let length = write.as_ref().map_or(0, |it| it.write.ciphertext.len());
+        (bytes, *effort) = (bytes + crate::storage::size(length), *effort + pace::of_write(length));
+        writes.push(write);
+        if bytes >= cx.view.settings.reply_bytes as u64 {
+            break;
+        }
+    }
+    Poll::Ready(Ok((Vec::new(), Body::Writes(writes))))
+}
+
+fn batches(
+    cx: Context,
+    namespaces: &Namespaces,
+    roots: &[(Namespace, Digest)],
+    effort: &mut Micros,
+) -> (Vec<Report>, Body) {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    for (namespace, root) in roots {
+        let batch = namespaces.get(namespace).and_then(|pass| pass.books().acceptor.batch(root));
+        let weight = batch.map_or(0, |batch| batch.weight());
+        // One batch fits a frame, but a large one may not fit beside others.
+        if !batches.is_empty() && bytes + weight > 8 * cx.view.settings.reply_bytes {
+            break;
+        }
+        (bytes, *effort) = (bytes + weight, *effort + pace::of_write(weight));
+        batches.push(batch.map(|batch| (batch.writer().key, batch.batch())));
+    }
+    (Vec::new(), Body::Batches(batches))
+}

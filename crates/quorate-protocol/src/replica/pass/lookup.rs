@@ -1,0 +1,477 @@
+//! A lookup: a replica asks all its peers about some keys of one namespace, and stores what is current.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use super::api::Output;
+use super::namespace::Pass;
+use super::pace::{self, DISK_WAIT};
+use super::view::Context;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::batch::{Held, SignedWrite};
+use crate::formats::bounds::State;
+use crate::formats::pass::{RUN, Request, Stance, run_digest};
+use crate::formats::write::HashedWrite;
+use crate::incarnation::Condition;
+use crate::record::{Fingerprint, Id, Namespace};
+use crate::replica::acceptor::Top;
+use crate::rules::pass::{Basis, Finding, find, may_replace};
+use crate::rules::tally::{Answer, Tally};
+use crate::storage::Damaged;
+use crate::time::Micros;
+
+/// What a peer is asked. It outlives the lookup, since late answers may still be hints.
+#[derive(Debug)]
+pub(super) struct Question {
+    pub(super) namespace: Namespace,
+    pub(super) ids: Vec<Id>,
+    /// Absent if it wants exact ballots.
+    expected: Option<Vec<Fingerprint>>,
+}
+
+impl Question {
+    pub(super) fn request(&self) -> Request {
+        let expected =
+            self.expected.as_ref().map(|tops| tops.chunks(RUN).map(run_digest).collect());
+        Request::Lookup { namespace: self.namespace, ids: self.ids.clone(), expected }
+    }
+
+    /// The top of each key, unless the runs don't fit. A top that is only confirmed is below `ceiling`.
+    pub(super) fn read(
+        &self,
+        runs: Vec<Option<Vec<(Rank, State)>>>,
+        ceiling: Ballot,
+    ) -> Option<Vec<(Rank, State)>> {
+        let confirm = |&fingerprint: &Fingerprint| match fingerprint {
+            Fingerprint::ABSENT => (Rank::ABSENT, State::Final),
+            _ => (Rank { ballot: ceiling, fingerprint }, State::Final),
+        };
+        let mut tops = Vec::with_capacity(self.ids.len());
+        for (index, run) in runs.into_iter().enumerate() {
+            let length = self.ids.chunks(RUN).nth(index)?.len();
+            match run {
+                Some(run) => tops.extend((run.len() == length).then_some(run)?),
+                None => {
+                    tops.extend(self.expected.as_ref()?.chunks(RUN).nth(index)?.iter().map(confirm))
+                }
+            }
+        }
+        (tops.len() == self.ids.len()).then_some(tops)
+    }
+}
+
+/// One peer's answers.
+pub(super) struct Heard {
+    pub(super) member: usize,
+    pub(super) stance: Stance,
+    /// Whether it knew the latest incarnations.
+    pub(super) is_fenced: bool,
+    pub(super) tops: Vec<(Rank, State)>,
+}
+
+/// The replica's own top of a key that has no change on its way to the disk.
+#[derive(Clone, Copy)]
+struct Own {
+    /// Its ballot may be an upper bound.
+    top: Top,
+    /// Its true ballot or a lower one.
+    least: Ballot,
+    is_open: bool,
+}
+
+impl Own {
+    fn of(cx: Context, pass: &Pass, id: Id) -> Option<Self> {
+        let (top, listed) =
+            (pass.books().top(cx.host.store(), id), pass.books().acceptor.latest_top(&id));
+        let least = listed.map_or(Ballot::ZERO, |top| top.rank.ballot);
+        let is_open = listed.is_some_and(|top| top.state != State::Final);
+        (pass.books().acceptor.staged_tops(&id) == 0).then_some(Self { top, least, is_open })
+    }
+
+    fn candidate(&self) -> Rank {
+        Rank { ballot: self.least, ..self.top.rank }
+    }
+}
+
+enum Stage {
+    /// It waits for answers, or has news to act on.
+    Asking,
+    /// It wants a write from one of these members. One of them may be fetching it, until some time.
+    Fetching(Vec<usize>, Option<(usize, Micros)>),
+    Ended,
+}
+
+struct Wanted {
+    id: Id,
+    /// Its own top when the lookup began.
+    before: Option<Own>,
+    /// That top itself, once it has been read.
+    stored: Option<SignedWrite>,
+    fetched: Vec<Held>,
+    /// The members that have answered a fetch.
+    tried: Vec<usize>,
+    stage: Stage,
+}
+
+/// What a key's answers come to.
+struct Evidence {
+    tally: Tally,
+    basis: Basis,
+    own: Own,
+}
+
+pub(super) struct Lookup {
+    question: Arc<Question>,
+    keys: Vec<Wanted>,
+    /// The replica's horizon when it began.
+    horizon: Ballot,
+    began: Micros,
+    /// How long it waits for slow peers. That doubles with each try.
+    patience: Micros,
+    asked: Vec<usize>,
+    heard: Vec<Heard>,
+    /// Once enough have answered, until when it waits for the rest.
+    last_call: Option<Micros>,
+    is_last: bool,
+    /// When it last got anything.
+    heard_at: Micros,
+    /// When its keys next need judging.
+    stale_at: Micros,
+}
+
+impl Lookup {
+    pub(super) fn begin(cx: Context, pass: &mut Pass) -> Option<Self> {
+        let (ids, tries) = Some(pass.take_keys(cx)).filter(|(ids, _)| !ids.is_empty())?;
+        let wanted = |&id: &Id| {
+            let (before, fetched, tried) = (Own::of(cx, pass, id), Vec::new(), Vec::new());
+            Wanted { id, before, stored: None, fetched, tried, stage: Stage::Asking }
+        };
+        let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
+        Some(Self {
+            keys: ids.iter().map(wanted).collect(),
+            question: Arc::new(Question { namespace: pass.books().namespace(), ids, expected }),
+            horizon: pass.books().latest().horizon.ballot,
+            began: cx.now,
+            patience: cx.view.settings.patience << tries.saturating_sub(1).min(6),
+            asked: Vec::new(),
+            heard: Vec::new(),
+            last_call: None,
+            is_last: false,
+            heard_at: cx.now,
+            stale_at: Micros::MAX,
+        })
+    }
+
+    pub(super) fn namespace(&self) -> Namespace {
+        self.question.namespace
+    }
+
+    pub(super) fn is_over(&self) -> bool {
+        self.keys.iter().all(|key| matches!(key.stage, Stage::Ended))
+    }
+
+    /// What to ask a member, unless it has been asked.
+    pub(super) fn ask(&mut self, member: usize) -> Option<Arc<Question>> {
+        (!self.asked.contains(&member)).then(|| {
+            self.asked.push(member);
+            self.question.clone()
+        })
+    }
+
+    pub(super) fn hear(&mut self, now: Micros, heard: Heard) {
+        self.heard.push(heard);
+        (self.heard_at, self.stale_at) = (now, 0);
+    }
+
+    /// A member has a new incarnation. Members that don't vote must have known that.
+    pub(super) fn supersede(&mut self, member: usize) {
+        self.heard.retain(|it| it.member != member && it.stance.condition == Condition::Voting);
+    }
+
+    /// Gives a member up to `limit` keys to fetch. Each comes with its index.
+    pub(super) fn claim(&mut self, now: Micros, member: usize, limit: usize) -> Vec<(usize, Id)> {
+        let until = now + 5 * self.patience;
+        let claim = |(index, key): (usize, &mut Wanted)| match &mut key.stage {
+            Stage::Fetching(holders, claim @ None) if holders.contains(&member) => {
+                *claim = Some((member, until));
+                Some((index, key.id))
+            }
+            _ => None,
+        };
+        self.keys.iter_mut().enumerate().filter_map(claim).take(limit).collect()
+    }
+
+    /// Whether it has waited this long for somebody to fetch a key.
+    pub(super) fn is_neglected(&self, now: Micros) -> bool {
+        self.heard_at + self.patience <= now
+    }
+
+    /// Takes in what a member gives for a key.
+    pub(super) fn fetched(
+        &mut self,
+        now: Micros,
+        member: usize,
+        index: usize,
+        write: Option<Held>,
+    ) {
+        let key = &mut self.keys[index];
+        if !matches!(key.stage, Stage::Ended) {
+            key.tried.push(member);
+            key.fetched.extend(write);
+            (key.stage, self.heard_at, self.stale_at) = (Stage::Asking, now, 0);
+        }
+    }
+
+    /// Lets others fetch the keys that a member has claimed.
+    pub(super) fn unclaim(&mut self, member: usize) {
+        for key in &mut self.keys {
+            if let Stage::Fetching(_, claim) = &mut key.stage {
+                claim.take_if(|(claimant, _)| *claimant == member);
+            }
+        }
+    }
+
+    /// For each key that is being fetched, by whom and until when.
+    pub(super) fn claims(&self) -> impl Iterator<Item = (usize, Micros)> {
+        self.keys.iter().filter_map(|key| match key.stage {
+            Stage::Fetching(_, claim) => claim,
+            _ => None,
+        })
+    }
+
+    fn deadline(&self) -> Micros {
+        self.heard_at + 15 * self.patience
+    }
+
+    /// When it needs polling, apart from its claims.
+    pub(super) fn next_wake(&self) -> Micros {
+        let last_call = self.last_call.filter(|_| !self.is_last).unwrap_or(Micros::MAX);
+        self.stale_at.min(last_call).min(self.deadline())
+    }
+
+    /// Judges the keys that have news. Returns about how many microseconds that took.
+    pub(super) fn poll(
+        &mut self,
+        cx: Context,
+        pass: &mut Pass,
+        out: &mut Vec<Output>,
+    ) -> Result<Micros, Damaged> {
+        let (view, is_late) = (cx.view, self.deadline() <= cx.now);
+        let others = view.me().into_iter().chain(view.allowances.declared.iter().copied());
+        if view.faults().is_quorum(self.heard.iter().map(|it| it.member).chain(others)) {
+            self.last_call.get_or_insert(2 * cx.now - self.began + self.patience);
+        }
+        let is_awaited = |at| pass.would_ask(at) && self.heard.iter().all(|it| it.member != at);
+        self.is_last |= is_late
+            || self.last_call.is_some_and(|at| at <= cx.now)
+            || !(0..view.size()).any(is_awaited);
+        self.stale_at = Micros::MAX;
+        let (mut keys, mut effort) = (std::mem::take(&mut self.keys), 0);
+        for (index, key) in keys.iter_mut().enumerate() {
+            let was_ended = matches!(key.stage, Stage::Ended);
+            if matches!(key.stage, Stage::Asking) && (self.is_last || self.last_call.is_some()) {
+                key.stage = self.judge(cx, pass, index, key, out)?;
+                effort += pace::of_verdicts(1);
+            }
+            if !was_ended && (is_late || matches!(key.stage, Stage::Ended)) {
+                (key.stage, key.stored, key.fetched) = (Stage::Ended, None, Vec::new());
+                pass.release(cx, key.id);
+            }
+        }
+        self.keys = keys;
+        Ok(effort)
+    }
+
+    /// Its own top, unless that has changed since the lookup began. The answers may then be older.
+    fn unchanged(&self, cx: Context, pass: &Pass, key: &Wanted) -> Option<Own> {
+        let (before, own) = key.before.zip(Own::of(cx, pass, key.id))?;
+        // A key can be written and dropped again only under a new horizon.
+        let may_have_returned =
+            own.top.rank.is_absent() && self.horizon != pass.books().latest().horizon.ballot;
+        let is_same = before.top.rank.fingerprint == own.top.rank.fingerprint
+            && before.is_open == own.is_open;
+        (is_same && !may_have_returned).then_some(own)
+    }
+
+    /// The answers that count, if they are enough.
+    fn gather(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Evidence> {
+        let (view, floor) = (cx.view, pass.floor());
+        let peers =
+            self.heard.iter().map(|it| (it.member, it.stance, it.is_fenced, it.tops[index]));
+        let mine = view.me().map(|me| (me, pass.stance(view), true, (own.top.rank, own.top.state)));
+        let mut all = Vec::from_iter(peers.chain(mine).filter(|(member, stance, is_fenced, _)| {
+            (*is_fenced || stance.condition == Condition::Voting)
+                && pass.can_count(stance)
+                && stance.bounds.minimum >= floor
+                && !view.allowances.declared.contains(member)
+        }));
+        let declared = || view.allowances.declared.iter().copied();
+        let voters = all.iter().filter(|it| it.1.condition == Condition::Voting).map(|it| it.0);
+        let basis = if view.faults().is_quorum(voters.chain(declared())) {
+            all.retain(|it| it.1.condition == Condition::Voting);
+            Basis::Voters
+        } else {
+            let has_everyone = view.faults().are_all(all.iter().map(|it| it.0).chain(declared()));
+            let conditions = all.iter().map(|it| (it.0, it.1.condition));
+            (has_everyone && pass.may_ask_everyone(view, conditions)).then_some(Basis::Everyone)?
+        };
+        let mut tally = Tally::new(view.faults());
+        for (member, Stance { bounds, .. }, _, (top, mut state)) in all {
+            // Accepts in two groups make a quorum of neither.
+            if state == State::Accepted && view.is_staying(member) {
+                state = State::Copied;
+            }
+            tally.add(Answer { member, top, state, bounds });
+        }
+        Some(Evidence { tally, basis, own })
+    }
+
+    /// Learns the exact ballot of a top that is not in the acceptor's table.
+    fn read_own(
+        cx: Context,
+        pass: &Pass,
+        key: &mut Wanted,
+        own: &mut Own,
+    ) -> Result<Poll<()>, Damaged> {
+        let name = pass.books().key(key.id);
+        if key.stored.is_none() && own.least == Ballot::ZERO && !own.top.rank.is_absent() {
+            match Damaged::tolerate(cx.host.store().try_write(&name))? {
+                Some(Poll::Pending) => return Ok(Poll::Pending),
+                Some(Poll::Ready(write)) => key.stored = write,
+                None => {}
+            }
+        }
+        let rank = key.stored.as_ref().map(|it| HashedWrite::new(name, it.write.clone()).rank());
+        if let Some(rank) = rank.filter(|rank| rank.fingerprint == own.top.rank.fingerprint) {
+            (own.top.rank, own.least) = (rank, rank.ballot);
+        }
+        Ok(Poll::Ready(()))
+    }
+
+    fn judge(
+        &mut self,
+        cx: Context,
+        pass: &mut Pass,
+        index: usize,
+        key: &mut Wanted,
+        out: &mut Vec<Output>,
+    ) -> Result<Stage, Damaged> {
+        let Some(mut own) = self.unchanged(cx, pass, key) else { return Ok(Stage::Ended) };
+        let is_exact = self.question.expected.is_none();
+        if is_exact && Self::read_own(cx, pass, key, &mut own)?.is_pending() {
+            self.stale_at = cx.now + DISK_WAIT;
+            return Ok(Stage::Asking);
+        }
+        let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
+        let Some(evidence) = self.gather(cx, pass, index, own) else { return Ok(waiting) };
+        let (known, rumoured) = evidence.candidates(cx, pass, key);
+        if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
+            evidence.adopt(cx, pass, key, rank, finding);
+            return Ok(Stage::Ended);
+        }
+        let is_decided = |(_, finding): &&(Rank, Finding)| finding.is_decided;
+        if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter().filter(is_decided)) {
+            return Ok(fetch);
+        }
+        if !self.is_last {
+            return Ok(Stage::Asking);
+        }
+        if pass.books().is_merging() {
+            // The watermark would vouch for a copy below it.
+            let watermark = pass.books().latest().watermark;
+            let may_copy =
+                |(rank, _): &&(Rank, Finding)| !rank.is_absent() && rank.ballot >= watermark;
+            if let Some(&(rank, finding)) = known.iter().find(may_copy) {
+                evidence.adopt(cx, pass, key, rank, finding);
+            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter().filter(may_copy)) {
+                return Ok(fetch);
+            } else if is_exact && !known.is_empty() {
+                // Nothing above that candidate was chosen, and the replica has what was below its watermark.
+                pass.excuse(key.id);
+            }
+        }
+        let own = own.top.rank.fingerprint;
+        if evidence.basis == Basis::Voters && evidence.tally.is_decided(own) {
+            pass.books_mut().acceptor.make_final(key.id, own);
+        }
+        // A write that members may still accept needs no writer yet.
+        let mut current = known.iter().chain(&rumoured);
+        if is_exact && current.all(|(rank, it)| !it.is_decided && rank.ballot < it.through) {
+            pass.note_offer(key.id);
+            out.push(Output::Offer(pass.books().key(key.id)));
+        }
+        Ok(Stage::Ended)
+    }
+}
+
+type Candidates = Vec<(Rank, Finding)>;
+
+impl Evidence {
+    /// The current candidates that it could store now, and those that would be current if their holders'
+    /// word on their ballots is true. Lower ones come first.
+    fn candidates(&self, cx: Context, pass: &Pass, key: &Wanted) -> (Candidates, Candidates) {
+        let own = self.own.candidate();
+        let mut known = Vec::from_iter(key.fetched.iter().map(|write| write.rank()));
+        let is_held = |rank: &Rank| rank.fingerprint == own.fingerprint;
+        if !pass.is_unreadable(&key.id) && !known.iter().any(is_held) {
+            known.push(own);
+        }
+        let mut rumoured = Vec::from_iter(self.tally.answers().iter().map(|answer| answer.top));
+        known.extend(rumoured.iter().any(Rank::is_absent).then_some(Rank::ABSENT));
+        rumoured.retain(|top| known.iter().all(|rank| rank.fingerprint != top.fingerprint));
+        rumoured.sort_unstable_by_key(|top| (top.fingerprint, std::cmp::Reverse(top.ballot)));
+        rumoured.dedup_by_key(|top| top.fingerprint);
+        // Under an override its own top may be a write's last copy, so only a horizon lets that fall.
+        let is_kept = cx.view.is_overridden
+            && self.own.top.rank.ballot >= pass.books().latest().horizon.ballot;
+        let judge = |rank: Rank| {
+            let mut finding = find(&self.tally, self.basis, &cx.view.allowances.declared, rank)?;
+            let is_known_final = is_held(&rank) && self.own.top.state == State::Final;
+            finding.is_decided |= is_known_final && !cx.view.is_overridden;
+            (!is_kept || is_held(&rank) || self.own.top.rank < rank).then_some((rank, finding))
+        };
+        let judge_all = |mut ranks: Vec<Rank>| {
+            ranks.sort_unstable();
+            ranks.dedup();
+            ranks.into_iter().filter_map(judge).collect()
+        };
+        (judge_all(known), judge_all(rumoured))
+    }
+
+    fn fetch<'a>(
+        &self,
+        cx: Context,
+        key: &Wanted,
+        candidates: impl Iterator<Item = &'a (Rank, Finding)>,
+    ) -> Option<Stage> {
+        let holders =
+            candidates.flat_map(|(rank, _)| self.tally.holders(rank.fingerprint, State::Copied));
+        let untried = holders.filter(|it| cx.view.me() != Some(*it) && !key.tried.contains(it));
+        let holders = Vec::from_iter(untried);
+        (!holders.is_empty() && !cx.host.is_full()).then_some(Stage::Fetching(holders, None))
+    }
+
+    /// Makes a current candidate the key's top, unless a higher open one may yet be chosen.
+    fn adopt(&self, cx: Context, pass: &mut Pass, key: &mut Wanted, rank: Rank, finding: Finding) {
+        let (Finding { is_decided, through }, Own { top, is_open, .. }) = (finding, self.own);
+        let state = if is_decided { State::Final } else { State::Copied };
+        let is_held = rank.fingerprint == top.rank.fingerprint;
+        let seen_through = if cx.view.has_switched() { Ballot::ZERO } else { through };
+        if is_held && !pass.is_unreadable(&key.id) && (is_decided || is_open) {
+            if is_decided {
+                pass.books_mut().acceptor.make_final(key.id, rank.fingerprint);
+            }
+        } else if !is_open || may_replace(top.rank, rank, seen_through) {
+            // A top that only counts as accepted is stored again, to become an open one.
+            let stored = || key.stored.take()?.verify(&cx.view.cluster, pass.books().key(key.id));
+            let fetched = key.fetched.iter().find(|write| write.rank() == rank).cloned();
+            let write = fetched.or_else(stored).filter(|write| write.rank() == rank);
+            if write.is_none() != rank.is_absent()
+                || !pass.books_mut().install(key.id, write, state)
+            {
+                return;
+            }
+        }
+        pass.settle(cx.view, key.id, rank, through);
+    }
+}

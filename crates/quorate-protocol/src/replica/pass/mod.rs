@@ -1,0 +1,456 @@
+//! Passes: how a replica learns which writes are final, repairs itself, merges, and comes to drop dead keys.
+//!
+//! A replica *follows* each member of its group on one ordered session. The peer sends a *receipt* for each
+//! batch that it accepts, and *lists* what it held before. A write that is shown and not held is a *hint*,
+//! which a *lookup* at all peers settles. The *watermark* rises to the minimum ballot that 2f+1 such sessions
+//! have reached. A *merge* is the pass of a replica that does not vote yet.
+//!
+//! [`Passes`] serves one set of slots, and owns their acceptors. It reads the store, and does no other I/O.
+//!
+//! | Part | Its state |
+//! |---|---|
+//! | `view` | The group, its incarnations and the operator's overrides |
+//! | `follower`, `lookup`, `check` | The sessions to peers, and the questions on them |
+//! | `feeder` | Followers' sessions |
+//! | `namespaces`, `namespace` | Each namespace's pass, which is made of the parts below |
+//! | `books` | Its acceptor and its ledger |
+//! | `receipts` | Who has accepted its recent batches |
+//! | `source`, `hints` | What one peer has shown of it |
+//! | `comparison`, `agenda` | Which of its keys to look up, and when |
+//! | `endorser` | Its endorsements |
+//! | `pace` | Repair's share of the time |
+
+mod agenda;
+mod api;
+mod books;
+mod check;
+mod comparison;
+mod endorser;
+mod feeder;
+mod follower;
+mod hints;
+mod lookup;
+mod namespace;
+mod namespaces;
+mod pace;
+mod receipts;
+mod source;
+mod view;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::ChaCha12Rng;
+use rand::{RngExt, SeedableRng};
+
+pub use api::*;
+pub use check::{Check, Checked};
+use check::{Forwarded, Job, Outcome};
+use feeder::Feeder;
+use follower::Follower;
+use namespace::Pass;
+use namespaces::Namespaces;
+use view::{Context, View};
+
+use crate::crypto::{Claim, Cluster, SecretKey, Signed};
+use crate::formats::ballot::{Ballot, Era};
+use crate::formats::bounds::{Bounds, Ceiling};
+use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
+use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
+use crate::incarnation::{Condition, Remedy};
+use crate::map::NodeId;
+use crate::record::{Id, Key, Namespace};
+use crate::replica::acceptor::{Acceptance, Acceptor, Top};
+use crate::rules::endorse::is_of_latest;
+use crate::storage::Damaged;
+use crate::storage::writes::WriteStore;
+use crate::time::{Micros, Now};
+
+/// What each live write adds to the feeder's share. That pays for listing it, and no liar can spend much of it.
+const CREDIT_PER_WRITE: Micros = 1;
+
+/// Who a replica is, and what its disk says of its group.
+pub struct Start {
+    /// Its durations and bounds.
+    pub settings: Settings,
+    /// Its cluster.
+    pub cluster: Cluster,
+    /// Its id.
+    pub node: NodeId,
+    /// Its key, which signs endorsements.
+    pub secret: SecretKey,
+    /// The group that it follows.
+    pub group: Group,
+    /// The latest incarnation numbers, its own included.
+    pub incarnations: BTreeMap<NodeId, u32>,
+    /// Seeds its hash tables and batch verification, and must be secret.
+    pub seed: [u8; 32],
+}
+
+/// The passes and acceptors of every namespace, for one set of slots.
+///
+/// After any event its owner [polls](Passes::poll) it, and then begins a commit if one is [due](Passes::commit_by).
+pub struct Passes {
+    view: View,
+    namespaces: Namespaces,
+    follower: Follower,
+    feeder: Feeder,
+    rng: ChaCha12Rng,
+    /// The namespaces in the commit in flight.
+    in_flight: Option<BTreeSet<Namespace>>,
+    /// Those that have unreadable tops, and when to ask the store again.
+    damage: (BTreeSet<Namespace>, Micros),
+    outputs: Vec<Output>,
+}
+
+/// Namespaces, and what clients' requests need.
+impl Passes {
+    /// It has no namespace and no session yet.
+    pub fn new(start: Start) -> Self {
+        let Start { settings, cluster, node, secret, group, incarnations, seed } = start;
+        assert!((1..=MAX_ASKED).contains(&settings.page), "a page's keys fit a request");
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        Self {
+            view: View::new(settings, cluster, (node, secret), group, incarnations, rng.random()),
+            namespaces: Namespaces::default(),
+            follower: Follower::new(),
+            feeder: Feeder::new(),
+            rng,
+            in_flight: None,
+            damage: Default::default(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Adds a namespace. It is ignored until then, and must be opened before any write of it is accepted.
+    pub fn open(&mut self, now: Micros, host: &dyn Host, namespace: Namespace, stored: Stored) {
+        let pass = Pass::new(Context { now, view: &self.view, host }, namespace, stored);
+        self.namespaces.insert(namespace, pass);
+        self.follower.opened(namespace);
+    }
+
+    /// Forgets a namespace that has been evicted, or that stays with its old group.
+    pub fn close(&mut self, namespace: &Namespace) {
+        self.namespaces.remove(namespace);
+        self.follower.removed(namespace);
+        self.in_flight.iter_mut().for_each(|names| names.retain(|it| it != namespace));
+        // Its tops are about to vanish under no horizon, so no listing of them may end.
+        self.feeder.close_all();
+    }
+
+    /// Whether the replica may answer the namespace's clients.
+    pub fn votes(&self, namespace: &Namespace) -> bool {
+        self.namespaces.get(namespace).is_some_and(|pass| pass.votes(&self.view))
+    }
+
+    /// A namespace's acceptor.
+    pub fn acceptor(&self, namespace: &Namespace) -> Option<&Acceptor> {
+        Some(&self.namespaces.get(namespace)?.books().acceptor)
+    }
+
+    /// The same, for a client's request. Its commits, polls and ceilings go through the passes.
+    ///
+    /// A replica that does not vote may hand it a batch with no write wanted, which saves fetching that.
+    pub fn acceptor_mut(&mut self, namespace: &Namespace) -> Option<&mut Acceptor> {
+        Some(&mut self.namespaces.get_mut(namespace)?.books_mut().acceptor)
+    }
+
+    /// What every answer about the namespace shows.
+    pub fn bounds(&self, namespace: &Namespace) -> Option<Bounds> {
+        Some(self.namespaces.get(namespace)?.books().bounds())
+    }
+
+    /// The signed ceiling to show to a client whose ballots are too low.
+    pub fn signed_ceiling(&self, namespace: &Namespace) -> Option<&Signed<Ceiling>> {
+        self.namespaces.get(namespace)?.books().latest().signed_ceiling.as_ref()
+    }
+
+    /// What an answer shows of a key. It needs no read, so its ballot may be an upper bound.
+    pub fn top(&self, store: &dyn WriteStore, key: &Key) -> Option<Top> {
+        Some(self.namespaces.get(&key.namespace)?.books().top(store, key.id))
+    }
+
+    /// Takes in a ceiling whose signature has been checked, and whose signer may write.
+    pub fn raise_ceiling(&mut self, now: Micros, ceiling: Signed<Ceiling>) {
+        if let Some(pass) = self.namespaces.get_mut(&ceiling.body.namespace) {
+            pass.books_mut().raise_ceiling(now, ceiling);
+        }
+    }
+
+    /// Takes in an era whose certificate is on disk, or in the next commit. It is told again after each start.
+    ///
+    /// A hurried one closes the older eras at once, and its first ballot is endorsed with no grace.
+    pub fn enter_era(&mut self, now: Micros, namespace: &Namespace, era: Era, is_hurried: bool) {
+        if let Some(pass) = self.namespaces.get_mut(namespace) {
+            pass.books_mut().acceptor.raise_ceiling(Ballot::first_of(era));
+            if is_hurried {
+                pass.hurry(now, &self.view, Ballot::first_of(era));
+            }
+        }
+    }
+
+    /// Takes in the votes that a writer forwards. Each counts as a receipt that its member can't withhold.
+    pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+        let Some(pass) = self.namespaces.get_mut(namespace) else { return };
+        pass.books_mut().acceptor.learn_votes(votes);
+        let (view, known) = (&self.view, self.view.numbers());
+        let undecided = pass.receipts().undecided(&votes.root);
+        let Some((tree, counted)) = undecided.filter(|_| votes.epoch == view.group().epoch) else {
+            return;
+        };
+        let claim = |(accepted, vote): &(Bitmap, crate::certificate::Vote)| {
+            let member = view.member(vote.node)?;
+            let is_news = !(*accepted - counted[member]).is_empty();
+            (is_news && is_of_latest(&known, member, &vote.incarnations)).then_some(())?;
+            let statement =
+                vote.statement(votes.epoch, &AcceptedTree::new(&tree, *accepted)?.subject())?;
+            let key = &view.group().scope.members[member].1;
+            let forwarded = Forwarded { member, incarnation: known[member], accepted: *accepted };
+            Some((forwarded, Claim::new(&view.cluster, key, &statement, &vote.signature)))
+        };
+        let claims = Vec::from_iter(votes.votes.iter().filter_map(claim).take(4 * view.size()));
+        if !claims.is_empty() {
+            let check = self.check(Job::Votes(votes.epoch, *namespace, votes.root, claims));
+            self.outputs.push(Output::Check(Box::new(check)));
+        }
+    }
+
+    /// Notes that it has served clients, with so many writes. Repair then keeps to its share of the time.
+    pub fn note_clients(&mut self, now: Micros, writes: u64) {
+        self.feeder.pace.note_clients(now, writes * CREDIT_PER_WRITE);
+        self.follower.pace.note_clients(now, 0);
+    }
+
+    /// How a namespace's pass stands.
+    pub fn progress(
+        &self,
+        now: Micros,
+        host: &dyn Host,
+        namespace: &Namespace,
+    ) -> Option<Progress> {
+        Some(self.namespaces.get(namespace)?.progress(Context { now, view: &self.view, host }))
+    }
+
+    /// How many hints, keys and batches it holds in memory. They all go once the group is at rest.
+    pub fn backlog(&self) -> usize {
+        self.namespaces.iter().map(Pass::backlog).sum()
+    }
+}
+
+/// The group.
+impl Passes {
+    /// Takes in a member's incarnation whose signature has been checked. The next commit must store it.
+    pub fn learn_incarnation(&mut self, node: NodeId, number: u32) {
+        assert!(node != self.view.node, "its own incarnation changes only with a merge");
+        let is_news = self.view.learn(node, number);
+        if let Some(member) = self.view.member(node).filter(|_| is_news) {
+            self.follower.supersede(&self.view, &mut self.namespaces, member);
+            self.namespaces.for_each(|pass| pass.supersede(&self.view, member));
+        }
+    }
+
+    /// Stops voting, and merges every open namespace in a new incarnation, which the next commit must store.
+    ///
+    /// A merge in a provisional incarnation never ends: see [`Passes::has_merged`].
+    pub fn begin_merge(&mut self, condition: Condition, incarnation: u32, is_provisional: bool) {
+        assert!(self.view.learn(self.view.node, incarnation), "a merge takes a new incarnation");
+        self.view.is_provisional = is_provisional;
+        self.view.end_wait();
+        self.namespaces.for_each(|pass| pass.books_mut().begin_merge(condition));
+        self.start_over();
+    }
+
+    /// Whether every namespace has merged, or would have but for a provisional incarnation or a first copy.
+    pub fn has_merged(&self) -> bool {
+        self.namespaces.iter().all(Pass::has_merged)
+    }
+
+    /// Follows a map that is on disk. A replica outside the group merges again.
+    pub fn regroup(&mut self, group: Group) {
+        self.view.regroup(group);
+        self.start_over();
+    }
+
+    /// Applies an override that the operator has signed for this wait. Returns whether it could.
+    pub fn apply_override(&mut self, remedy: &Remedy) -> bool {
+        let view = &mut self.view;
+        match remedy {
+            Remedy::Vouch if self.namespaces.iter().all(|it| it.may_vouch(view)) => {
+                view.is_vouched_for = true
+            }
+            Remedy::Vouch => return false,
+            Remedy::Salvage => view.allowances.is_salvage = true,
+            Remedy::Declare(nodes) => {
+                let members = nodes.iter().filter_map(|node| view.member(*node));
+                let all =
+                    BTreeSet::from_iter(members.chain(view.allowances.declared.iter().copied()));
+                if nodes.contains(&view.node) || view.faults().include_honest(all.iter().copied()) {
+                    return false;
+                }
+                view.allowances.declared = all.into_iter().collect();
+            }
+        }
+        self.namespaces.for_each(|_| ());
+        true
+    }
+
+    /// Says whether any member votes by an override or a salvage that the operator has yet to end.
+    pub fn set_overridden(&mut self, is_overridden: bool) {
+        if std::mem::replace(&mut self.view.is_overridden, is_overridden) != is_overridden {
+            self.start_over();
+        }
+    }
+
+    fn start_over(&mut self) {
+        self.follower.start_over();
+        self.feeder.close_all();
+        self.namespaces.for_each(|pass| pass.start_over(&self.view));
+    }
+}
+
+/// Sessions, commits and time.
+impl Passes {
+    /// Its session to a peer has begun.
+    pub fn connected(&mut self, peer: NodeId) {
+        assert!(peer != self.view.node, "a replica does not follow itself");
+        self.follower.connected(&self.view, &mut self.namespaces, peer);
+    }
+
+    /// That session has ended.
+    pub fn disconnected(&mut self, peer: NodeId) {
+        self.follower.disconnected(&self.view, &mut self.namespaces, peer);
+    }
+
+    /// Takes in a reply on that session.
+    pub fn reply(&mut self, peer: NodeId, reply: Reply) {
+        self.follower.reply(peer, reply);
+    }
+
+    /// Takes in a request from a server that may follow it.
+    pub fn request(&mut self, follower: NodeId, request: Request) {
+        let offence = self.feeder.request(follower, request).err();
+        self.outputs.extend(offence.map(|offence| Output::Offence(follower, offence)));
+    }
+
+    /// That server's session has ended.
+    pub fn follower_left(&mut self, follower: NodeId) {
+        self.feeder.left(follower);
+    }
+
+    fn check(&mut self, job: Job) -> Check {
+        Check { cluster: self.view.cluster, seed: self.rng.random(), job }
+    }
+
+    /// Takes in what a [`Check`] has found.
+    pub fn checked(&mut self, now: Micros, host: &dyn Host, Checked(outcome): Checked) {
+        let cx = Context { now, view: &self.view, host };
+        match outcome {
+            Outcome::Reply(peer, serial, reply) => {
+                let offence =
+                    self.follower.checked(cx, &mut self.namespaces, (peer, serial), reply).err();
+                self.outputs.extend(offence.map(|offence| Output::Offence(peer, offence)));
+            }
+            Outcome::Votes(epoch, namespace, root, votes) => {
+                let pass =
+                    self.namespaces.get_mut(&namespace).filter(|_| epoch == cx.view.group().epoch);
+                let (Some(pass), known) = (pass, cx.view.numbers()) else { return };
+                for vote in votes.into_iter().filter(|it| it.incarnation == known[it.member]) {
+                    pass.count(cx, vote.member, root, vote.accepted);
+                }
+            }
+        }
+    }
+
+    /// Does what is due, and appends what the replica must do to `out`.
+    pub fn poll(
+        &mut self,
+        now: Now,
+        host: &dyn Host,
+        out: &mut Vec<Output>,
+    ) -> Result<(), Damaged> {
+        let cx = Context { now: now.steady, view: &self.view, host };
+        for (peer, serial, unchecked) in self.follower.take_replies(cx, &mut self.namespaces) {
+            let has_signatures = unchecked.has_signatures();
+            let check = self.check(Job::Reply(peer, serial, unchecked));
+            match has_signatures {
+                true => out.push(Output::Check(Box::new(check))),
+                false => self.checked(now.steady, host, check.run()),
+            }
+        }
+        self.review_damage(now.steady, host.store());
+        let cx = Context { now: now.steady, view: &self.view, host };
+        let mut changed = self.namespaces.poll(now, cx, out)?;
+        self.follower.poll_lookups(cx, &mut self.namespaces, out)?;
+        self.follower.ask(cx, &mut self.namespaces, out);
+        changed.extend(self.namespaces.poll(now, cx, out)?);
+        changed.into_iter().for_each(|namespace| self.feeder.report(namespace));
+        self.feeder.poll(cx, &self.namespaces, out)?;
+        out.append(&mut self.outputs);
+        Ok(())
+    }
+
+    fn review_damage(&mut self, now: Micros, store: &dyn WriteStore) {
+        if now < self.damage.1 {
+            return;
+        }
+        let mut found = BTreeMap::from_iter(self.damage.0.iter().map(|it| (*it, Vec::<Id>::new())));
+        for key in store.unreadable_tops().into_iter().filter(|key| self.view.keeps(&key.id)) {
+            found.entry(key.namespace).or_default().push(key.id);
+        }
+        let damaged =
+            found.iter().filter(|(_, ids)| !ids.is_empty()).map(|(namespace, _)| *namespace);
+        self.damage = (damaged.collect(), now + self.view.settings.lateness);
+        for (namespace, ids) in found {
+            if let Some(pass) = self.namespaces.get_mut(&namespace) {
+                pass.set_unreadable(ids);
+            }
+        }
+    }
+
+    /// When to poll if nothing else happens.
+    pub fn next_wake(&self) -> Micros {
+        let parts =
+            [self.follower.next_wake(&self.namespaces), self.feeder.next_wake(), self.damage.1];
+        let own = if self.outputs.is_empty() { self.namespaces.next_wake() } else { 0 };
+        parts.into_iter().fold(own, Micros::min)
+    }
+
+    /// When a commit must begin, as of the last poll. What can wait goes with any earlier one.
+    pub fn commit_by(&self) -> Micros {
+        let is_urgent = self.view.wants_commit() || self.follower.wants_commit();
+        if is_urgent { 0 } else { self.namespaces.commit_by() }
+    }
+
+    /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
+    pub fn take_commit(&mut self) -> Vec<Part> {
+        assert!(self.in_flight.is_none(), "one commit is in flight at a time");
+        self.view.begin_commit();
+        self.follower.begin_commit();
+        let names = self.in_flight.insert(self.namespaces.take_uncommitted());
+        let take = |name| Some(self.namespaces.get_mut(name)?.books_mut().take_part());
+        let is_empty = |it: &Part| {
+            it.update.keys.is_empty() && it.update.dead.is_none() && it.ledger.is_none()
+        };
+        names.iter().filter_map(take).filter(|part| !is_empty(part)).collect()
+    }
+
+    /// The commit is durable, and the store shows it. Returns the votes that are due. Their receipts are on
+    /// their way.
+    pub fn landed(&mut self, now: Micros, host: &dyn Host) -> Vec<Acceptance> {
+        if self.view.landed() {
+            self.namespaces.for_each(|_| ());
+        }
+        self.follower.landed();
+        let (cx, mut all) = (Context { now, view: &self.view, host }, Vec::new());
+        for namespace in self.in_flight.take().expect("a commit is in flight") {
+            let pass = self.namespaces.get_mut(&namespace).expect("its namespace is open");
+            for acceptance in pass.landed(cx) {
+                let Acceptance { batch, accepted, .. } = &acceptance;
+                let accepted = (accepted.len() < batch.writes().len()).then_some(*accepted);
+                let receipt = Receipt { namespace, root: batch.root(), accepted };
+                self.feeder.send_receipt(&receipt, self.view.settings.unsent_receipts);
+                all.push(acceptance);
+            }
+        }
+        all
+    }
+}

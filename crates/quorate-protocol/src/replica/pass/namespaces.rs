@@ -1,0 +1,173 @@
+//! Every namespace's pass, and which of them need attention. An idle one costs no time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::api::Output;
+use super::namespace::Pass;
+use super::view::{Context, View};
+use crate::record::Namespace;
+use crate::storage::Damaged;
+use crate::time::{Micros, Now};
+
+/// One time for each of some namespaces.
+#[derive(Default)]
+struct Timers {
+    by_name: BTreeMap<Namespace, Micros>,
+    by_time: BTreeSet<(Micros, Namespace)>,
+}
+
+impl Timers {
+    fn set(&mut self, namespace: Namespace, at: Micros) {
+        let old = match at {
+            Micros::MAX => self.by_name.remove(&namespace),
+            _ => self.by_name.insert(namespace, at),
+        };
+        if old != Some(at) {
+            self.by_time.remove(&(old.unwrap_or(Micros::MAX), namespace));
+            self.by_time.extend((at < Micros::MAX).then_some((at, namespace)));
+        }
+    }
+
+    fn next(&self) -> Micros {
+        self.by_time.first().map_or(Micros::MAX, |(at, _)| *at)
+    }
+
+    fn due(&self, now: Micros) -> impl Iterator<Item = Namespace> {
+        self.by_time.iter().take_while(move |(at, _)| *at <= now).map(|(_, namespace)| *namespace)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Namespaces {
+    passes: BTreeMap<Namespace, Pass>,
+    /// Those that have had an event since they were last polled.
+    touched: BTreeSet<Namespace>,
+    polls: Timers,
+    commits: Timers,
+    lookups: Timers,
+    /// By member.
+    listings: BTreeMap<usize, Timers>,
+    /// Those that have fresh keys for a lookup that can begin.
+    fresh: BTreeSet<Namespace>,
+    /// The last to have had a lookup.
+    last_served: Option<Namespace>,
+    /// Those that may have staged something since the last commit began.
+    uncommitted: BTreeSet<Namespace>,
+}
+
+impl Namespaces {
+    pub(super) fn names(&self) -> impl Iterator<Item = Namespace> {
+        self.passes.keys().copied()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Pass> {
+        self.passes.values()
+    }
+
+    pub(super) fn get(&self, namespace: &Namespace) -> Option<&Pass> {
+        self.passes.get(namespace)
+    }
+
+    pub(super) fn get_mut(&mut self, namespace: &Namespace) -> Option<&mut Pass> {
+        let pass = self.passes.get_mut(namespace)?;
+        self.touched.insert(*namespace);
+        Some(pass)
+    }
+
+    pub(super) fn for_each(&mut self, edit: impl FnMut(&mut Pass)) {
+        self.touched.extend(self.passes.keys());
+        self.passes.values_mut().for_each(edit);
+    }
+
+    pub(super) fn insert(&mut self, namespace: Namespace, pass: Pass) {
+        assert!(self.passes.insert(namespace, pass).is_none(), "a namespace is opened once");
+        self.touched.insert(namespace);
+    }
+
+    pub(super) fn remove(&mut self, namespace: &Namespace) {
+        self.passes.remove(namespace);
+        for set in [&mut self.touched, &mut self.fresh, &mut self.uncommitted] {
+            set.remove(namespace);
+        }
+        let timers = [&mut self.polls, &mut self.commits, &mut self.lookups].into_iter();
+        timers.chain(self.listings.values_mut()).for_each(|it| it.set(*namespace, Micros::MAX));
+    }
+
+    /// Polls those that are due. Returns the ones whose reports have changed.
+    pub(super) fn poll(
+        &mut self,
+        now: Now,
+        cx: Context,
+        out: &mut Vec<Output>,
+    ) -> Result<Vec<Namespace>, Damaged> {
+        self.touched.extend(self.polls.due(cx.now));
+        let mut changed = Vec::new();
+        while let Some(namespace) = self.touched.pop_first() {
+            let pass = self.passes.get_mut(&namespace).expect("only open namespaces are touched");
+            self.polls.set(namespace, pass.poll(now, cx, out)?);
+            changed.extend(pass.has_new_report(cx.view).then_some(namespace));
+            self.commits.set(namespace, pass.books().commit_by());
+            self.uncommitted.insert(namespace);
+            let lookup = pass.lookup_due(cx.view);
+            self.lookups.set(namespace, lookup.unwrap_or(Micros::MAX));
+            match lookup.is_some() && pass.has_fresh_keys() {
+                true => self.fresh.insert(namespace),
+                false => self.fresh.remove(&namespace),
+            };
+            for member in 0..cx.view.size() {
+                let due = pass.listing_due(cx.view, member).unwrap_or(Micros::MAX);
+                self.listings.entry(member).or_default().set(namespace, due);
+            }
+        }
+        Ok(changed)
+    }
+
+    pub(super) fn next_wake(&self) -> Micros {
+        if self.touched.is_empty() { self.polls.next() } else { 0 }
+    }
+
+    /// When a commit must begin, as of the last poll.
+    pub(super) fn commit_by(&self) -> Micros {
+        self.commits.next()
+    }
+
+    pub(super) fn take_uncommitted(&mut self) -> BTreeSet<Namespace> {
+        self.commits = Timers::default();
+        self.uncommitted.extend(&self.touched);
+        std::mem::take(&mut self.uncommitted)
+    }
+
+    pub(super) fn next_lookup(&self) -> Micros {
+        self.lookups.next()
+    }
+
+    /// A namespace that is due a lookup. They take turns.
+    pub(super) fn take_turn(&mut self, now: Micros) -> Option<Namespace> {
+        let after = self.last_served.map_or(Unbounded, Excluded);
+        let mut order = self.lookups.by_name.range((after, Unbounded)).chain(&self.lookups.by_name);
+        let namespace = *order.find(|(_, at)| **at <= now)?.0;
+        self.lookups.set(namespace, Micros::MAX);
+        self.fresh.remove(&namespace);
+        self.last_served = Some(namespace);
+        Some(namespace)
+    }
+
+    pub(super) fn has_fresh_keys(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// The namespaces that are due a listing by this member.
+    pub(super) fn unlisted(&self, now: Micros, view: &View, member: usize) -> Vec<Namespace> {
+        let due = self.listings.get(&member).into_iter().flat_map(|timers| timers.due(now));
+        due.filter(|it| self.passes[it].listing_due(view, member).is_some()).collect()
+    }
+
+    /// How many hints against this member one namespace may hold now. Once they hold too many in all, each
+    /// keeps its share.
+    pub(super) fn most_hints(&self, view: &View, member: usize) -> usize {
+        let (each, in_all) = (view.settings.hints, 4 * view.settings.hints);
+        let held: usize = self.iter().map(|pass| pass.session(member).hints.len()).sum();
+        if held < in_all { each } else { in_all.div_ceil(self.passes.len()).min(each) }
+    }
+}

@@ -1,0 +1,169 @@
+//! What a follower has learned from one peer about one namespace.
+
+use super::hints::{Hint, Hints};
+use crate::crypto::Signed;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::horizon::Endorsement;
+use crate::formats::pass::{Evidence, Stance};
+use crate::incarnation::Condition;
+use crate::record::Id;
+use crate::rules::pass::Cover;
+use crate::time::Micros;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// It needs a listing, which may begin at this time.
+    Unlisted(Micros),
+    Listing,
+    /// The listing goes on for other namespaces, but counts for nothing in this one.
+    Spoiled,
+    /// It has missed nothing since the listing began.
+    Following,
+}
+
+/// What lasts for one session.
+pub(super) struct Session {
+    stage: Stage,
+    stance: Option<Stance>,
+    /// The peer's stance when its last whole listing ended.
+    listed: Option<Stance>,
+    /// The minimum ballot in its last page.
+    paged: Ballot,
+    /// The last one that had no unaccounted write below it.
+    minimum: Ballot,
+    pub(super) hints: Hints,
+    /// How many of its hints have lately come to nothing.
+    vain_hints: usize,
+}
+
+/// What lasts for one incarnation of the peer.
+pub(super) struct Source {
+    pub(super) session: Session,
+    /// The highest watermark that it has shown.
+    pub(super) claim: Ballot,
+    pub(super) endorsement: Option<Signed<Endorsement>>,
+    /// What has good signatures, but waits for its signer's credential or for a higher ceiling.
+    pub(super) evidence: Evidence,
+}
+
+impl Source {
+    pub(super) fn new(seed: u64) -> Self {
+        let (session, evidence) = (Session::new(seed), Evidence::default());
+        Self { session, claim: Ballot::ZERO, endorsement: None, evidence }
+    }
+}
+
+impl Session {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            stage: Stage::Unlisted(0),
+            stance: None,
+            listed: None,
+            paged: Ballot::ZERO,
+            minimum: Ballot::ZERO,
+            hints: Hints::new(seed),
+            vain_hints: 0,
+        }
+    }
+
+    pub(super) fn stance(&self) -> Option<&Stance> {
+        self.stance.as_ref()
+    }
+
+    pub(super) fn listed(&self) -> Option<&Stance> {
+        self.listed.as_ref()
+    }
+
+    pub(super) fn is_listing(&self) -> bool {
+        self.stage == Stage::Listing
+    }
+
+    pub(super) fn is_following(&self) -> bool {
+        self.stage == Stage::Following
+    }
+
+    pub(super) fn hear(&mut self, stance: Stance, is_in_page: bool) {
+        self.stance = Some(stance);
+        if is_in_page {
+            self.paged = stance.bounds.minimum;
+        }
+        // The peer's merge has brought it writes for which it gives no receipts.
+        if self.is_following() && self.listed.is_some_and(|it| it.condition != stance.condition) {
+            self.stage = Stage::Unlisted(0);
+        }
+    }
+
+    /// When a listing may begin, if one is of use. Only a merge has any for a peer that does not vote.
+    pub(super) fn listing_due(&self, is_merging: bool, most_hints: usize) -> Option<Micros> {
+        let Stage::Unlisted(at) = self.stage else { return None };
+        let is_of_use = is_merging || self.stance?.condition == Condition::Voting;
+        (is_of_use && self.stance.is_some() && self.hints.len() <= most_hints / 2).then_some(at)
+    }
+
+    pub(super) fn begin_listing(&mut self) {
+        self.stage = Stage::Listing;
+    }
+
+    /// `is_fenced` says whether the peer knew the latest incarnations. Members that don't vote count only
+    /// then, since at most f of their disks were old at one time.
+    pub(super) fn end_listing(&mut self, is_fenced: bool, retry_at: Micros) {
+        let counts = |it: &Stance| is_fenced || it.condition == Condition::Voting;
+        match self.stance.filter(|it| self.is_listing() && counts(it)) {
+            Some(stance) => (self.stage, self.listed) = (Stage::Following, Some(stance)),
+            None => self.stage = Stage::Unlisted(retry_at),
+        }
+    }
+
+    /// A later incarnation of some member has become known.
+    pub(super) fn unfence(&mut self) {
+        if self.listed.take_if(|it| it.condition != Condition::Voting).is_some() {
+            self.spoil(0);
+        }
+    }
+
+    /// Every receipt of the last page has been accounted for.
+    pub(super) fn end_page(&mut self) {
+        if self.is_following() {
+            self.minimum = self.paged;
+        }
+    }
+
+    /// The follower has let one of the peer's writes go. Its minimum stays where it is until another listing ends.
+    pub(super) fn spoil(&mut self, retry_at: Micros) {
+        self.stage = match self.stage {
+            Stage::Listing | Stage::Spoiled => Stage::Spoiled,
+            Stage::Following => Stage::Unlisted(retry_at),
+            unlisted => unlisted,
+        };
+    }
+
+    /// Returns whether it keeps the hint.
+    pub(super) fn hint(&mut self, id: Id, hint: Hint, has_room: bool, retry_at: Micros) -> bool {
+        let is_kept = has_room || self.hints.get(&id).is_some();
+        match is_kept {
+            true => self.hints.add(id, hint),
+            false => self.spoil(retry_at),
+        }
+        is_kept
+    }
+
+    /// Notes a lookup by which the replica holds `current`, and whatever else can be chosen below `through`.
+    pub(super) fn settle(&mut self, id: Id, current: Rank, through: Ballot) {
+        let is_vain = |hint: &Hint| hint.latest.fingerprint != current.fingerprint;
+        self.vain_hints += usize::from(self.hints.get(&id).is_some_and(is_vain));
+        self.hints.dismiss(&id, |hint| hint.is_covered_by(current));
+        self.hints.looked_up(id, through);
+    }
+
+    pub(super) fn take_vain_hints(&mut self) -> usize {
+        std::mem::take(&mut self.vain_hints)
+    }
+
+    /// How far it covers the namespace, for a follower with this ceiling.
+    pub(super) fn cover(&self, member: usize, ceiling: Ballot) -> Option<Cover> {
+        let Stance { condition, bounds, .. } = self.listed?;
+        let is_merged = !self.hints.block_merge() && bounds.ceiling <= ceiling;
+        let allows = self.minimum.min(self.hints.allows());
+        Some(Cover { member, condition, endorsed: bounds.endorsed, allows, is_merged })
+    }
+}

@@ -1,0 +1,177 @@
+//! The one view of whose word counts: the group, its incarnations, and the operator's overrides.
+
+use std::collections::BTreeMap;
+
+use super::api::{Group, Host, Phase, Settings};
+use crate::crypto::{Cluster, Digest, SecretKey};
+use crate::map::{NodeId, slot};
+use crate::record::Id;
+use crate::rules::pass::Allowances;
+use crate::rules::quorum::Faults;
+use crate::time::Micros;
+
+pub(super) struct View {
+    pub(super) settings: Settings,
+    pub(super) cluster: Cluster,
+    pub(super) secret: SecretKey,
+    pub(super) node: NodeId,
+    /// Keys the hash tables.
+    pub(super) seed: u64,
+    group: Group,
+    scope: Digest,
+    known: BTreeMap<NodeId, u32>,
+    /// Those that the commit in flight makes durable, and those that are.
+    in_flight: Option<BTreeMap<NodeId, u32>>,
+    durable: BTreeMap<NodeId, u32>,
+    pub(super) allowances: Allowances,
+    /// The operator has said that the disk is intact.
+    pub(super) is_vouched_for: bool,
+    /// The replica may not vote in its present incarnation.
+    pub(super) is_provisional: bool,
+    /// Some member votes by an override or a salvage, so another may hold a write's last copy.
+    pub(super) is_overridden: bool,
+}
+
+/// What every part may read during one event.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    /// The steady clock.
+    pub(super) now: Micros,
+    pub(super) view: &'a View,
+    pub(super) host: &'a dyn Host,
+}
+
+impl View {
+    pub(super) fn new(
+        settings: Settings,
+        cluster: Cluster,
+        (node, secret): (NodeId, SecretKey),
+        group: Group,
+        known: BTreeMap<NodeId, u32>,
+        seed: u64,
+    ) -> Self {
+        Self {
+            settings,
+            cluster,
+            secret,
+            node,
+            seed,
+            scope: group.scope.digest(),
+            group,
+            durable: known.clone(),
+            known,
+            in_flight: None,
+            allowances: Allowances::default(),
+            is_vouched_for: false,
+            is_provisional: false,
+            is_overridden: false,
+        }
+    }
+
+    pub(super) fn group(&self) -> &Group {
+        &self.group
+    }
+
+    pub(super) fn regroup(&mut self, group: Group) {
+        assert!(group.epoch >= self.group.epoch, "an epoch only rises");
+        assert!(
+            self.group.scope.slots.covers(&group.scope.slots),
+            "new slots have their own passes"
+        );
+        (self.scope, self.group) = (group.scope.digest(), group);
+        self.end_wait();
+    }
+
+    /// An override applies to one wait.
+    pub(super) fn end_wait(&mut self) {
+        (self.allowances, self.is_vouched_for) = (Allowances::default(), false);
+    }
+
+    pub(super) fn scope(&self) -> Digest {
+        self.scope
+    }
+
+    pub(super) fn faults(&self) -> Faults {
+        self.group.scope.faults()
+    }
+
+    pub(super) fn size(&self) -> usize {
+        self.group.scope.members.len()
+    }
+
+    pub(super) fn member(&self, node: NodeId) -> Option<usize> {
+        self.group.scope.member(node)
+    }
+
+    pub(super) fn node_of(&self, member: usize) -> NodeId {
+        self.group.scope.members[member].0
+    }
+
+    /// The replica's own index, unless it is taking the slots over.
+    pub(super) fn me(&self) -> Option<usize> {
+        self.member(self.node)
+    }
+
+    pub(super) fn keeps(&self, id: &Id) -> bool {
+        self.group.scope.slots.contains(slot(id))
+    }
+
+    pub(super) fn has_switched(&self) -> bool {
+        matches!(self.group.phase, Phase::Switched { .. })
+    }
+
+    /// Whether the member's accepts may be those of the next group.
+    pub(super) fn is_staying(&self, member: usize) -> bool {
+        matches!(&self.group.phase, Phase::Switched { staying } if staying.contains(&self.node_of(member)))
+    }
+
+    pub(super) fn may_end_merges(&self) -> bool {
+        !self.is_provisional && (self.me().is_some() || self.group.phase != Phase::Serving)
+    }
+
+    pub(super) fn may_endorse(&self) -> bool {
+        self.group.phase == Phase::Serving && !self.is_overridden
+    }
+
+    /// Returns whether it is news.
+    pub(super) fn learn(&mut self, node: NodeId, number: u32) -> bool {
+        let known = self.known.entry(node).or_default();
+        std::mem::replace(known, number.max(*known)) < number
+    }
+
+    /// The latest incarnation number of each member.
+    pub(super) fn numbers(&self) -> Vec<u32> {
+        self.in_order(|node| self.known.get(&node).copied())
+    }
+
+    /// Those on disk.
+    pub(super) fn durable_numbers(&self) -> Vec<u32> {
+        self.in_order(|node| self.durable.get(&node).copied())
+    }
+
+    /// Those that a peer has shown.
+    pub(super) fn numbers_in(&self, shown: &[(NodeId, u32)]) -> Vec<u32> {
+        self.in_order(|node| shown.iter().find(|it| it.0 == node).map(|it| it.1))
+    }
+
+    fn in_order(&self, number: impl Fn(NodeId) -> Option<u32>) -> Vec<u32> {
+        self.group.scope.members.iter().map(|(node, _)| number(*node).unwrap_or(0)).collect()
+    }
+
+    pub(super) fn shown(&self) -> Vec<(NodeId, u32)> {
+        self.durable.iter().map(|(node, number)| (*node, *number)).collect()
+    }
+
+    pub(super) fn wants_commit(&self) -> bool {
+        self.known != *self.in_flight.as_ref().unwrap_or(&self.durable)
+    }
+
+    pub(super) fn begin_commit(&mut self) {
+        self.in_flight = self.wants_commit().then(|| self.known.clone());
+    }
+
+    /// Returns whether the durable numbers have changed.
+    pub(super) fn landed(&mut self) -> bool {
+        self.in_flight.take().map(|known| self.durable = known).is_some()
+    }
+}

@@ -1,0 +1,144 @@
+//! What a pass may conclude: of one key from a lookup, and of a whole namespace from its sessions.
+//!
+//! A voter's minimum ballot is a promise for all keys. So 2f+1 voters that have reached one show whatever
+//! can ever be chosen below it. A group with too few voters may have up to f old disks beside its f liars,
+//! and then it takes all 3f+1 members.
+
+use super::quorum::Faults;
+use super::tally::{Answer, Tally};
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::{Bounds, State};
+use crate::incarnation::Condition;
+
+/// Whose word a pass takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// That of any 2f+1 voters.
+    Voters,
+    /// That of every member, the merging one included.
+    Everyone,
+}
+
+impl Basis {
+    /// The highest ballot that enough members have reached.
+    pub fn reached(
+        self,
+        faults: Faults,
+        shown: impl IntoIterator<Item = (usize, Ballot)>,
+    ) -> Option<Ballot> {
+        match self {
+            Self::Voters => faults.reached_by_quorum(shown),
+            Self::Everyone => faults.reached_by_all(shown),
+        }
+    }
+}
+
+/// What the operator has allowed a merge that waits.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Allowances {
+    /// These silent members are among the f faulty. They count as liars that agree with everything.
+    pub declared: Vec<usize>,
+    /// It may merge from everyone, however many disks are lost.
+    pub is_salvage: bool,
+}
+
+impl Allowances {
+    /// Whether members in these conditions may merge from each other. With more than f disks lost, a saved
+    /// write may have no honest copy left.
+    pub fn admit(&self, faults: Faults, members: impl Iterator<Item = (usize, Condition)>) -> bool {
+        let lost = members.filter(|(_, condition)| *condition == Condition::Lost);
+        self.is_salvage || !faults.include_honest(lost.map(|(member, _)| member))
+    }
+}
+
+/// What a lookup shows of a candidate that is current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Finding {
+    /// Whether it was chosen.
+    pub is_decided: bool,
+    /// No higher write can ever be chosen below this.
+    pub through: Ballot,
+}
+
+/// Judges a candidate by the answers of members that count on this basis. Its ballot must be its true one
+/// or lower.
+pub fn find(tally: &Tally, basis: Basis, declared: &[usize], candidate: Rank) -> Option<Finding> {
+    let mut tally = std::borrow::Cow::Borrowed(tally);
+    for &member in declared {
+        let bounds = Bounds { minimum: Ballot::MAX, watermark: Ballot::MAX, ..Bounds::default() };
+        tally.to_mut().add(Answer { member, top: candidate, state: State::Final, bounds });
+    }
+    let agreeing = Vec::from_iter(tally.agreeing(candidate));
+    let agreed = tally.answers().iter().filter(|answer| agreeing.contains(&answer.member));
+    let through = basis.reached(tally.faults(), agreed.map(|it| (it.member, it.bounds.minimum)))?;
+    let (faults, top) = (tally.faults(), candidate.fingerprint);
+    let is_decided = match basis {
+        Basis::Voters => tally.is_decided(top),
+        // An old disk may show an accept that a promise, which it has lost, came too early to see.
+        Basis::Everyone => {
+            faults.are_all(tally.holders(top, State::Accepted))
+                || faults.include_honest(tally.holders(top, State::Final))
+        }
+    };
+    Some(Finding { is_decided, through })
+}
+
+/// Whether a current candidate may take the place of an open top. That may yet be chosen, unless the
+/// candidate is higher or the lookup has seen past it.
+pub fn may_replace(open: Rank, candidate: Rank, through: Ballot) -> bool {
+    open <= candidate || open.ballot < through
+}
+
+/// How far one member's session covers a namespace. It has one once its listing has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cover {
+    /// The member's index in its group.
+    pub member: usize,
+    /// Its condition when the listing ended.
+    pub condition: Condition,
+    /// What it may have endorsed by then.
+    pub endorsed: Ballot,
+    /// The replica holds, or has looked up, whatever the member has accepted below this.
+    pub allows: Ballot,
+    /// The same holds for all that the member had when its listing ended, and for its ceiling.
+    pub is_merged: bool,
+}
+
+impl Cover {
+    /// That of a member that the operator has declared faulty.
+    pub fn declared(member: usize) -> Self {
+        let (condition, endorsed) = (Condition::Voting, Ballot::ZERO);
+        Self { member, condition, endorsed, allows: Ballot::MAX, is_merged: true }
+    }
+}
+
+/// The highest watermark that the covers allow. The replica's own open tops may still hold it back.
+pub fn target(faults: Faults, basis: Basis, covers: &[Cover]) -> Option<Ballot> {
+    let counts = |it: &&Cover| basis == Basis::Everyone || it.condition == Condition::Voting;
+    basis.reached(faults, covers.iter().filter(counts).map(|it| (it.member, it.allows)))
+}
+
+/// The voters from which a replica with this watermark has merged. It must reach their endorsements, since
+/// an earlier incarnation of it may stand behind a horizon.
+pub fn merged_voters(covers: &[Cover], watermark: Ballot) -> impl Iterator<Item = usize> {
+    let counts = move |it: &&Cover| {
+        it.condition == Condition::Voting && it.is_merged && it.endorsed <= watermark
+    };
+    covers.iter().filter(counts).map(|cover| cover.member)
+}
+
+/// If a merge from everyone is complete, the highest watermark that any member may have endorsed.
+///
+/// No writer can decide a key until a quorum votes, so only a disk that is known to be lost waits for
+/// its watermark to reach that. For another it is enough that only its own copies hold it back.
+pub fn merged_from_everyone(
+    faults: Faults,
+    covers: &[Cover],
+    watermark: Ballot,
+    is_lost: bool,
+) -> Option<Ballot> {
+    let endorsed = covers.iter().map(|cover| cover.endorsed).max()?;
+    let has_everyone = faults.are_all(covers.iter().filter(|it| it.is_merged).map(|it| it.member));
+    let reach = target(faults, Basis::Everyone, covers).filter(|_| !is_lost).unwrap_or_default();
+    (has_everyone && endorsed <= watermark.max(reach)).then_some(endorsed)
+}
