@@ -164,9 +164,8 @@ impl Client {
         self.start(name, [], || (Operation::Get, Finish::versioned(name)))
     }
 
-    /// Reads many keys, a bounded number at a time. The results are in the order of `names`. Each
-    /// is linearizable and has its own timeout. Together they never show half of a transaction, but
-    /// they are not a [`snapshot`](Self::snapshot).
+    /// Reads any number of keys as they all were at one instant, like a [`snapshot`](Self::snapshot).
+    /// It gives a result for each, so a key that can't be read does not fail the others.
     pub fn multi_get(&self, names: impl IntoIterator<Item = impl AsRef<[u8]>>) -> MultiGet {
         let names = names.into_iter().map(|name| Name::from_slice(name.as_ref())).collect();
         MultiGet::new(self.clone(), names)

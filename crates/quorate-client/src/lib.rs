@@ -86,7 +86,7 @@ pub use quorate_protocol as protocol;
 pub use quorate_protocol::certificate::{Certificate, CertificateError};
 pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation, Times};
 pub use quorate_protocol::composite::{
-    Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction, may_be_torn,
+    Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction,
 };
 pub use quorate_protocol::envelope::{Annotated, Content, Kind, MAX_ANNOTATION, TransactionId};
 pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};

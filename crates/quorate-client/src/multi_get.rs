@@ -1,17 +1,16 @@
-//! Reads many keys through a sliding window, and again if they may show half of a transaction.
+//! Reads many keys through a sliding window, and then again, until they show one instant.
 
-use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use quorate_protocol::composite::{Seen, Spawned};
+use quorate_protocol::composite::{Keep, Seen, Spawned};
 use quorate_protocol::time::Now;
 
 use crate::pending::Name;
 use crate::transaction::string;
-use crate::{Client, Error, Provenance, Queue, may_be_torn};
+use crate::{Client, Error, Provenance, Queue};
 
 const WINDOW: usize = 1024;
 
@@ -27,24 +26,20 @@ pub struct MultiGet {
     /// One of each for each read that has started.
     results: Vec<Result<Option<Vec<u8>>, Error>>,
     provenances: Vec<Option<Provenance>>,
-    /// The later reads of the keys whose first one succeeded, if those are needed.
-    mending: Option<Spawned<Vec<Option<Seen>>>>,
+    /// The later reads of the keys whose first one succeeded.
+    rereads: Option<Spawned<Vec<Seen>>>,
 }
 
 impl Client {
-    /// Like [`multi_get`](Self::multi_get), for the gateway's `EXISTS`. It has one timeout, and
-    /// holds only 16 MiB of values, if they have these `sizes`.
+    /// The rest of a [`multi_get`](Self::multi_get) whose first gets the caller has made. It has one timeout.
     #[doc(hidden)]
-    pub fn presence(
+    pub fn snapshot_after(
         &self,
-        names: Vec<Vec<u8>>,
-        sizes: BTreeMap<Vec<u8>, usize>,
-    ) -> Spawned<Vec<bool>> {
-        self.spawner().presence(
-            Now::read().steady.saturating_add(self.timeout_micros()),
-            names,
-            sizes,
-        )
+        gets: Vec<(Vec<u8>, Provenance)>,
+        keep: Keep,
+    ) -> Spawned<Vec<Seen>> {
+        let deadline = Now::read().steady.saturating_add(self.timeout_micros());
+        self.spawner().snapshot_after(deadline, gets, keep)
     }
 }
 
@@ -56,7 +51,7 @@ impl MultiGet {
             room: WINDOW.min(client.room().count(longest)),
             results: Vec::with_capacity(names.len()),
             provenances: vec![None; names.len()],
-            mending: None,
+            rereads: None,
             names,
             client,
         };
@@ -84,14 +79,17 @@ impl MultiGet {
     }
 
     /// Starts the later reads, which get one timeout for each window.
-    fn mend(&self) -> Spawned<Vec<Option<Seen>>> {
+    fn reread(&mut self) -> Spawned<Vec<Seen>> {
+        self.results.iter_mut().flatten().for_each(|value| *value = None);
         let reads = self.names.iter().zip(&self.provenances);
         let reads = reads.filter_map(|(name, provenance)| Some((name.to_vec(), (*provenance)?)));
         let time =
             self.client.timeout_micros().saturating_mul(self.names.len().div_ceil(WINDOW) as u64);
-        self.client
-            .spawner()
-            .mend_torn_reads(Now::read().steady.saturating_add(time), reads.collect())
+        self.client.spawner().snapshot_after(
+            Now::read().steady.saturating_add(time),
+            reads.collect(),
+            Keep::Value,
+        )
     }
 
     /// Blocks this thread until every read has ended.
@@ -109,17 +107,14 @@ impl Future for MultiGet {
         if !reads.queue.is_empty() {
             return Poll::Pending;
         }
-        if reads.mending.is_none() && may_be_torn(reads.provenances.iter().flatten().copied()) {
-            reads.mending = Some(reads.mend());
+        if reads.rereads.is_none() && reads.provenances.iter().flatten().count() > 1 {
+            reads.rereads = Some(reads.reread());
         }
-        if let Some(mending) = &mut reads.mending {
-            let mut later = ready!(mending.poll_unpin(context)).map(Vec::into_iter);
+        if let Some(rereads) = &mut reads.rereads {
+            let mut later = ready!(rereads.poll_unpin(context)).map(Vec::into_iter);
             for result in reads.results.iter_mut().filter(|result| result.is_ok()) {
-                match later.as_mut().map(|later| later.next().flatten()) {
-                    Ok(None) => {}
-                    Ok(seen) => *result = string(seen.and_then(|seen| seen.content)),
-                    Err(error) => *result = Err(error.clone()),
-                }
+                let seen = later.as_mut().map(|later| later.next().expect("it was read again"));
+                *result = seen.map_err(|error| error.clone()).and_then(|seen| string(seen.content));
             }
         }
         Poll::Ready(std::mem::take(&mut reads.results))

@@ -180,8 +180,7 @@ impl Queue {
         self.poll_with_provenance(waker, |tag, result, _| each(tag, result));
     }
 
-    /// Like [`poll`](Self::poll). Gets whose provenances pass [`may_be_torn`](crate::may_be_torn) may
-    /// show half of a transaction, which [`Client::multi_get`] never does.
+    /// Like [`poll`](Self::poll), and also says which record each operation found.
     pub fn poll_with_provenance(
         &mut self,
         waker: &Waker,

@@ -7,8 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, Content, Declared, TransactionId};
+use quorate_protocol::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::action::convert;
 use crate::budget::Reservation;
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::mend::{self, Mend, Values};
@@ -32,7 +34,7 @@ pub(crate) type Fits = Box<dyn FnMut(usize) -> bool + Send>;
 pub(crate) enum Call {
     Transact(Box<Transaction>),
     Watch(Vec<(Bytes, Watched)>),
-    /// Follows the gets of an `MGET` or `EXISTS`, and reads the keys again if those may show half of a transaction.
+    /// Follows the gets of an `MGET` or `EXISTS`, and reads the keys again until they show one instant.
     /// The first is that command's, and the others are those of its riders.
     Mend(Vec<Mend>),
     Resolve(TransactionId),
@@ -113,7 +115,7 @@ impl Call {
             }
             Self::Mend(mends) => {
                 let read = async |mend| {
-                    by(latest, Mend::read(mend, |keys| get_all(client(), keys, mend))).await?
+                    by(latest, Mend::read(mend, |gets| get_all(client(), gets, mend))).await?
                 };
                 let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
@@ -182,15 +184,10 @@ async fn resolve(client: Client, id: TransactionId) -> bool {
     }
 }
 
-async fn get_all(client: Client, keys: Vec<Bytes>, mend: &Mend) -> Values {
-    if mend.wants_values {
-        let values = client.multi_get(&keys).await;
-        return values.into_iter().map(|value| Ok(value?.map(Bytes::from))).collect();
-    }
-    let names = keys.into_iter().map(Vec::from).collect();
-    let sizes = mend.keys.iter().map(|key| key.to_vec()).zip(mend.sizes.iter().copied());
-    let presence = client.presence(names, sizes.collect()).await?;
-    Ok(presence.into_iter().map(|is_present| is_present.then(Bytes::new)).collect())
+async fn get_all(client: Client, gets: Vec<(Vec<u8>, Provenance)>, mend: &Mend) -> Values {
+    let keep = if mend.wants_values() { Keep::Value } else { Keep::Presence };
+    let seen = client.snapshot_after(gets, keep).await?;
+    Ok(seen.into_iter().map(|seen| seen.content.map(convert)).collect())
 }
 
 /// Waits for a step that writes nothing of its caller's.

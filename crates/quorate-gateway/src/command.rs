@@ -102,8 +102,3 @@ impl Command {
         words == self.arity || (self.arity < 0 && words >= -self.arity)
     }
 }
-
-/// Whether a command's gets of these keys could show half of a transaction.
-pub(crate) fn may_tear(gather: Gather, keys: &[Bytes]) -> bool {
-    matches!(gather, Gather::List | Gather::Count) && keys.len() > 1
-}

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use quorate_client::{Provenance, may_be_torn};
+use quorate_client::Provenance;
 use tokio::time::Instant;
 
 use self::mends::Rider;
@@ -285,12 +285,12 @@ impl<S: Store> Lanes<S> {
         if let Some(Call::Mend(mends)) = &join.call
             && join.riders.is_none()
         {
-            let gets = first - mends[0].keys.len() as StepId..first;
-            let is_torn = may_be_torn(gets.filter_map(|get| self.steps[get].provenance));
-            if !self.take_riders(first, is_torn, hurried, room) {
+            let mut gets = first - mends[0].keys.len() as StepId..first;
+            if gets.any(|get| matches!(self.steps[get].state, State::Ended(Err(_)))) {
                 self.end_call(first, Ok(Reply::Null));
                 return None;
             }
+            self.take_riders(first, hurried, room);
         }
         let Some(cause) = (first..self.joins[&first].end).find_map(|id| self.obstacle(id, hurried))
         else {

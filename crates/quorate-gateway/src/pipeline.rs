@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::action::Action;
 use crate::budget::Account;
 use crate::call::Call;
-use crate::command::{Gather, Work, may_tear};
+use crate::command::{Gather, Work};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
@@ -124,9 +125,7 @@ impl<S: Store> Pipeline<S> {
         }
         let Plan { command, mut work } = plan;
         let mut more = match &work {
-            Ok(Work::Each { keys, gather, .. }) if may_tear(*gather, keys) => {
-                2 * keys.len() * OVERHEAD
-            }
+            Ok(Work::Each { keys, .. }) if keys.len() > 1 => 2 * keys.len() * OVERHEAD,
             Ok(Work::Each { keys, .. }) => keys.len() * OVERHEAD,
             Ok(Work::Call(call)) => call.bytes(),
             Err(reply) => reply.size(),
@@ -145,15 +144,14 @@ impl<S: Store> Pipeline<S> {
                 let arrived =
                     self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
-                let mend = may_tear(gather, keys).then(|| {
-                    let mend = Mend {
-                        keys: keys.into(),
-                        wants_values: action.returns_value(),
-                        sizes: Vec::new(),
-                    };
-                    self.lanes.push_call(Call::Mend(vec![mend]), arrived)
-                });
-                Shape { gather, own: keys.len(), all: keys.len() + mend.unwrap_or(0) }
+                let mend = match action {
+                    Action::Apply(action) if keys.len() > 1 => {
+                        let mend = Mend { keys: keys.into(), action, found: Vec::new() };
+                        self.lanes.push_call(Call::Mend(vec![mend]), arrived)
+                    }
+                    _ => 0,
+                };
+                Shape { gather, own: keys.len(), all: keys.len() + mend }
             }
             Work::Call(call) => {
                 let arrived = self.lanes.deadlines.arrived(arrival, !call.may_write(), false);
@@ -256,24 +254,11 @@ impl<S: Store> Pipeline<S> {
                 Err(_) => {}
             }
         }
-        let count = replies.iter().filter(|reply| **reply == Reply::Integer(1)).count();
-        match (worst, gather) {
-            (None, Gather::List) if matches!(replies.get(own), Some(Reply::Array(_))) => {
-                Ok(replies.swap_remove(own))
-            }
-            (None, Gather::Count) if let Some(Reply::Array(values)) = replies.get(own) => {
-                Ok(Reply::Integer(values.iter().filter(|it| **it != Reply::Null).count() as i64))
-            }
-            (None, _) => {
-                replies.truncate(own);
-                Ok(gather.combine(replies))
-            }
-            (Some(Failure { cause, .. }), Gather::Deleted) if count > 0 => Err(Failure {
-                outcome_unknown: true,
-                cause: format!("{count} of {steps} keys were deleted, and for another {cause}")
-                    .into(),
-            }),
+        // A mend's replies replace those of its gets.
+        match (worst, replies.get_mut(own)) {
             (Some(failure), _) => Err(failure),
+            (None, Some(Reply::Array(mended))) => Ok(gather.combine(std::mem::take(mended))),
+            (None, _) => Ok(gather.combine(replies)),
         }
     }
 }

@@ -188,7 +188,9 @@ impl Session {
             Handler::Data(spec) => {
                 let command = spec.parse(arguments, rand::random())?;
                 match (command.keys, command.effect) {
-                    (Cow::Borrowed(keys), Effect::Each(action, gather)) => {
+                    (Cow::Borrowed(keys), Effect::Each(action, gather))
+                        if keys.len() == 1 || action.is_read() =>
+                    {
                         Ok(Work::Each { keys, action: Action::Apply(action), gather })
                     }
                     (keys, effect) => Transaction::bare(&keys, effect)

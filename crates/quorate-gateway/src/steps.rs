@@ -166,6 +166,14 @@ impl Steps {
         step.next
     }
 
+    /// Frees the reply of a step that has one.
+    pub(crate) fn drop_reply(&mut self, id: StepId) {
+        if let State::Ended(Ok(reply)) = &mut self[id].state {
+            let freed = std::mem::replace(reply, Reply::Null).size();
+            self.reply_bytes = self.reply_bytes + Reply::Null.size() - freed;
+        }
+    }
+
     /// Whether the first `count` steps have all ended.
     pub(crate) fn have_ended(&mut self, count: usize) -> bool {
         while self.ended < count && matches!(self.all[self.ended].state, State::Ended(_)) {

@@ -49,23 +49,3 @@ async fn it_replaces_an_expired_key_and_its_deadline() {
     assert!(results(overwriting(&client, b"k")).await[0].is_ok());
     assert_eq!(client.get_content("k").await, Ok(Some(Content::string("new".into()))));
 }
-
-#[tokio::test]
-async fn it_keeps_the_mark_by_which_a_multi_get_knows_a_transaction() {
-    let cluster = TestCluster::start(1);
-    let client = cluster.client();
-    let write_both = client.transact(async |transaction| {
-        ["a", "b", "d"].into_iter().for_each(|name| transaction.set(name, "old"));
-        Ok::<_, Error>(())
-    });
-    write_both.await.unwrap();
-    assert!(results(overwriting(&client, b"a")).await[0].is_ok());
-    client.put("d", "new").await.unwrap();
-
-    let mut gets = client.queue();
-    (0..)
-        .zip([b"a", b"b", b"c", b"d"])
-        .for_each(|(tag, name)| gets.get(tag, Instant::now() + PATIENCE, name));
-    let found = results(gets).await;
-    assert!(found[0] == found[1] && found[0] == found[3] && found[0] != found[2], "{found:?}");
-}

@@ -140,7 +140,7 @@ async fn mistakes_are_refused_and_write_nothing() -> Result<(), Error> {
         move |all: &mut [Option<Content>]| all.fill(Some(Content::string(vec![0; length])))
     };
     let read_only = Declared { may_write: false, ..writable("b") };
-    let many = Vec::from_iter((0..1025).map(|n| writable(&n.to_string())));
+    let many = Vec::from_iter((0..8193).map(|n| writable(&n.to_string())));
     for (keys, length, reason) in [
         (
             vec![writable("a"), writable("b")],
@@ -166,8 +166,8 @@ async fn mistakes_are_refused_and_write_nothing() -> Result<(), Error> {
     );
     assert_eq!(client.snapshot(["a", "b"]).await?, [None, None]);
 
-    assert!(client.transact_declared(many[1..].to_vec(), fill(256)).await?.is_some());
-    assert_eq!(cluster.client().get("1024").await?, Some(vec![0; 256]));
+    assert!(client.transact_declared(many[1..].to_vec(), fill(32)).await?.is_some());
+    assert_eq!(cluster.client().get("8192").await?, Some(vec![0; 32]));
     assert!(!client.resolve("00".repeat(23).parse().unwrap()).await?);
     Ok(())
 }

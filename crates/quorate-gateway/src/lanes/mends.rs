@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::Lanes;
-use crate::action::{Action, Cell, KeyAction, Value};
+use crate::action::{Action, KeyAction};
 use crate::budget::Account;
 use crate::call::Call;
 use crate::mend::Mend;
@@ -30,24 +30,14 @@ pub(super) struct Rider {
 }
 
 impl<S: Store> Lanes<S> {
-    /// Gives a mend that is first in its lanes the riders whose values fit in `room`. Returns whether
-    /// it must read. Reads of one key need it only to reach a mend behind them.
-    pub(super) fn take_riders(
-        &mut self,
-        mend: StepId,
-        is_torn: bool,
-        hurried: Instant,
-        mut room: usize,
-    ) -> bool {
+    /// Gives a mend that is first in its lanes the riders whose values fit in `room`. Reads of one
+    /// key need it only to reach a mend behind them.
+    pub(super) fn take_riders(&mut self, mend: StepId, hurried: Instant, mut room: usize) {
         let join = &self.joins[&mend];
         let mut fronts = BTreeSet::from_iter((mend..join.end).filter_map(|id| self.steps[id].next));
-        let Some(Call::Mend(mends)) = &join.call else { return false };
-        if fronts.is_empty() && !is_torn {
-            return false;
-        }
+        let Some(Call::Mend(mends)) = &join.call else { return };
         let (mut mends, mut riders) = (mends.clone(), Vec::new());
         let mut keys = mends[0].keys.len();
-        let mut places = HashMap::from_iter([(mends[0].clone(), 0)]);
         // A rider's other gets have ended, or wait for a key that is here.
         let mut sizes = HashMap::default();
         let mut size_of = |gets: Range<StepId>| -> usize {
@@ -59,12 +49,13 @@ impl<S: Store> Lanes<S> {
             let (gets, end) = self.command_of(id);
             let within = Vec::from_iter(fronts.extract_if(..end, |_| true));
             let Some(behind) = self.may_ride(gets.clone(), end, within, hurried) else { continue };
+            let Action::Apply(action) = self.steps[gets.start].action.clone() else { continue };
             let own = Mend {
                 keys: gets.clone().map(|get| self.steps[get].key.clone()).collect(),
-                wants_values: self.steps[gets.start].action != Action::Apply(KeyAction::Exists),
-                sizes: Vec::new(),
+                action,
+                found: Vec::new(),
             };
-            let place = *places.entry(own.clone()).or_insert(mends.len());
+            let place = mends.iter().position(|mend| *mend == own).unwrap_or(mends.len());
             if place == mends.len() {
                 let Some(left) = room.checked_sub(size_of(gets.clone())) else { break };
                 (room, keys) = (left, keys + own.keys.len());
@@ -73,16 +64,17 @@ impl<S: Store> Lanes<S> {
             riders.push(Rider { has_mend: gets.end < end, gets, place });
             fronts.extend(behind);
         }
-        let is_needed = riders.iter().any(|rider| rider.has_mend);
-        if !is_needed {
+        if !riders.iter().any(|rider| rider.has_mend) {
             mends.truncate(1);
             riders.clear();
         }
         let gets = mend - mends[0].keys.len() as StepId..mend;
-        mends[0].sizes = gets.map(|get| self.steps[get].found_bytes).collect();
+        mends[0].found =
+            gets.clone().map(|get| self.steps[get].provenance.unwrap_or_default()).collect();
+        // The mend's reply takes the place of theirs.
+        gets.for_each(|get| self.steps.drop_reply(get));
         let join = self.joins.get_mut(&mend).expect("it has a call");
         (join.call, join.riders) = (Some(Call::Mend(mends)), Some(riders));
-        is_needed || is_torn
     }
 
     /// The gets of the mended command that step `id` belongs to, and the end of its mend. Any other step
@@ -114,7 +106,7 @@ impl<S: Store> Lanes<S> {
         for id in gets.start..end {
             let (step, is_get) = (&self.steps[id], gets.contains(&id));
             let is_front = fronts.remove(&id);
-            // The mend gives values without their deadlines.
+            // The mend does not read the time.
             let is_served = step.action.is_read()
                 && !matches!(step.action, Action::Apply(KeyAction::Deadline { .. }));
             let is_ready = is_front || matches!(step.state, State::Ended(Ok(_)));
@@ -144,14 +136,7 @@ impl<S: Store> Lanes<S> {
             for (get, value) in gets.zip(own) {
                 if self.leave_line(get) {
                     // Under a mend, a get's own reply is not used.
-                    let bytes = if let (Reply::Bulk(bytes), false) = (value, has_mend) {
-                        Some(bytes.clone())
-                    } else {
-                        None
-                    };
-                    let reply = self.steps[get]
-                        .action
-                        .apply(&mut Cell::new(bytes.map(Value::string), None));
+                    let reply = if has_mend { Reply::Null } else { value.clone() };
                     let next = self.steps.end(get, Ok(reply));
                     self.resume(next);
                 }

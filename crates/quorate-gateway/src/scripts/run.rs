@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_client::{Declared, MAX_TRANSACTION_KEYS};
+use quorate_client::Declared;
 use quorate_commands::{Cell, Spec, Value, check_keys, find, is, quote, too_distant};
 use quorate_protocol::client::Times;
 use quorate_protocol::time::SECOND;
@@ -17,8 +17,10 @@ use crate::resp::Reply;
 use crate::session;
 use crate::transaction::Transaction;
 
+/// The most keys that a script may use.
+const MAX_KEYS: usize = 1024;
 /// How many commands a run may go on for, to find more keys, once it has missed one.
-const MAX_GUESSES: usize = 4 * MAX_TRANSACTION_KEYS;
+const MAX_GUESSES: usize = 4 * MAX_KEYS;
 
 /// A transaction, and the keys that its runs are given.
 pub(super) struct Scope {
@@ -221,8 +223,8 @@ impl Commands<'_> {
             return Some(place);
         }
         self.eval.habits.strays.set(true);
-        if run.declared + run.used.len() == MAX_TRANSACTION_KEYS {
-            let cause = format!("a script may use {MAX_TRANSACTION_KEYS} keys");
+        if run.declared + run.used.len() == MAX_KEYS {
+            let cause = format!("a script may use {MAX_KEYS} keys");
             return run.end(Ran::Refused(cause.into()));
         }
         if place == self.cells.len() {

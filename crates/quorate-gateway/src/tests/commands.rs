@@ -107,7 +107,7 @@ async fn questions_about_commands_and_settings_get_the_replies_of_redis() {
 async fn nothing_inside_a_refused_transaction_runs() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
-    let too_many = format!("DEL{}", super::each("", 1025).replace('\n', ""));
+    let too_many = format!("DEL{}", super::each("", 8193).replace('\n', ""));
     let too_long = format!("*2|$3|GET|$1048577|{}", "k".repeat(1_048_577));
     for refused in
         ["MULTI", "WATCH k", "SETTLE k", "ERASE k", "BLPOP k 0", "GET", &too_many, &too_long]

@@ -11,6 +11,7 @@ use quorate_protocol::placement::first_map;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Fate, Gateway};
+use crate::action::KeyAction;
 use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::mend::Mend;
@@ -79,7 +80,11 @@ async fn a_mend_ends_with_its_commands_timeout() {
     let access = Owner::create(&cluster, &operator).unwrap().issue(Role::Reader, None);
     let client = Client::new(map, &access, Options::default()).unwrap();
 
-    let mend = Mend { keys: vec!["a".into(), "b".into()], wants_values: true, sizes: Vec::new() };
+    let mend = Mend {
+        keys: vec!["a".into(), "b".into()],
+        action: KeyAction::GetIfString,
+        found: Vec::new(),
+    };
     let (room, limit) =
         (Account::new(Budget::new(1 << 20)).reservation(), Duration::from_secs(800));
     let call = Call::Mend(vec![mend]).run(client, Instant::now() + limit, room);

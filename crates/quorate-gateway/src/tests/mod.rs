@@ -234,9 +234,12 @@ impl Queue for Calls {
                         return Done::Reply(reply);
                     }
                     Operation::Call(Call::Mend(mends), _) => {
-                        let read = |key| values.get(key).cloned().flatten().map(|it| it.bytes);
+                        let read = |key| values.get(key).cloned().flatten();
                         let results = mends.iter().map(|mend| {
-                            let kept = |bytes| if mend.wants_values { bytes } else { Bytes::new() };
+                            let kept = |value: Value| match mend.wants_values() {
+                                true => value,
+                                false => Value { bytes: Bytes::new(), ..value },
+                            };
                             Ok(mend.keys.iter().map(|key| read(key).map(kept)).collect())
                         });
                         return Done::Reply(mend::reply(&mends, results).unwrap());

@@ -108,13 +108,13 @@ async fn a_write_that_was_not_applied_stops_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_partial_delete_is_never_reported_as_not_applied() {
+async fn a_delete_that_fails_has_deleted_no_key() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
     peer.ask("SET a 1|SET b 1").await;
-    gateway.script([Fate::NotApplied; 3]);
+    gateway.script([Fate::NotApplied]);
     assert!(peer.ask("DEL a b").await.starts_with("-NOTAPPLIED "));
-    assert!(peer.ask("DEL a b").await.starts_with("-UNKNOWN 1 of 2 keys"));
+    assert_eq!(peer.ask("DEL a b").await, ":2|");
 }
 
 #[tokio::test(start_paused = true)]

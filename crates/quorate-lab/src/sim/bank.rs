@@ -275,7 +275,6 @@ impl Bank {
                 self.breach.get_or_insert(format!("{resolved:?} was resolved both ways"));
             }
         }
-        self.breach = self.breach.take().or(record.tear);
     }
 
     /// Judges the history of clients whose times had this `drift`.

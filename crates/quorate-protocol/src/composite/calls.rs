@@ -107,6 +107,12 @@ impl Calls {
         (self.operations.min(by_bytes) / self.groups()).max(1)
     }
 
+    /// How many more calls may begin. It binds only if the limit is less than one for each group.
+    fn room(&self) -> usize {
+        let running = self.lanes.values().map(|lane| lane.running).sum();
+        self.operations.max(1).saturating_sub(running)
+    }
+
     pub(super) fn push(&mut self, call: Call) {
         let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
         let queue = match &call.operation {
@@ -122,13 +128,14 @@ impl Calls {
     /// still held at their deadlines.
     pub(super) fn take(&mut self, now: Micros) -> Vec<(Call, Option<Permit>)> {
         let mut calls = Vec::from_iter(self.passing.drain(..).map(|call| (call, None)));
-        let share = self.share();
+        let (share, mut room) = (self.share(), self.room());
         for (&group, lane) in &mut self.lanes {
             while lane.running < share
+                && room > 0
                 && let Some(call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
             {
                 if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
-                    lane.running += 1;
+                    (lane.running, room) = (lane.running + 1, room - 1);
                     lane.unanswered_since.get_or_insert(now);
                     let may_write = matches!(call.operation, Operation::Overdraw(..));
                     if may_write {
@@ -194,7 +201,8 @@ impl Calls {
     pub(super) fn next_wake(&self) -> Option<Micros> {
         let (share, mut waiting) = (self.share(), self.waiting().peekable());
         waiting.peek()?;
-        Some(if waiting.any(|lane| lane.running < share) { 0 } else { self.next_deadline })
+        let may_begin = self.room() > 0 && waiting.any(|lane| lane.running < share);
+        Some(if may_begin { 0 } else { self.next_deadline })
     }
 
     /// Whether no call is held.

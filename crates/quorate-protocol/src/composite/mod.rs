@@ -21,8 +21,8 @@ pub use self::position::ScanPosition;
 pub use self::resolve::Seen;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
-    Commitment, Committed, Copied, Decisions, Declared, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_KEYS, PATIENCE, Provenance, Round, Transaction, has_same_put, may_be_torn,
+    Commitment, Committed, Copied, Decisions, Declared, Keep, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEYS, PATIENCE, Provenance, Round, Transaction, has_same_put,
 };
 pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};

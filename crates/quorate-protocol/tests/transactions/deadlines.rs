@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Copied, Decisions, PATIENCE, Provenance, Spawner, may_be_torn};
+use quorate_protocol::composite::{Copied, Decisions, Keep, PATIENCE, Provenance, Spawner};
 use quorate_protocol::envelope::{self, Content, Envelope, Space};
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -323,10 +323,9 @@ fn a_key_that_already_had_a_transactions_deadline_expires_with_its_other_keys() 
     assert_eq!(get(&mut world, &writer, "other"), Some(false));
     assert_eq!(get(&mut world, &writer, "lease"), Some(false));
     let absent = Provenance::of(&read(&world, b"other"));
-    assert!(may_be_torn([present, absent]));
     let reads = vec![("lease".into(), present), ("other".into(), absent)];
-    let later = world.wait(writer.mend_torn_reads(world.deadline(), reads)).unwrap();
-    assert!(later[0].as_ref().is_some_and(|seen| seen.content.is_none()));
+    let later = world.wait(writer.snapshot_after(world.deadline(), reads, Keep::Value)).unwrap();
+    assert!(later[0].content.is_none());
     let mark = |name| Envelope::decode(&read(&world, name).found.unwrap()).unwrap().mark;
     assert_eq!(mark(b"lease"), mark(b"other"));
 }

@@ -1,9 +1,8 @@
-//! No read of several keys shows half of a transaction.
+//! A read of several keys shows them at one instant.
 
-use quorate_protocol::client::Operation;
-use quorate_protocol::composite::{
-    Declared, MAX_BYTES, PATIENCE, Provenance, Seen, Spawner, may_be_torn,
-};
+use futures_util::FutureExt;
+use quorate_protocol::client::{Operation, Success};
+use quorate_protocol::composite::{Declared, Keep, MAX_BYTES, PATIENCE, Provenance, Spawner};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -12,6 +11,11 @@ use crate::world::{Fate, World, declare, id, names};
 fn first_reads(world: &World, keys: &str) -> Vec<(Vec<u8>, Provenance)> {
     let read = |name: Vec<u8>| (name.clone(), Provenance::of(&world.read(id(Space::User, &name))));
     names(keys).into_iter().map(read).collect()
+}
+
+/// That of a key whose size is known, and nothing else.
+fn unread(bytes: usize) -> Provenance {
+    Provenance::of(&Success { replaced_bytes: bytes as u32, ..Success::default() })
 }
 
 fn number(content: &Option<Content>) -> i64 {
@@ -47,12 +51,12 @@ fn a_mend_that_is_merged_with_transfers_sees_all_of_them_or_none() {
             world.pass(MILLISECOND);
             if turn == start {
                 let reads = first_reads(&world, &format!("{} shop tax slow", customers.join(" ")));
-                mend = Some(client.mend_torn_reads(world.time + 60 * SECOND, reads));
+                mend = Some(client.snapshot_after(world.time + 60 * SECOND, reads, Keep::Value));
             }
         }
         world.heal();
         let seen = world.wait(mend.unwrap()).unwrap();
-        let sum: i64 = seen.iter().map(|seen| number(&seen.as_ref().unwrap().content)).sum();
+        let sum: i64 = seen.iter().map(|seen| number(&seen.content)).sum();
         assert_eq!(sum, 0, "for a mend that began after transfer {start}");
     }
 }
@@ -75,9 +79,9 @@ fn a_multi_get_shows_keys_that_expire_together_alike() {
     for may_write in [false, true] {
         let (mut world, client) = partly_expired(may_write);
         let reads = first_reads(&world, "a b");
-        assert!(may_be_torn(reads.iter().map(|(_, provenance)| *provenance)));
-        let later = world.wait(client.mend_torn_reads(world.deadline(), reads)).unwrap();
-        assert!(matches!(later[..], [None, Some(Seen { content: None, .. })]), "{later:?}");
+        let later =
+            world.wait(client.snapshot_after(world.deadline(), reads, Keep::Value)).unwrap();
+        assert!(later.iter().all(|seen| seen.content.is_none()), "{later:?}");
     }
 }
 
@@ -126,21 +130,24 @@ fn a_test_of_presence_reads_few_keys_at_once_and_shows_no_half_of_a_transaction(
     let others = Vec::from_iter((0..100).map(|key| key.to_string()));
     others.iter().for_each(|key| world.put(key, vec![1]));
     let keys = names(&format!("a {} b", others.join(" ")));
-    let sizes = keys.iter().map(|key| (key.clone(), MAX_BYTES / 2)).collect();
-    let presence = reader.presence(world.deadline(), keys, sizes);
+    let gets = keys.into_iter().map(|key| (key, unread(MAX_BYTES / 2))).collect();
+    let presence = reader.snapshot_after(world.deadline(), gets, Keep::Presence);
     world.pass(5 * MILLISECOND);
     assert_eq!(world.peak, 2);
     world.wait(world.set(&writer, "a b", (1, None))).unwrap();
-    assert_eq!(world.wait(presence).unwrap(), [true; 102]);
+    let seen = world.wait(presence).unwrap();
+    assert!(seen.iter().all(|seen| seen.content == Some(Content::string(Vec::new()))));
 }
 
 #[test]
 fn one_large_value_does_not_slow_a_test_of_many_keys_presence() {
     let mut world = World::new();
     let reader = world.client(false, PATIENCE);
-    let keys = Vec::from_iter((0..1500).map(|key: u32| key.to_string().into_bytes()));
-    let (sizes, began) = ([(keys[0].clone(), 1 << 20)].into(), world.time);
-    assert_eq!(world.wait(reader.presence(world.deadline(), keys, sizes)).unwrap(), [false; 1500]);
+    let get =
+        |key: usize| (key.to_string().into_bytes(), unread(if key == 0 { 1 << 20 } else { 0 }));
+    let (gets, began) = ((0..1500).map(get).collect(), world.time);
+    let seen = world.wait(reader.snapshot_after(world.deadline(), gets, Keep::Presence)).unwrap();
+    assert!(seen.len() == 1500 && seen.iter().all(|seen| seen.content.is_none()));
     assert!(world.time - began < 10 * MILLISECOND, "{}", world.time - began);
 }
 
@@ -204,4 +211,46 @@ fn a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read() {
     world.pass(10 * MILLISECOND);
     world.heal();
     assert_eq!(world.wait(get).unwrap()[0].content, Some(Content::string(vec![2])));
+}
+
+/// `document` is always written before `pointer`, and its gets are the faster.
+#[test]
+fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
+    for (may_write, turns) in
+        [false, true].into_iter().flat_map(|it| (1..40u8).map(move |n| (it, n)))
+    {
+        let mut world = World::new();
+        let client = world.client(may_write, PATIENCE);
+        let others = String::from_iter((0..40 * (turns % 3)).map(|key| format!(" {key}")));
+        let gets = first_reads(&world, &format!("document other pointer{others}"));
+        let read = client.snapshot_after(world.time + 60 * SECOND, gets, Keep::Value);
+        for turn in 1..=turns {
+            world.put("document", vec![turn]);
+            world.put("pointer", vec![turn]);
+            world.fate = Box::new(move |key, _| {
+                let is_slow = key == id(Space::User, b"pointer") && turn % 2 == 1;
+                if is_slow { Fate::Waits } else { Fate::Runs }
+            });
+            world.pass(MILLISECOND);
+        }
+        world.heal();
+        let seen = world.wait(read).unwrap();
+        assert_eq!(seen[0].content, seen[2].content, "after {turns} turns");
+    }
+}
+
+/// `hot` changes in every round, and `warm` once.
+#[test]
+fn one_hot_key_starves_no_readers_multi_get() {
+    let mut world = World::new();
+    let reader = world.client(false, PATIENCE);
+    let gets = first_reads(&world, "hot warm cold");
+    let mut read = reader.snapshot_after(world.deadline(), gets, Keep::Value);
+    world.put("warm", vec![1]);
+    let seen = (0..20).find_map(|turn| {
+        world.put("hot", vec![turn]);
+        world.pass(MILLISECOND);
+        (&mut read).now_or_never()
+    });
+    assert_eq!(seen.unwrap().unwrap()[1].content, Some(Content::string(vec![1])));
 }

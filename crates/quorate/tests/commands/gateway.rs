@@ -1,5 +1,6 @@
 //! The gateway as a process, in front of real replicas.
 
+mod atomicity;
 mod forwarding;
 mod given_up;
 mod idle;

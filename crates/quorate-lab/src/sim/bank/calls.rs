@@ -1,6 +1,5 @@
 //! The calls that users make on the bank's accounts, and what each tells the history.
 
-use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,7 +9,7 @@ use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, try_join_all};
 use quorate_protocol::client::{Operation, Success, UpdateFn};
-use quorate_protocol::composite::{Declared, Provenance, Seen, Transaction, may_be_torn};
+use quorate_protocol::composite::{Declared, Keep, Provenance, Seen, Transaction};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{self, Content, Envelope, TransactionId};
 use quorate_protocol::error::Error;
@@ -99,7 +98,6 @@ pub struct Notes {
     pub operations: Vec<(Cells, Cells)>,
     /// Places in the history, and whether each committed.
     pub resolved: Vec<(usize, bool)>,
-    pub tear: Option<String>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -123,8 +121,8 @@ pub struct Ledger(Arc<Mutex<Books>>);
 pub struct Books {
     /// Whether values come back, which only a comparison of versions notices.
     pub repeats: bool,
-    /// For each number, the lineages that the run which wrote it had read in the keys that it wrote.
-    runs: Vec<BTreeMap<u64, Lineage>>,
+    /// How many times a write's function has run.
+    runs: Value,
     pub deadlines: Deadlines,
 }
 
@@ -183,9 +181,9 @@ fn bytes(seen: Seen) -> Bytes {
 /// The function of every write. It records its latest run, and returns the keys' new values.
 fn apply((ledger, record): &(Ledger, Record), keys: &[Use], old: &[Bytes]) -> Vec<Bytes> {
     let mut books = ledger.books();
-    let (number, uses) = (books.runs.len() as Value, || keys.iter().zip(old));
+    let (number, uses) = (books.runs, || keys.iter().zip(old));
     let read = |(key, old): (&Use, &Bytes)| if key.reads { lineage(old) } else { Vec::new() };
-    books.runs.push(uses().filter(|it| it.0.writes).map(|it| (it.0.account, read(it))).collect());
+    books.runs += 1;
     let new = Vec::from_iter(uses().map(|(key, old)| match key {
         Use { writes: false, .. } => old.clone(),
         Use { deletes: true, .. } => None,
@@ -390,30 +388,12 @@ impl Caller {
         Ok(())
     }
 
-    /// Each key is a get of its own. None may be older than a transaction that another shows.
     async fn multi_get(&self, keys: &[Use]) -> Result<(), Error> {
         let first = try_join_all(keys.iter().map(|key| self.start(key.id, Operation::Get))).await?;
-        let mut later = vec![None; keys.len()];
-        if may_be_torn(first.iter().map(Provenance::of)) {
-            let reads =
-                keys.iter().zip(&first).map(|(key, it)| (key.name.clone(), Provenance::of(it)));
-            later = self.teller.spawner.mend_torn_reads(self.deadline, reads.collect()).await?;
-        }
-        let (mut notes, books, mut shown) =
-            (self.record.notes(), self.ledger.books(), BTreeMap::new());
-        for ((key, first), later) in keys.iter().zip(first).zip(later) {
-            let first = envelope::into_value(&key.name, first.found).map_err(Error::NotApplied)?;
-            let value = later.map_or(first, bytes);
-            notes.operations.push((vec![cell(key, &value)], Vec::new()));
-            shown.insert(key.account, lineage(&value));
-        }
-        let numbers = shown.values().flatten().filter(|_| !books.repeats);
-        let is_behind = |(account, before): (&u64, &Lineage)| {
-            shown.get(account).and_then(|it| it.last()).is_some_and(|last| before.contains(last))
-        };
-        if numbers.flat_map(|&number| books.runs.get(number as usize)).flatten().any(is_behind) {
-            notes.tear = Some(format!("a multi-get shows half of a transaction: {shown:?}"));
-        }
+        let gets = keys.iter().zip(&first).map(|(key, it)| (key.name.clone(), Provenance::of(it)));
+        let seen = self.teller.spawner.snapshot_after(self.deadline, gets.collect(), Keep::Value);
+        let reads = keys.iter().zip(seen.await?).map(|(key, seen)| cell(key, &bytes(seen)));
+        self.record.notes().operations = vec![(reads.collect(), Vec::new())];
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ use crate::composite::resolve::{self, Seen};
 use crate::envelope::{Annotated, Content, Envelope, Space, TransactionId};
 use crate::error::{Error, ErrorKind, Reason};
 use crate::map::GroupId;
-use crate::record::Id;
+use crate::record::{Id, MAX_VALUE};
 use crate::rules::clock::CLOCK_AGREEMENT;
 use crate::time::{Micros, Now};
 
@@ -31,6 +31,8 @@ use crate::time::{Micros, Now};
 const DEADLOCK_ROUNDS: u64 = 8;
 /// After this many failures, a transaction also locks the keys that it only reads.
 const OPTIMISTIC_ATTEMPTS: u32 = 2;
+/// The most that an entry spends on a key, beside its value and its annotation.
+const LISTING_BYTES: usize = 84;
 
 /// Why an attempt has not committed, or has gone on without a member.
 #[derive(Clone)]
@@ -561,6 +563,8 @@ impl Attempt {
             }
             let changes =
                 Vec::from_iter(changes.into_iter().map(|((claim, _), new)| (claim.id, new)));
+            let listing = member.claims.len() * LISTING_BYTES
+                + changes.iter().map(|(_, new)| new.annotation.len()).sum::<usize>();
             match changes.iter().map(|(_, new)| size(&new.content)).sum::<usize>() {
                 bytes if bytes > MAX_TRANSACTION_BYTES && member.turn == Turn::Renewal => {
                     if self.members.is_empty() && self.keys.len() == 1 {
@@ -571,7 +575,7 @@ impl Attempt {
                         self.defer(member, true);
                     }
                 }
-                bytes if bytes > MAX_TRANSACTION_BYTES => {
+                bytes if bytes > MAX_TRANSACTION_BYTES || bytes + listing > MAX_VALUE => {
                     _ = member.caller.send(Err(Error::NotApplied(Reason::TransactionTooLarge)));
                 }
                 bytes if bytes > room => self.defer(member, true),

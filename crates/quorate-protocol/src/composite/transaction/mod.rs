@@ -14,7 +14,6 @@ mod commitment;
 mod cut;
 pub(super) mod intent;
 mod interactive;
-mod multi_get;
 mod recovery;
 pub(super) mod renewal;
 mod scheduler;
@@ -23,7 +22,6 @@ mod snapshot;
 mod status;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -35,9 +33,9 @@ use futures_util::future::{self, select};
 pub use self::commitment::Commitment;
 pub use self::cut::{Copied, Decisions, Round, has_same_put};
 pub use self::interactive::Transaction;
-pub use self::multi_get::{Provenance, may_be_torn};
 use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
 use self::sharing::Waiters;
+pub use self::snapshot::{Keep, Provenance};
 use self::status::{Status, Statuses};
 use super::executor::{Handle, Spawned, Spawner};
 use super::resolve::Seen;
@@ -47,8 +45,8 @@ use crate::error::{Error, Reason};
 use crate::record::{Id, MAX_NAME, Version};
 use crate::time::{MILLISECOND, Micros};
 
-/// The most keys of a transaction or a snapshot.
-pub const MAX_TRANSACTION_KEYS: usize = 1024;
+/// The most keys of a transaction or a snapshot. Its entry lists them all, in one record.
+pub const MAX_TRANSACTION_KEYS: usize = 8192;
 /// The most bytes of values that a transaction writes.
 pub const MAX_TRANSACTION_BYTES: usize = 256 << 10;
 /// The product's [`Setup::patience`](super::Setup::patience).
@@ -148,27 +146,16 @@ impl Spawner {
         })
     }
 
-    /// Reads keys again until they show no transaction by half. Each comes with what a get has found.
-    pub fn mend_torn_reads(
+    /// Finishes a snapshot of any number of keys, each of which comes with what a get has found. Those
+    /// gets must all have ended. A key that has not been read comes with the default.
+    pub fn snapshot_after(
         &self,
         deadline: Micros,
-        reads: Vec<(Vec<u8>, Provenance)>,
-    ) -> Spawned<Vec<Option<Seen>>> {
-        self.run((deadline, Error::NotApplied), |handle| {
-            multi_get::mend(handle, reads, multi_get::Keep::Value)
-        })
-    }
-
-    /// Whether each key is present. It shows no transaction by half, and holds only 16 MiB of values,
-    /// if they have these `sizes`.
-    pub fn presence(
-        &self,
-        deadline: Micros,
-        names: Vec<Vec<u8>>,
-        sizes: BTreeMap<Vec<u8>, usize>,
-    ) -> Spawned<Vec<bool>> {
-        self.run((deadline, Error::NotApplied), move |handle| {
-            multi_get::presence(handle, names, sizes)
+        gets: Vec<(Vec<u8>, Provenance)>,
+        keep: Keep,
+    ) -> Spawned<Vec<Seen>> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            snapshot::after_gets(&handle, gets, keep).await
         })
     }
 

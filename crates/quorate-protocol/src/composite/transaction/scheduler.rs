@@ -11,7 +11,7 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 use futures_util::future::{Either, LocalBoxFuture, select};
 
-use super::{Commitment, Declared, MAX_TRANSACTION_KEYS, attempt};
+use super::{Commitment, Declared, attempt};
 use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
@@ -25,6 +25,8 @@ use crate::time::{Micros, SECOND};
 
 /// Past this many waiting transactions, a client refuses more.
 const MAX_WAITING: usize = 1 << 14;
+/// An attempt takes no further member that would give it more keys than this.
+const MAX_MERGED_KEYS: usize = 1024;
 /// For how long attempts lock a key that they only read, after an update of it has failed one.
 const CONTENDED: Micros = SECOND;
 
@@ -222,7 +224,7 @@ impl Scheduler {
         for mut member in std::mem::take(&mut self.waiting) {
             self.lock_contended(&mut member, now);
             let fits = members.first().is_none_or(|first| {
-                keys.len() + member.claims.len() <= MAX_TRANSACTION_KEYS
+                keys.len() + member.claims.len() <= MAX_MERGED_KEYS
                     && first.cohort == member.cohort
                     && member.cohort != Cohort::Alone
             });

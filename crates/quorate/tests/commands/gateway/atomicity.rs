@@ -1,0 +1,75 @@
+//! `DEL`, `MGET` and `EXISTS` of several keys take effect at one instant.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::{Gateway, Peer, patient_gateway};
+use crate::harness::Dev;
+
+fn start() -> (Dev, [Gateway; 2], [Peer; 2]) {
+    let dev = Dev::start("--gateways 0");
+    let gateways = ["one", "two"].map(|name| patient_gateway(&dev, name, ""));
+    let peers = gateways.each_ref().map(|gateway| Peer::connect(gateway.address));
+    (dev, gateways, peers)
+}
+
+fn keys(count: usize, suffix: &str) -> String {
+    (0..count).map(|key| format!("k{key}{suffix} ")).collect()
+}
+
+#[test]
+fn a_delete_beside_a_set_of_the_same_keys_leaves_all_or_none() {
+    let (_dev, _gateways, [mut writer, mut deleter]) = start();
+    for round in 0..40 {
+        writer.send(&format!("MSET {}", keys(300, " 1")));
+        std::thread::sleep(std::time::Duration::from_micros(100 * round));
+        let deleted = deleter.ask(&format!("DEL {}", keys(300, "")));
+        assert_eq!(writer.reply(), "+OK");
+        for count in [deleted, writer.ask(&format!("EXISTS {}", keys(300, "")))] {
+            assert!(count == ":0" || count == ":300", "{count} in round {round}");
+        }
+    }
+}
+
+#[test]
+fn a_delete_has_as_many_keys_as_a_transaction_and_is_refused_whole_past_that() {
+    let (_dev, _gateways, [mut peer, _]) = start();
+    assert_eq!(peer.ask("MSET k0 1 k8191 1"), "+OK");
+    let refusal = peer.ask(&format!("DEL {}", keys(8193, "")));
+    assert!(refusal.starts_with("-ERR ") && refusal.contains("8192 keys"), "{refusal}");
+    assert_eq!(peer.ask(&format!("UNLINK {}", keys(8192, ""))), ":2");
+    assert_eq!(peer.ask("EXISTS k0 k8191"), ":0");
+}
+
+/// Has one gateway repeat `writes`, each of which is answered before the next, while the other `reads`.
+fn beside(writes: impl Fn(u64) -> Vec<String> + Sync, reads: impl Fn(&mut Peer)) {
+    let (_dev, _gateways, [mut writer, mut reader]) = start();
+    let mut write = |turn| {
+        writes(turn).iter().for_each(|command| assert!(!writer.ask(command).starts_with('-')));
+    };
+    write(0);
+    let is_over = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (1..).take_while(|_| !is_over.load(Relaxed)).for_each(write));
+        let read = std::panic::AssertUnwindSafe(|| (0..20).for_each(|_| reads(&mut reader)));
+        let result = std::panic::catch_unwind(read);
+        is_over.store(true, Relaxed);
+        result.unwrap();
+    });
+}
+
+#[test]
+fn a_read_of_many_keys_shows_no_later_write_without_an_earlier_one() {
+    let writes = |turn| vec![format!("SET document {turn}"), format!("SET pointer {turn}")];
+    beside(writes, |reader| {
+        assert_eq!(reader.ask(&format!("MGET document {}pointer", keys(6000, ""))), "*6002");
+        let values = Vec::from_iter((0..6002).map(|_| reader.reply()));
+        let [document, pointer] = [0, 6001].map(|place| values[place].parse::<u64>().unwrap());
+        assert!((pointer..=pointer + 1).contains(&document), "{document} and {pointer}");
+    });
+}
+
+#[test]
+fn a_count_of_many_keys_misses_no_value_that_moves_between_them() {
+    let writes = |_| ["SET a 1", "DEL b", "SET b 1", "DEL a"].map(String::from).into();
+    beside(writes, |reader| assert_ne!(reader.ask(&format!("EXISTS a {}b", keys(6000, ""))), ":0"));
+}
