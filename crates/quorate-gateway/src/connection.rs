@@ -61,7 +61,6 @@ pub(crate) struct Shared<S> {
 
 /// What is known of a connection before it is read.
 pub(crate) struct Accepted {
-    pub(crate) id: i64,
     pub(crate) source: Source,
     /// Of the thread that serves it.
     pub(crate) heartbeat: Arc<Heartbeat>,
@@ -75,10 +74,10 @@ pub(crate) async fn serve<S: Store>(
     sender: Arc<Sender>,
     shared: &Shared<S>,
 ) -> io::Result<()> {
-    let Accepted { id, source, heartbeat, delay } = accepted;
+    let (id, Accepted { source, heartbeat, delay }) = (sender.id as i64, accepted);
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
-    let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender);
+    let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender.clone());
     let mut connection = Connection {
         socket: &mut socket,
         id,
@@ -97,14 +96,17 @@ pub(crate) async fn serve<S: Store>(
         output: Output::default(),
         stall: Stall::default(),
     };
-    let stopping = shared.stopping.child_token();
-    let (mut stopping, mut is_stopping) = (pin!(stopping.cancelled()), false);
+    connection.session.arrivals = Arc::downgrade(&shared.arrivals);
+    let (mut stopping, mut is_stopping) = (pin!(sender.stopping.cancelled()), false);
     // The runtime's own fairness would cut a burst of results short, and its write in pieces.
     tokio::task::unconstrained(std::future::poll_fn(|cx| {
         if !is_stopping && stopping.as_mut().poll(cx).is_ready() {
             (is_stopping, connection.session.ended) = (true, true);
             connection.pipeline.lanes.deadlines.stop_renewing(Instant::now());
             connection.pipeline.lanes.stop_waiting();
+        }
+        if sender.is_killed() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         connection.poll(cx)
     }))

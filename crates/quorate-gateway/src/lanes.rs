@@ -75,7 +75,7 @@ pub(crate) struct Lanes<S: Store> {
 
 /// A call, which has a step in each lane of its keys.
 struct Join {
-    /// Taken when it starts.
+    /// Taken when it starts, unless it is patient and so may run again.
     call: Option<Call>,
     may_write: bool,
     end: StepId,
@@ -414,9 +414,10 @@ impl<S: Store> Lanes<S> {
             Method::Overwrite => Operation::Overwrite(make_batch()),
             Method::Update => Operation::Update(make_batch()),
             Method::Call => {
-                let call = self.joins.get_mut(&id).and_then(|join| join.call.take());
-                let mut call = call.expect("a call starts once");
+                let kept = &mut self.joins.get_mut(&id).expect("it has a call").call;
+                let mut call = kept.take().expect("a call runs once at a time");
                 if let Call::Transact(transaction) = &mut call {
+                    *kept = is_patient.then(|| Call::Transact(transaction.clone()));
                     transaction.order = Some((judge(), first.received));
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 }
@@ -498,6 +499,9 @@ impl<S: Store> Lanes<S> {
 
     fn fail(&mut self, first: StepId, run: Run, mut failure: Failure, now: Instant) {
         failure.outcome_unknown &= run.method != Method::Settle;
+        if failure.is_outage && !failure.outcome_unknown && run.due < run.deadline {
+            return self.resume(Some(first));
+        }
         let is_overdue = run.due <= now + self.deadlines.margin();
         if is_overdue {
             self.deadlines.timed_out(self.steps.ids().end);
@@ -560,7 +564,7 @@ impl<S: Store> Lanes<S> {
             }
             if let Some(run) = self.steps.take_run(id, |run| end(run) <= now) {
                 let outcome_unknown = !run.method.is_repeatable();
-                self.fail(id, run, Failure { outcome_unknown, cause: OVERDUE.into() }, now);
+                self.fail(id, run, Failure { outcome_unknown, ..Failure::unknown(OVERDUE) }, now);
             } else if let State::Running(run) = &self.steps[id].state {
                 self.alarm.ring_by(end(run));
             }

@@ -45,7 +45,8 @@ impl Judge {
     pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
         let is_overdue = self.due < Instant::now();
         // Such a write may have been answered already.
-        let is_dropped = is_overdue && self.sender.leaving.is_cancelled();
+        let is_dropped =
+            self.sender.is_killed() || is_overdue && self.sender.leaving.is_cancelled();
         let write = self.sender.write(received);
         !is_dropped
             && !cutoffs.end(&Write { is_given_up: write.is_given_up || is_overdue, ..write })

@@ -183,7 +183,9 @@ async fn accept(
     connections: &TaskTracker,
 ) {
     let (heartbeat, mut pause) = (threads.first().1, Duration::ZERO);
-    for id in 1.. {
+    // No other gateway has these ids, so a `CLIENT KILL` that reaches the wrong one kills nobody. They are
+    // exact as JavaScript's numbers.
+    for id in rand::random_range(1..1 << 52).. {
         consume_budget().await;
         // A pause counts until every connection that queued during it has been accepted.
         let mut stream = match unconstrained(listener.next()).now_or_never() {
@@ -215,10 +217,11 @@ async fn accept(
         let Ok(source) = source(&stream) else { continue };
         let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
         threads.spawn(connections, |heartbeat| {
-            let (accepted, own) = (Accepted { id, source, heartbeat, delay }, shared.clone());
+            let (accepted, own) = (Accepted { source, heartbeat, delay }, shared.clone());
             let may_be_stranger = tls.is_some() || shared.password.is_some();
             // Each future that wraps this one would hold it twice.
-            let talk = Box::pin(async move { converse(stream?()?, tls, accepted, &own).await });
+            let talk =
+                Box::pin(async move { converse(stream?()?, tls, (id, accepted), &own).await });
             let talk = shared.strangers.admit(id, talk);
             if !may_be_stranger {
                 shared.strangers.forget(id);
@@ -243,10 +246,10 @@ fn is_from(own: &mut OwnUser, stream: &Stream) -> bool {
 async fn converse(
     mut stream: Stream,
     tls: Option<TlsAcceptor>,
-    accepted: Accepted,
+    (id, accepted): (i64, Accepted),
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
-    let sender = shared.arrivals.sender(&shared.stopping);
+    let sender = shared.arrivals.sender(id as u64, &shared.stopping);
     sender.watch(descriptor(&stream))?;
     if let Some(tls) = tls {
         let handshake = Box::pin(timeout(TLS_HANDSHAKE, tls.accept(&mut stream)));

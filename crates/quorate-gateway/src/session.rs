@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use quorate_commands::{Effect, too_distant};
@@ -13,6 +13,7 @@ use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys,
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
+use crate::order::Arrivals;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::scripts::{Scripts, split_keys};
 use crate::security::Password;
@@ -25,6 +26,8 @@ pub(crate) struct Session {
     source: Source,
     password: Option<Password>,
     scripts: Arc<Scripts>,
+    /// The gateway's connections.
+    pub(crate) arrivals: Weak<Arrivals>,
     name: Option<Bytes>,
     /// The keys under WATCH, and the commands since MULTI.
     transaction: Transaction,
@@ -68,6 +71,7 @@ impl Session {
             authenticated: password.is_none(),
             password,
             scripts,
+            arrivals: Weak::new(),
             name: None,
             transaction: Transaction::default(),
             in_transaction: false,
@@ -343,11 +347,23 @@ impl Session {
 
     pub(crate) fn client(&mut self, arguments: &[Bytes]) -> Reply {
         let (word, rest) = (&arguments[0], &arguments[1..]);
-        let known = ["id", "getname", "setname", "setinfo", "reply", "tracking"];
+        let known = ["id", "getname", "setname", "setinfo", "reply", "tracking", "kill"];
         let known = known.into_iter().find(|name| is(word, name));
         match (known, rest) {
             (None, _) => unknown_subcommand(word),
             (Some("id"), []) => Reply::Integer(self.id),
+            (Some("kill"), [filter, id]) if is(filter, "id") => match integer(id) {
+                // As in Redis, a connection passes over itself.
+                Some(id @ 1..) => Reply::Integer(
+                    (id != self.id
+                        && self.arrivals.upgrade().is_some_and(|all| all.kill(id as u64)))
+                    .into(),
+                ),
+                _ => Reply::error("client-id should be greater than 0"),
+            },
+            (Some("kill"), [_, ..]) => {
+                self.library.unsupported(self.protocol, "CLIENT KILL takes only ID and one id")
+            }
             (Some("getname"), []) => Reply::optional(self.name.clone()),
             (Some("setname"), [name]) => {
                 client_name(name).map(|name| self.name = name).err().unwrap_or(Reply::OK)
@@ -399,6 +415,7 @@ impl Session {
     pub(crate) fn reset(&mut self, _: &[Bytes]) -> Reply {
         *self = Self {
             library: self.library,
+            arrivals: self.arrivals.clone(),
             ..Self::new(self.id, self.source, self.password.take(), self.scripts.clone())
         };
         Reply::status("RESET")

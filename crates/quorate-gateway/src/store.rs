@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Error, Provenance, Rewrite};
+use quorate_client::{Client, Error, ErrorKind, Provenance, Rewrite};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -67,12 +67,18 @@ pub(crate) trait Queue: Send + 'static {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Failure {
     pub(crate) outcome_unknown: bool,
+    /// Whether too many replicas were down. A client then fails a call after a second, whatever its deadline.
+    pub(crate) is_outage: bool,
     pub(crate) cause: Arc<str>,
 }
 
 impl Failure {
     pub(crate) fn not_applied(cause: &str) -> Self {
-        Self { outcome_unknown: false, cause: cause.into() }
+        Self { outcome_unknown: false, is_outage: false, cause: cause.into() }
+    }
+
+    pub(crate) fn unknown(cause: &str) -> Self {
+        Self { outcome_unknown: true, ..Self::not_applied(cause) }
     }
 
     /// Redis has neither code, so no stock client retries on them, as some do on TRYAGAIN, LOADING
@@ -92,7 +98,8 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let advice = error.transaction().map(|id| format!("{RESOLVE} {id}")).unwrap_or_default();
         let cause = format!("{}{advice}", error.reason()).into();
-        Self { outcome_unknown: error.is_outcome_unknown(), cause }
+        let is_outage = error.kind() == ErrorKind::Unavailable;
+        Self { outcome_unknown: error.is_outcome_unknown(), is_outage, cause }
     }
 }
 

@@ -53,6 +53,7 @@ impl<S: Store> Lanes<S> {
             Blocker::Writes { .. } => later.min(latest),
             Blocker::Unread => now + LOOK_EVERY,
         });
+        (first..end).flat_map(|id| &self.steps[id].ticket).for_each(|ticket| ticket.hold());
         if self.gains_by_time(first) {
             self.steps[first].needs_time = true;
             self.resume(Some(first));

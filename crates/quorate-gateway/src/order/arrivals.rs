@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -48,7 +48,8 @@ pub(crate) struct Arrivals {
 #[derive(Default)]
 struct State {
     last_time: Micros,
-    last_id: u64,
+    /// For `CLIENT KILL`.
+    senders: HashMap<u64, Weak<Sender>>,
     watched: HashMap<u64, Weak<Closing>>,
     /// The connections that have closed and are about to read their last input, by the time of the close.
     unread: BTreeSet<(Micros, u64)>,
@@ -76,17 +77,31 @@ impl Arrivals {
     }
 
     /// A new connection's part.
-    pub(crate) fn sender(self: &Arc<Self>, stopping: &CancellationToken) -> Arc<Sender> {
-        let mut state = self.state();
-        state.last_id += 1;
-        Arc::new(Sender {
+    pub(crate) fn sender(self: &Arc<Self>, id: u64, stopping: &CancellationToken) -> Arc<Sender> {
+        let stopping = stopping.child_token();
+        let sender = Arc::new(Sender {
             all: self.clone(),
-            id: state.last_id,
+            id,
             closed: Arc::new(OPEN.into()),
             is_read: false.into(),
             may_hide_close: false.into(),
+            is_killed: false.into(),
             leaving: stopping.child_token(),
-        })
+            stopping,
+        });
+        self.state().senders.insert(id, Arc::downgrade(&sender));
+        sender
+    }
+
+    /// Closes a connection, and refuses each of its writes that has yet to be judged. Returns whether
+    /// there was one, or any of its writes.
+    pub(crate) fn kill(&self, id: u64) -> bool {
+        let sender = self.state().senders.remove(&id);
+        let Some(sender) = sender.and_then(|it| it.upgrade()) else { return false };
+        sender.is_killed.store(true, SeqCst);
+        sender.end();
+        sender.stopping.cancel();
+        true
     }
 
     fn now(&self) -> Micros {
@@ -128,13 +143,16 @@ impl Arrivals {
 /// One connection, for as long as any of its writes may run.
 pub(crate) struct Sender {
     pub(super) all: Arc<Arrivals>,
-    pub(super) id: u64,
+    pub(crate) id: u64,
     closed: Arc<Closing>,
     /// Whether it has taken what it can of its input since it closed.
     is_read: AtomicBool,
     /// Whether a pause has left it more input than it takes at once.
     may_hide_close: AtomicBool,
-    /// Cancelled once nothing should wait past its timeout: the peer has closed, or the gateway is stopping.
+    is_killed: AtomicBool,
+    /// Cancelled once it has been killed, or the gateway is stopping.
+    pub(crate) stopping: CancellationToken,
+    /// Cancelled then too, or once the peer has closed. Nothing should wait past its timeout after that.
     pub(crate) leaving: CancellationToken,
 }
 
@@ -165,6 +183,10 @@ impl Sender {
         }
         self.leaving.cancel();
         self.has_read();
+    }
+
+    pub(crate) fn is_killed(&self) -> bool {
+        self.is_killed.load(SeqCst)
     }
 
     pub(crate) fn has_ended(&self) -> bool {
@@ -209,6 +231,7 @@ impl Sender {
 impl Drop for Sender {
     fn drop(&mut self) {
         let mut state = self.all.state();
+        state.senders.remove(&self.id);
         state.watched.remove(&self.id);
         state.unread.remove(&(self.closed.load(Relaxed), self.id));
     }

@@ -30,6 +30,8 @@ struct Writes {
     received: Received,
     waiting: usize,
     transacting: usize,
+    /// Whether one waits for others in the line. Its connection may be about to close, so none passes it.
+    is_held: bool,
     /// Of the connections that wait for them.
     wakers: Vec<Waker>,
 }
@@ -65,8 +67,8 @@ impl Sender {
         let line = &self.all.line;
         let place = (line.hasher.hash_one(key), received.at, self.id);
         let new = || {
-            let (waiting, transacting, wakers) = Default::default();
-            Writes { sender: self.clone(), received, waiting, transacting, wakers }
+            let (waiting, transacting, is_held, wakers) = Default::default();
+            Writes { sender: self.clone(), received, waiting, transacting, is_held, wakers }
         };
         line.writes().entry(place).or_insert_with(new).waiting += 1;
         Ticket { sender: self.clone(), place, is_transacting: false }
@@ -88,7 +90,8 @@ impl Sender {
         let mut blockers = earlier.filter(|it| {
             it.sender.id != self.id
                 && (it.waiting > 0 || !is_transaction)
-                && it.received.earliest < own.ends_before(reach, it.sender.is_given_up(it.received))
+                && it.received.earliest
+                    < own.ends_before(reach, it.is_held || it.sender.is_given_up(it.received))
         });
         let first = blockers.next()?;
         let blocker =
@@ -109,10 +112,15 @@ impl Ticket {
         }
     }
 
+    pub(crate) fn hold(&self) {
+        self.sender.all.line.writes().entry(self.place).and_modify(|writes| writes.is_held = true);
+    }
+
     fn change(&self, change: impl FnOnce(&mut Writes)) {
         let mut line = self.sender.all.line.writes();
         let writes = line.get_mut(&self.place).expect("it stays while it has a ticket");
         change(writes);
+        writes.is_held = false;
         let wakers = std::mem::take(&mut writes.wakers);
         if writes.waiting + writes.transacting == 0 {
             line.remove(&self.place);

@@ -228,7 +228,7 @@ async fn update(
         queue.poll(cx.waker(), |_, result| ended = Poll::Ready(result));
         ended
     });
-    let overdue = |_| Failure { outcome_unknown: true, cause: OVERDUE.into() };
+    let overdue = |_| Failure::unknown(OVERDUE);
     timeout_at(latest, ended).await.map_err(overdue)??;
     Ok(lock(&last).take())
 }

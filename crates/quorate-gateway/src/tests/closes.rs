@@ -14,8 +14,7 @@ const MOMENT: Duration = Duration::from_millis(5);
 impl Gateway {
     /// A connection, and both ends of a socket that stands for it in the kernel. Its task never reads their close.
     fn connect_watched(&self) -> (Peer, UnixStream, UnixStream) {
-        let ((own, peers), sender) =
-            (UnixStream::pair().unwrap(), self.0.arrivals.sender(&self.0.stopping));
+        let ((own, peers), sender) = (UnixStream::pair().unwrap(), self.sender());
         sender.watch(own.as_fd()).unwrap();
         (self.connect_as(sender), own, peers)
     }
@@ -98,4 +97,19 @@ async fn a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write(
         assert!(other.replies().await.ends_with("+OK|"));
         assert_eq!(other.ask("GET k").await, value, "{remedy}, later: {is_later}");
     }
+}
+
+/// The first waits for a transaction, and its own close comes only after the second `SET`.
+#[tokio::test(start_paused = true)]
+async fn no_set_passes_one_that_waits_and_is_about_to_half_close() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100)]);
+    let _transaction = gateway.send_and_close("MSET k 0 j 0").await;
+    let mut peers = [(); 2].map(|()| gateway.connect());
+    peers[0].send("SET k 1\n").await;
+    sleep(MOMENT).await;
+    peers[1].send("SET k 2\n").await;
+    sleep(MOMENT).await;
+    peers[0].stream.shutdown().await.unwrap();
+    assert_eq!([peers[0].replies().await, peers[1].replies().await], ["+OK|"; 2]);
 }

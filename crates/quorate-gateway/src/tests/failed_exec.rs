@@ -75,9 +75,9 @@ async fn other_callers_get_one_error() {
 fn a_long_error_fits_the_buffer_of_phpredis_and_keeps_its_code_and_advice() {
     let advice = format!("; to learn the outcome, send QUORATE.RESOLVE {}", "f".repeat(64));
     for length in 0..200 {
-        let cause = format!("{}{advice}", "é".repeat(length)).into();
+        let cause = format!("{}{advice}", "é".repeat(length));
         let mut line = Vec::new();
-        Failure { outcome_unknown: true, cause }.into_reply().encode(Protocol::Resp2, &mut line);
+        Failure::unknown(&cause).into_reply().encode(Protocol::Resp2, &mut line);
         let line = String::from_utf8(line).unwrap();
         assert!(line.len() <= 253, "{} bytes", line.len());
         assert!(

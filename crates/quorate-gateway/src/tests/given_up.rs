@@ -150,3 +150,19 @@ async fn a_write_that_a_proxy_holds_counts_from_when_it_reaches_the_gateway() {
     upstream.replies().await;
     assert_eq!(other.ask("GET session").await, "$3|old|");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_connection_writes_nothing_more_whatever_holds_its_commands() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(100), Fate::After(100)]);
+    let (mut killed, mut other) = (gateway.connect(), gateway.connect());
+    killed.send("CLIENT ID\nINCR a\nMSET b 1 c 1\nMSET b 2 d 1\n").await;
+    assert_eq!(killed.first_lines(1).await, [":7"]);
+    let kills = "CLIENT KILL ID 7|CLIENT KILL ID 7|CLIENT KILL ID 8|CLIENT KILL ID 9";
+    assert_eq!(other.ask(kills).await, ":1|:0|:0|:0|");
+    assert!(killed.stream.write_all(b"SET e held\n").await.is_err());
+    assert_eq!(killed.replies().await, "");
+    assert_eq!(other.ask("EXISTS a b c d e").await, ":0|");
+    assert!(other.ask("CLIENT KILL ID 0").await.starts_with("-ERR client-id"));
+    assert!(other.ask("CLIENT KILL TYPE normal").await.starts_with("-UNSUPPORTED"));
+}

@@ -73,6 +73,8 @@ enum Fate {
     /// The same, and later operations of its key don't wait for it, as when it has met a lock.
     Overtaken(u64),
     NotApplied,
+    /// It fails after a second, since too many replicas are down.
+    Outage,
     /// It takes effect, and is reported as unknown.
     Unknown,
     /// It is reported as unknown at its deadline.
@@ -102,6 +104,7 @@ struct State {
     fates: VecDeque<Fate>,
     /// For those after them, which otherwise take a millisecond.
     usual_fate: Option<Fate>,
+    connections: u64,
     in_flight: usize,
     most_in_flight: usize,
     /// The most commands that one mend has read.
@@ -142,6 +145,9 @@ impl Memory {
                     sleep(Duration::from_millis(delay)).await
                 }
                 Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
+                Fate::Outage => {
+                    sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))).await
+                }
                 Fate::Queued(each) => sleep(Duration::from_micros(each * queue)).await,
                 Fate::Stalled => sleep_until(deadline).await,
                 Fate::Hung => std::future::pending().await,
@@ -150,9 +156,10 @@ impl Memory {
             let mut state = memory.0.lock().unwrap();
             state.in_flight -= 1;
             let apply = || effect(&mut state);
-            let unknown = Failure { outcome_unknown: true, cause: "deadline".into() };
+            let unknown = Failure::unknown("deadline");
             match fate {
                 Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) => Ok(apply()),
+                Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();
@@ -325,18 +332,20 @@ impl Gateway {
     }
 
     fn connect(&self) -> Peer {
-        self.connect_as(self.0.arrivals.sender(&self.0.stopping))
+        self.connect_as(self.sender())
+    }
+
+    /// Its connections' ids count from 7.
+    fn sender(&self) -> Arc<Sender> {
+        self.state().connections += 1;
+        self.0.arrivals.sender(6 + self.state().connections, &self.0.stopping)
     }
 
     fn connect_as(&self, sender: Arc<Sender>) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
         let shared = self.0.clone();
-        let accepted = Accepted {
-            id: 7,
-            heartbeat: self.1.clone(),
-            delay: Duration::ZERO,
-            source: Source::LOCAL,
-        };
+        let accepted =
+            Accepted { heartbeat: self.1.clone(), delay: Duration::ZERO, source: Source::LOCAL };
         let task =
             tokio::spawn(async move { connection::serve(theirs, accepted, sender, &shared).await });
         Peer { stream, task }

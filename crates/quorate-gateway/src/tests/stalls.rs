@@ -6,7 +6,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
 use super::{Fate, Gateway, Peer, each};
-use crate::limits::DEFAULT_TIMEOUT;
+use crate::limits::{DEFAULT_TIMEOUT, LONGEST_STALL};
 
 const STALL: Duration = Duration::from_secs(5);
 
@@ -70,4 +70,18 @@ async fn the_wait_ends_with_its_connection_or_its_gateway_and_nothing_lands_afte
         sleep(STALL).await;
         assert!(gateway.state().values.is_empty());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_whose_errors_would_be_hidden_waits_for_replicas_to_restart() {
+    let (gateway, mut peer) = stalled("jedis", "").await;
+    gateway.state().usual_fate = Some(Fate::Outage);
+    peer.send("INCR a\nSET b 1 EX 100\nMSET c 1 d 1\n").await;
+    sleep(STALL).await;
+    gateway.state().usual_fate = None;
+    assert_eq!(peer.first_lines(3).await, [":1", "+OK", "+OK"]);
+    gateway.state().usual_fate = Some(Fate::Outage);
+    peer.send("INCR a\nINCR b\n").await;
+    sleep(LONGEST_STALL + DEFAULT_TIMEOUT).await;
+    assert!(peer.first_lines(2).await.iter().all(|reply| reply.starts_with("-NOTAPPLIED")));
 }

@@ -30,3 +30,22 @@ fn a_write_behind_a_full_pipeline_does_not_take_effect_after_a_settle() {
     assert_eq!(other.ask("GET k"), settled);
     assert_eq!(late.starts_with("-NOTAPPLIED "), settled == "first", "{late}");
 }
+
+/// The writes wait behind transactions that take turns.
+#[test]
+fn a_closed_connections_write_replaces_nothing_that_another_gateway_has_saved_since() {
+    let dev = Dev::start("--gateways 2");
+    let [mut closed, mut other] =
+        [0, 1].map(|it| Peer::connect(dev.manifest().gateways[it].address));
+    let line = "MSET h 1 i 1\n".repeat(300);
+    closed.send(&format!("PING\n{line}MSET h 1 a old\nMSET h 1 b old\nMSET h 1 c old"));
+    closed.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(closed.reply(), "+PONG");
+    // Another gateway's cutoff binds a write that has waited for a quarter of the timeout.
+    thread::sleep(Duration::from_millis(400));
+    for remedy in ["SET a new", "MSET b new j 1", "ERASE c"] {
+        crate::harness::eventually(remedy, || other.ask(remedy) == "+OK");
+    }
+    while !closed.reply().is_empty() {}
+    assert_eq!(["GET a", "GET b", "GET c"].map(|get| other.ask(get)), ["new", "new", "$-1"]);
+}
