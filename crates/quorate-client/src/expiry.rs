@@ -59,7 +59,18 @@ impl Client {
             let deadline = deadline.as_ref().map(|deadline| deadline());
             content.iter_mut().for_each(|content| content.deadline = deadline);
         };
-        Ok(client.update_content(name, set).await?.previous.is_some())
+        // What it asks for may hold already, and yet an earlier write of unknown outcome could undo it.
+        let (name, deletes) = (name.as_ref(), lifetime == Some(Duration::ZERO));
+        let updated = client.start(name, [], || {
+            let own_name = Name::from_slice(name);
+            let (update, veto) = vetoable(move |found| {
+                let old = Envelope::of(Space::User, &own_name, found)?;
+                let same = (deletes || old.content.is_some()).then(|| old.encode());
+                Ok(change_content(&own_name, found, &set)?.or(same))
+            });
+            (update, Finish::update(name, Some(veto)))
+        });
+        Ok(updated.await?.previous.is_some())
     }
 
     /// Reads the clocks. Returns a client with what is left of the timeout, and a function that gives

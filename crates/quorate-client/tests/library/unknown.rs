@@ -101,7 +101,7 @@ fn after_unknown_puts<const N: usize>(
 
 #[test]
 fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
-    let names = ["own", "delete", "update", "swap", "transaction"];
+    let names = ["own", "delete", "update", "swap", "transaction", "expire"];
     let found = after_unknown_puts(TestCluster::start(1), names, |own, other| {
         own.update("own", |_| Change::Delete).wait().unwrap();
         other.delete("delete").wait().unwrap();
@@ -112,19 +112,22 @@ fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
             Ok::<_, Error>(())
         });
         pollster::block_on(remove).unwrap();
+        assert_eq!(pollster::block_on(other.expire("expire", Some(Duration::ZERO))), Ok(false));
     });
-    assert_eq!(found, [const { None }; 5]);
+    assert_eq!(found, [const { None }; 6]);
 }
 
 #[test]
 fn an_unknown_put_replaces_no_later_write_of_another_client() {
     let cluster = TestCluster::start(1);
     cluster.client().put("update", "v").wait().unwrap();
-    let found = after_unknown_puts(cluster, ["update", "put"], |_, other| {
+    cluster.client().put("persist", "v").wait().unwrap();
+    let found = after_unknown_puts(cluster, ["update", "put", "persist"], |_, other| {
+        assert_eq!(pollster::block_on(other.expire("persist", None)), Ok(true));
         other.update("update", append).wait().unwrap();
         other.put("put", "later").wait().unwrap();
     });
-    assert_eq!(found, [Some(b"v+".to_vec()), Some(b"later".to_vec())]);
+    assert_eq!(found, [Some(b"v+".to_vec()), Some(b"later".to_vec()), Some(b"v".to_vec())]);
 }
 
 #[test]

@@ -86,6 +86,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("settle-absent", |world| unknown::proposal_outlives_its_client(world, true)),
     on_four("put-after-unknown-put", |world| unknown::write_after_unknown_put(world, Put)),
     on_four("update-after-unknown-put", |world| unknown::write_after_unknown_put(world, Update)),
+    on_four("put-after-anothers-unknown-put", unknown::put_follows_anothers_unknown_put),
     on_four("unknown-put-is-finished", unknown::put_is_finished),
     on_four("unknown-put-is-carried", leftovers::unknown_put_is_carried),
     on_four(

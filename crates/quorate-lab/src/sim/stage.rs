@@ -74,7 +74,7 @@ impl World {
         self.route(user, &[], &[]);
     }
 
-    fn batches_signed(&self, user: usize) -> u64 {
+    pub fn batches_signed(&self, user: usize) -> u64 {
         self.users[user].client.as_ref().map_or(0, |client| client.counters().batches)
     }
 

@@ -125,3 +125,49 @@ fn the_unknown_put_of_a_loader_that_has_ended_replaces_no_later_update() {
     heal(&cluster);
     assert!(loading.settle("k").wait() == Ok(Some("later".into())));
 }
+
+/// Only one replica takes the puts, and it is down while the commands run.
+#[test]
+fn an_unknown_put_undoes_no_later_command_even_one_that_changed_nothing() {
+    let (mut cluster, large) = (relayed(1), vec![b'x'; LARGE]);
+    let cases: [&[&str]; 8] = [
+        &["SET", "set", "later"],
+        &["ERASE", "erase"],
+        &["DEL", "del"],
+        &["UNLINK", "unlink"],
+        &["DEL", "many", "more"],
+        &["GETDEL", "getdel"],
+        &["EXPIRE", "expire", "0"],
+        &["PERSIST", "persist"],
+    ];
+    let [holder, other, ..] = &cluster.nodes()[..] else { unreachable!() };
+    cluster.client().put("persist", "kept").wait().unwrap();
+    hold_large_values(&cluster);
+    cluster.relay(&holder.name, |relay| relay.cut(Cut::default())).unwrap();
+    std::thread::scope(|scope| {
+        for command in cases {
+            // Each has sessions of its own, which a held value blocks.
+            let (writer, large) = (cluster.client(), &large);
+            scope.spawn(move || {
+                leave_in_doubt(&writer, |it| it.put(command[1], large).wait().map(drop))
+            });
+        }
+    });
+    cluster.kill(&[&holder.name]).unwrap();
+    lose_what_is_held(&cluster);
+    heal(&cluster);
+    let left = cases.map(|command| {
+        let mut replies = std::iter::repeat_with(|| insist(&mut cluster, 0, command));
+        let reply = replies.find(|reply| !reply.starts_with("-UNKNOWN")).unwrap();
+        assert!(!reply.starts_with('-'), "{command:?}: {reply}");
+        cluster.client().get(command[1]).wait().unwrap()
+    });
+
+    cluster.revive(&holder.name).unwrap();
+    cluster.wait_until_voting(PATIENCE).unwrap();
+    cluster.kill(&[&other.name]).unwrap();
+    let settled = |name| cluster.client().settle(name).wait().unwrap();
+    let undone = cases.iter().zip(left).filter(|(command, left)| settled(command[1]) != *left);
+    let undone = Vec::from_iter(undone.map(|(command, _)| command[0]));
+    assert!(undone.is_empty(), "{undone:?} were undone");
+}

@@ -1,4 +1,4 @@
-//! A put that reached only a liar, which shows it to prepares and to nobody else.
+//! Puts of earlier releases that reached only a liar.
 
 use quorate_protocol::client::{Operation, Output};
 use quorate_protocol::record::Key;
@@ -7,6 +7,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Group, connected_client, deliver_replies, id};
+use crate::wired::Wired;
 use crate::writes;
 
 const LIAR: usize = 3;
@@ -73,4 +74,19 @@ fn a_comparison_ends_though_its_prepares_and_its_gets_find_different_values() {
     let key = Key { namespace: writer.namespace, id: id(1) };
     let holders = group.disks.iter().filter_map(|disk| disk.record(&key).unwrap());
     assert!(holders.filter(|record| record.ciphertext == "stray").count() >= 3, "it is not saved");
+}
+
+/// A rotation makes such a record void, as the schedule `old-record-left-over` shows.
+#[test]
+#[should_panic(expected = "the old put has replaced it")]
+fn known_issue_a_put_that_a_liar_kept_from_before_the_upgrade_replaces_later_writes() {
+    let mut wired = Wired::new();
+    wired.submit(1, Operation::put("later".into()));
+    wired.finish(1).unwrap();
+    let writer = wired.group.writer(1);
+    let caller = writer.call(&mut wired.group, LIAR);
+    wired.group.send(caller, writer.write(writes::record(id(1), writes::version(1), "kept")));
+    wired.run(3 * SECOND);
+    wired.submit(1, Operation::Get);
+    assert!(wired.finish(1).unwrap().found == Some("later".into()), "the old put has replaced it");
 }

@@ -49,6 +49,22 @@ pub fn write_after_unknown_put(world: &mut World, kind: Kind) {
     world.perform(1, Get, 0, &[A, B, D]);
 }
 
+/// A clock that was a day ahead has put the key. Another client then follows an unknown put, and does not hear D.
+pub fn put_follows_anothers_unknown_put(world: &mut World) {
+    world.process(Host::User(2)).skew = 86_400 * SECOND as i64;
+    world.perform(2, Put, 0, ALL);
+    world.process(Host::User(2)).skew = 0;
+    world.perform(0, Put, 1, ALL);
+    world.begin(0, Put, 0);
+    let batches = world.batches_signed(0) + 1;
+    world.exchange_until_signed(0, batches, ALL);
+    world.exchange(0, &[D]);
+    world.stop_user(0);
+    world.perform(1, Put, 0, &[A, B, C]);
+    world.expect(world.users[1].is_idle(), "the put did not end");
+    world.perform(2, Settle, 0, &[A, B, D]);
+}
+
 /// The client never uses the key again, and D offers the proposal to a writer.
 pub fn put_is_finished(world: &mut World) {
     put_in_doubt(world, 0);
