@@ -22,7 +22,7 @@ If a few keys have changed, those are read at one instant by themselves, and ano
 | Option | Result |
 |---|---|
 | The old `snapshot`, with no limit | It locks every key once two keep changing, which is thousands of writes for one read |
-| Read the changed keys by themselves, however many | Built first. Each level tries up to three times, so evenly spread writes multiply the passes. It now takes this path only for one key in 16 or fewer |
+| Read the changed keys by themselves, however many | Built first. Each level tries up to three times, so evenly spread writes can multiply the passes. That was not measured. It now takes this path only for one key in 16 or fewer |
 | Delete in several transactions | That is the bug again |
 | Lock a large value without keeping it | The lock still writes the value again. 28 MiB took about a second, so little more would fit in the timeout |
 
@@ -38,6 +38,7 @@ Reads have no new limit. One times out, and shows nothing, if several keys keep 
 ## Tests
 
 The four in [atomicity.rs](../crates/quorate/tests/commands/gateway/atomicity.rs) run on real processes, and fail without the fix. The simulated bank now checks each multi-get as one step of a strictly serializable history, in place of its weaker check for half of a transaction.
+The tester's scripts now find 0 of 300 deletes partial, and 0 of 129 reads wrong.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-"""Fills and jams a cluster with an earlier release, upgrades it, and checks all that it held."""
+"""Fills and jams a cluster with the last release, upgrades it, and checks all that it held."""
 
 import argparse
 import json
@@ -19,7 +19,8 @@ from rig import Cluster, Link, Reply, directory, require, running, wait_until
 OPTIONS = ("--faults", "1", "--liars", "0", "--gateways", "2")
 KEYS = 20_000
 OWNER = "client/dev.owner"
-KEEP = ("--keep", "client/dev.credential", "kept.credential", "reader.credential")
+SIGNER = "client/dev.credential"
+KEEP = ("--keep", SIGNER, "kept.credential", "reader.credential")
 
 
 def config(name: str) -> tuple[str, str]:
@@ -85,8 +86,8 @@ def exported(cluster: Cluster, name: str) -> dict[str, str]:
     return {line["key"]: line["value"] for line in lines if "key" in line}
 
 
-def restore(cluster: Cluster, name: str, *trust: str) -> None:
-    command = ["restore", "backup", "--identity", "backup.key", *trust]
+def restore(cluster: Cluster, name: str) -> None:
+    command = ["restore", "backup", "--identity", "backup.key", "--signer", SIGNER]
     cluster.run(*cluster.add_namespace(name), *command)
 
 
@@ -164,7 +165,7 @@ def main() -> None:
             print(f"updates worked {took:.1f} s after the upgrade")
             check_refused(cluster, earlier)
             tenant.check(cluster, "after the upgrade")
-            restore(cluster, "again", "--allow-unsigned")
+            restore(cluster, "again")
             require(exported(cluster, "again") == tenant.backed_up, "the backup restores wrongly")
 
             cluster.run("namespace", "rotate", *cluster.owner, *(() if args.mid_rotation else KEEP))
