@@ -9,6 +9,7 @@
 //! | [`certificate`] | The evidence that a call is saved |
 //! | [`bounds`] | The ballots that a replica keeps for a whole namespace |
 //! | [`messages`] | What a client and a replica say about one key |
+//! | [`era`] | The statements that begin eras |
 //! | [`horizon`] | Endorsements, and the certificate of a horizon |
 //! | [`ledger`] | What a replica stores about a whole namespace |
 //! | [`pass`] | What a follower and its peer say |
@@ -17,6 +18,7 @@ pub mod ballot;
 pub mod batch;
 pub mod bounds;
 pub mod certificate;
+pub mod era;
 pub mod horizon;
 pub mod ledger;
 pub mod messages;

@@ -213,7 +213,8 @@ impl Known {
         Some(Candidate { rank, is_decided: true })
     }
 
-    /// The highest candidate that is current and authentic, and passes `test`.
+    /// The highest candidate that is current and authentic, and passes `test`. An undecided one needs a
+    /// signature that counts, since an honest member may have taken it before it heard of a revocation.
     pub(super) fn highest(
         &mut self,
         cx: &mut impl Context,
@@ -223,7 +224,7 @@ impl Known {
         self.current(tally).into_iter().filter(test).find_map(|rank| {
             let of = rank.fingerprint;
             let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
-            let is_authentic = is_decided || tally.is_vouched_for(of) || self.is_signed(cx, rank);
+            let is_authentic = is_decided || self.is_signed(cx, rank);
             is_authentic.then_some(Candidate { rank, is_decided })
         })
     }

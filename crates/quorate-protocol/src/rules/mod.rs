@@ -9,6 +9,7 @@
 //! | [`quorum`] | Whether some members are enough | Malkhi and Reiter's dissemination quorums |
 //! | [`tally`] | Whether a write is decided, and whether it is current | CASPaxos |
 //! | [`lineage`] | Whether a preempted call has taken effect, and when a put is absorbed | |
+//! | [`eras`] | Whose signatures count, and when an era is complete | |
 //! | [`pass`] | What a lookup shows, how far a watermark may rise, and when a merge ends | Michael et al.'s crash vectors |
 //! | [`endorse`] | What a replica may endorse, and the horizon that results | |
 //! | [`responses`] | What the members are known to hold for one key | |
@@ -22,6 +23,7 @@
 pub(crate) mod clock;
 pub(crate) mod columns;
 pub mod endorse;
+pub mod eras;
 pub mod lineage;
 pub mod pass;
 pub(crate) mod proposer;

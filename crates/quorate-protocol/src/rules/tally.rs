@@ -113,11 +113,6 @@ impl Tally {
         self.members(move |answer| answer.holds(top) && answer.state >= least)
     }
 
-    /// Whether f+1 members hold this top, so that a writer must have signed it.
-    pub fn is_vouched_for(&self, top: Fingerprint) -> bool {
-        self.faults.include_honest(self.holders(top, State::Copied))
-    }
-
     /// Whether the members' own word shows that the candidate was chosen.
     pub fn is_decided(&self, candidate: Fingerprint) -> bool {
         self.faults.is_quorum(self.holders(candidate, State::Accepted))

@@ -1,6 +1,7 @@
 //! The register that ballots make: its formats and rules, the acceptor, and whole groups with liars.
 
 mod acceptor;
+mod eras;
 mod formats;
 mod group;
 mod histories;

@@ -2,6 +2,7 @@
 
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::{Bounds, State};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Body, Recall, Round, Shown, Tell, Verdict};
@@ -10,13 +11,14 @@ use quorate_protocol::record::{Key, Proof};
 use quorate_protocol::register::*;
 use quorate_protocol::rules::quorum::Faults;
 
-use crate::samples::{Pad, ballot, key, write};
+use crate::samples::{Pad, ballot, batch, key, write};
 
-/// It believes no signature.
+/// It believes every writer's signature or none, and no votes.
 #[derive(Default)]
 struct Doubter {
     round: Round,
     is_overridden: bool,
+    believes_writers: bool,
 }
 
 impl Mask for Doubter {
@@ -36,7 +38,7 @@ impl Context for Doubter {
     }
 
     fn is_signed(&mut self, _: &Key, _: Rank, _: &Proof) -> bool {
-        false
+        self.believes_writers
     }
 
     fn is_valid(&mut self, _: &Certificate) -> bool {
@@ -60,7 +62,8 @@ fn stored(counter: u64, is_intent: bool) -> HashedWrite {
 
 fn shown(top: &HashedWrite, state: State, has_value: bool) -> Box<Shown> {
     let body = has_value.then(|| Body::Value(top.write()));
-    Box::new(Shown { top: top.rank(), state, body, proof: None })
+    let proof = has_value.then(|| Held::Batched(batch([top.clone()]), 0).signed().proof);
+    Box::new(Shown { top: top.rank(), state, body, proof })
 }
 
 impl Rig {
@@ -191,7 +194,7 @@ fn only_a_put_that_has_seen_no_intent_goes_on_without_a_parent() {
 fn under_an_override_the_parent_is_the_highest_that_is_current() {
     for is_overridden in [false, true] {
         let (mut rig, old, new) = (Rig::new(Goal::Update), stored(5, false), stored(6, false));
-        rig.cx.is_overridden = is_overridden;
+        (rig.cx.is_overridden, rig.cx.believes_writers) = (is_overridden, true);
         let (ballot, bounds) =
             (rig.call.ballot(), Bounds { watermark: ballot(9), ..Bounds::default() });
         for (member, top) in [&old, &old, &new, &new].into_iter().enumerate() {
@@ -206,5 +209,15 @@ fn under_an_override_the_parent_is_the_highest_that_is_current() {
         }
         rig.call.act(&mut rig.cx, &mut rig.steps);
         assert_eq!(rig.offer().unwrap().write, Some(if is_overridden { new } else { old }));
+    }
+}
+
+#[test]
+fn an_undecided_write_is_a_parent_only_if_its_signature_counts() {
+    for believes_writers in [false, true] {
+        let (mut rig, new) = (Rig::new(Goal::Update), stored(6, false));
+        rig.cx.believes_writers = believes_writers;
+        rig.promise([&stored(5, false), &new, &new], true);
+        assert_eq!(rig.offer().and_then(|parent| parent.write), believes_writers.then_some(new));
     }
 }

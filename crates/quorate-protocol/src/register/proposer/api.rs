@@ -94,7 +94,7 @@ pub enum WriteStep {
     /// Take a ballot that this client has never used for the key, give it to
     /// [`Proposer::prepared`](super::Proposer::prepared), and send its prepare to all.
     Prepare {
-        /// The ballot must be above this.
+        /// The ballot must be above this. If it is of an earlier era, its counter may be a liar's.
         above: Ballot,
         /// Whether it must also pass the highest signed ceiling that a member has shown.
         passes_ceiling: bool,

@@ -1,0 +1,279 @@
+//! The statements that begin a namespace's eras.
+//!
+//! The owner signs a *charter* to revoke a credential or rotate the data key, and the operator a *recovery*
+//! to restore or salvage a group. Neither repeats what the other says, so neither can undo it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::ballot::{Ballot, Era};
+use crate::credential::Admission;
+use crate::crypto::{Cluster, PublicKey, Signed, Statement, Verified};
+use crate::map::GroupId;
+use crate::record::Namespace;
+use crate::rotation::{Decree, MAX_MEMBERS};
+
+/// The most credentials that a charter lists, with or without a share.
+pub const MAX_LISTED: usize = 1 << 14;
+
+/// The longest share.
+const MAX_SHARE: usize = 256;
+
+/// What a charter says of one credential.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Listing {
+    /// It has access. This is the current and the previous data key, encrypted to its key.
+    Member(Bytes),
+    /// The rotation that began this era did not keep it. Its signatures are void from then on.
+    LeftOut(Era),
+    /// Its signatures are void in this era and later ones, and it may never be a member again.
+    Revoked(Era),
+}
+
+/// The data keys that may be in use. Each is named by the era that it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Keyring {
+    /// It encrypts every write whose origin is in this era or a later one.
+    pub current: Era,
+    /// The one before, which members get too.
+    pub previous: Era,
+    /// Whether some key may still have to be encrypted again. No other rotation begins until then.
+    pub is_rotating: bool,
+}
+
+/// The owner's statement of who may sign and read. Each says all that the earlier ones did.
+///
+/// Copies of the owner's file agree on it by compare-and-swap before one of them signs it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Charter {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The era of the last revocation or rotation.
+    pub era: Era,
+    /// Orders the charters of one era. It follows the owner's clock, so a restore can't make it repeat.
+    pub serial: u64,
+    /// The data keys.
+    pub keyring: Keyring,
+    /// By each credential's key.
+    pub listed: BTreeMap<PublicKey, Listing>,
+    /// From this era on, only members may sign. It is absent until the first rotation.
+    pub members_only_from: Option<Era>,
+    /// Stored records below this era are void, since a rotation before 0.4.0 left them behind.
+    pub records_from: Era,
+}
+
+impl Statement for Charter {
+    const DOMAIN: &'static str = "quorate/1/charter";
+}
+
+/// Why a charter can't be changed as asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum CharterError {
+    #[error("the last rotation has not finished")]
+    Rotating,
+    #[error("the credential {0} has been revoked")]
+    Revoked(PublicKey),
+    #[error("the namespace lists too many credentials; rotate its data key to make room")]
+    TooMany,
+}
+
+impl Charter {
+    /// What holds until the owner signs one.
+    pub fn first(namespace: Namespace) -> Self {
+        Self {
+            namespace,
+            era: Era::FIRST,
+            serial: 0,
+            keyring: Keyring { current: Era::FIRST, previous: Era::FIRST, is_rotating: false },
+            listed: BTreeMap::new(),
+            members_only_from: None,
+            records_from: Era::FIRST,
+        }
+    }
+
+    /// Whether the signature of a writer with this key counts in `era`, if that era has begun.
+    pub fn allows(&self, signer: &PublicKey, era: Era) -> bool {
+        match self.listed.get(signer) {
+            Some(Listing::Member(_)) => true,
+            Some(Listing::LeftOut(void) | Listing::Revoked(void)) => era < *void,
+            None => self.members_only_from.is_none_or(|from| era < from),
+        }
+    }
+
+    /// The data keys of a member, encrypted to its key.
+    pub fn share(&self, member: &PublicKey) -> Option<&Bytes> {
+        match self.listed.get(member)? {
+            Listing::Member(share) => Some(share),
+            Listing::LeftOut(_) | Listing::Revoked(_) => None,
+        }
+    }
+
+    /// Voids the signatures of `signers` from `era`, which must be above every era that has begun.
+    ///
+    /// A revocation can't name a time instead, since a thief chooses its own ballots.
+    pub fn revoke(mut self, era: Era, signers: &[PublicKey]) -> Result<Self, CharterError> {
+        assert!(era > self.era, "a revocation begins an era");
+        self.era = era;
+        for signer in signers {
+            let void = match self.listed.get(signer) {
+                Some(Listing::Member(_)) => era,
+                Some(Listing::LeftOut(void) | Listing::Revoked(void)) => *void,
+                None => self.members_only_from.unwrap_or(era),
+            };
+            self.listed.insert(*signer, Listing::Revoked(void));
+        }
+        self.within_limits()
+    }
+
+    /// Begins `era` with a new data key, which only those in `shares` get. All others lose access.
+    pub fn rotate(
+        mut self,
+        era: Era,
+        shares: BTreeMap<PublicKey, Bytes>,
+    ) -> Result<Self, CharterError> {
+        assert!(era > self.era, "a rotation begins an era");
+        if self.keyring.is_rotating {
+            return Err(CharterError::Rotating);
+        }
+        let members = self.listed.values_mut().filter(|it| matches!(it, Listing::Member(_)));
+        members.for_each(|listing| *listing = Listing::LeftOut(era));
+        shares.into_iter().try_for_each(|(member, share)| self.admit(member, share))?;
+        self.members_only_from = self.members_only_from.or(Some(era));
+        self.keyring = Keyring { current: era, previous: self.keyring.current, is_rotating: true };
+        self.era = era;
+        self.within_limits()
+    }
+
+    /// Gives one more credential the data keys. It begins no era.
+    pub fn add_member(mut self, member: PublicKey, share: Bytes) -> Result<Self, CharterError> {
+        self.admit(member, share)?;
+        self.within_limits()
+    }
+
+    fn admit(&mut self, member: PublicKey, share: Bytes) -> Result<(), CharterError> {
+        match self.listed.insert(member, Listing::Member(share)) {
+            Some(Listing::Revoked(_)) => Err(CharterError::Revoked(member)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Ends the rotation, once its era is complete and every key has been encrypted again.
+    ///
+    /// Nothing undecided is left below that era, so it forgets whom it left out. If room is short, it
+    /// forgets earlier revocations too. Such a key stays shut out unless the owner makes it a member.
+    #[must_use]
+    pub fn finish_rotation(mut self) -> Self {
+        let complete = self.keyring.current;
+        let is_crowded = self.listed.len() > MAX_LISTED / 2;
+        self.listed.retain(|_, listing| match listing {
+            Listing::Member(_) => true,
+            Listing::LeftOut(_) => false,
+            Listing::Revoked(void) => *void > complete || !is_crowded,
+        });
+        (self.members_only_from, self.keyring.is_rotating) = (Some(complete), false);
+        self
+    }
+
+    /// A rotation has room for its members however many were revoked, since it is what makes room.
+    fn within_limits(self) -> Result<Self, CharterError> {
+        let shares = || self.listed.keys().filter_map(|key| self.share(key));
+        let most = MAX_LISTED + if self.keyring.is_rotating { MAX_MEMBERS } else { 0 };
+        let fits = self.listed.len() <= most
+            && shares().count() <= MAX_MEMBERS
+            && shares().all(|share| share.len() <= MAX_SHARE);
+        fits.then_some(self).ok_or(CharterError::TooMany)
+    }
+}
+
+/// What a rotation that release 0.2.0 or 0.3.0 signed stands for. Its generations are eras.
+impl From<&Decree> for Charter {
+    fn from(decree: &Decree) -> Self {
+        let (current, previous) = (Era(decree.generation), Era(decree.previous()));
+        let listed = decree.credentials().map(|member| {
+            let is_kept = member.generation >= decree.generation;
+            let void = Listing::LeftOut(Era(member.generation.saturating_add(1)));
+            (member.key, if is_kept { Listing::Member(member.share.clone()) } else { void })
+        });
+        let oldest = Era(decree.generations().oldest());
+        Self {
+            namespace: decree.namespace,
+            era: current,
+            // Any charter of the same era is later, since its serial is a time in microseconds.
+            serial: u64::from(decree.complete) << u32::BITS | u64::from(decree.serial),
+            keyring: Keyring { current, previous, is_rotating: !decree.complete },
+            listed: listed.collect(),
+            members_only_from: Some(if oldest > Era::FIRST { oldest } else { current }),
+            records_from: oldest,
+        }
+    }
+}
+
+/// What the operator did to a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Remedy {
+    /// All of its disks were replaced by copies.
+    Restore {
+        /// The lowest watermark on any of the copies.
+        floor: Ballot,
+    },
+    /// Its members merged from too few intact disks.
+    Salvage,
+}
+
+/// The operator's statement that a group may have lost writes from before this era.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The era that it begins, in every group.
+    pub era: Era,
+    /// The group.
+    pub group: GroupId,
+    /// What was done.
+    pub remedy: Remedy,
+}
+
+impl Statement for Recovery {
+    const DOMAIN: &'static str = "quorate/1/recovery";
+}
+
+/// Something that begins an era or amends one, with all that is needed to check it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EraCertificate {
+    /// With the admission that names the owner who signed it.
+    Charter(Box<(Signed<Admission>, Signed<Charter>)>),
+    /// Signed by the operator.
+    Recovery(Box<Signed<Recovery>>),
+    /// A rotation that an earlier release stored.
+    Decree(Decree),
+}
+
+impl EraCertificate {
+    /// Its namespace.
+    pub fn namespace(&self) -> Namespace {
+        match self {
+            Self::Charter(signed) => signed.1.body.namespace,
+            Self::Recovery(signed) => signed.body.namespace,
+            Self::Decree(decree) => decree.namespace,
+        }
+    }
+
+    /// Checks its limits, and the chain from the operator.
+    pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
+        let is_valid = match &self {
+            Self::Charter(signed) => {
+                let (admission, charter) = &**signed;
+                admission.body.namespace == charter.body.namespace
+                    && charter.body.clone().within_limits().is_ok()
+                    && admission.is_by(cluster, &cluster.operator)
+                    && charter.is_by(cluster, &admission.body.owner)
+            }
+            Self::Recovery(signed) => signed.is_by(cluster, &cluster.operator),
+            Self::Decree(decree) => decree.is_valid(cluster),
+        };
+        is_valid.then_some(Verified(self))
+    }
+}

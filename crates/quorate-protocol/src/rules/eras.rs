@@ -1,0 +1,137 @@
+//! What a namespace's era certificates allow, and when an era is complete.
+//!
+//! A signature is judged only to tell whether an undecided write is authentic. A decided one needs none,
+//! since an honest member vouches for it. So members that know different certificates can delay each
+//! other, but never pass over a chosen write.
+
+use std::collections::BTreeMap;
+
+use super::quorum::Faults;
+use crate::crypto::{PublicKey, Verified};
+use crate::formats::ballot::{Ballot, Era, Form};
+use crate::formats::bounds::Bounds;
+use crate::formats::era::{Charter, EraCertificate, Recovery, Remedy};
+use crate::map::GroupId;
+use crate::record::Namespace;
+use crate::time::{Micros, SECOND};
+
+/// The latest certificates that are known of one namespace. The order in which they come does not matter.
+#[derive(Clone, Debug)]
+pub struct Eras {
+    charter: Charter,
+    signed_charter: Option<EraCertificate>,
+    /// By group, and by whether it is a restore.
+    recoveries: BTreeMap<(GroupId, bool), (Recovery, EraCertificate)>,
+}
+
+impl Eras {
+    /// Those of a namespace for which nothing has been signed.
+    pub fn new(namespace: Namespace) -> Self {
+        Self {
+            charter: Charter::first(namespace),
+            signed_charter: None,
+            recoveries: BTreeMap::new(),
+        }
+    }
+
+    /// Takes in a certificate of its namespace. Returns whether that is news.
+    pub fn learn(&mut self, certificate: Verified<EraCertificate>) -> bool {
+        assert_eq!(certificate.namespace(), self.charter.namespace);
+        let charter = match &*certificate {
+            EraCertificate::Charter(signed) => signed.1.body.clone(),
+            EraCertificate::Decree(decree) => decree.into(),
+            EraCertificate::Recovery(signed) => {
+                return self.learn_recovery(signed.body, certificate.into_inner());
+            }
+        };
+        let is_news = (charter.era, charter.serial) > (self.charter.era, self.charter.serial);
+        if is_news {
+            (self.charter, self.signed_charter) = (charter, Some(certificate.into_inner()));
+        }
+        is_news
+    }
+
+    fn learn_recovery(&mut self, recovery: Recovery, certificate: EraCertificate) -> bool {
+        let topic = (recovery.group, recovery.remedy != Remedy::Salvage);
+        let is_news = self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
+        if is_news {
+            self.recoveries.insert(topic, (recovery, certificate));
+        }
+        is_news
+    }
+
+    /// Everything that it has learned, the charter first. A session must carry all of it before any
+    /// ballot of the latest era, or its other end would take a revoked writer's writes in that era.
+    pub fn certificates(&self) -> impl Iterator<Item = &EraCertificate> {
+        self.signed_charter
+            .iter()
+            .chain(self.recoveries.values().map(|(_, certificate)| certificate))
+    }
+
+    /// The owner's latest charter.
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The latest era. Writers take their ballots from it, and replicas raise their minimum to it.
+    pub fn latest(&self) -> Era {
+        self.charter.era.max(self.last_recovery().unwrap_or_default())
+    }
+
+    /// The era of the last restore or salvage of any group. Votes and receipts of transactions from
+    /// before it may have been erased.
+    pub fn last_recovery(&self) -> Option<Era> {
+        self.recoveries.values().map(|(recovery, _)| recovery.era).max()
+    }
+
+    /// The era and the floor of this group's last restore.
+    pub fn last_restore(&self, group: GroupId) -> Option<(Era, Ballot)> {
+        match self.recoveries.get(&(group, true))?.0 {
+            Recovery { era, remedy: Remedy::Restore { floor }, .. } => Some((era, floor)),
+            Recovery { remedy: Remedy::Salvage, .. } => None,
+        }
+    }
+
+    /// Whether the signature of a writer with this key counts at `ballot`. Nobody's does in an era that
+    /// has not begun, or a thief could outrank that era in advance.
+    pub fn may_sign(&self, signer: &PublicKey, ballot: Ballot) -> bool {
+        let is_void = ballot.form == Form::Record && ballot.era < self.charter.records_from;
+        ballot.era <= self.latest() && !is_void && self.charter.allows(signer, ballot.era)
+    }
+
+    /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.
+    pub fn believes_votes(&self, ballot: Ballot) -> bool {
+        self.last_recovery().is_none_or(|era| era <= ballot.era)
+    }
+
+    /// Names the data key of a write with this origin, unless that is older than the keyring.
+    pub fn data_key(&self, origin: Ballot) -> Option<Era> {
+        let keyring = self.charter.keyring;
+        match origin.form {
+            Form::Record => Some(origin.era),
+            Form::Write => {
+                [keyring.current, keyring.previous].into_iter().find(|key| *key <= origin.era)
+            }
+        }
+    }
+
+    /// The number of a new era. `clock` is a time that an honest replica has reached, so that a restore
+    /// which erases an era does not make its number repeat.
+    pub fn next(&self, clock: Micros) -> Option<Era> {
+        let dated = u32::try_from(clock / SECOND).ok()?;
+        Some(Era(self.latest().0.checked_add(1)?.max(dated)))
+    }
+}
+
+/// Whether `era` is complete in a group, so that no write from before it can be planted any more. It takes
+/// each member's bounds, with the latest charter's era that the member had shown by then.
+///
+/// Those members must be in the era of that charter. If a recovery has begun a later one meanwhile, some may have
+/// taken a revoked writer's writes there, and the owner must begin yet another.
+pub fn is_complete(faults: Faults, era: Era, members: &[(usize, Era, Bounds)]) -> bool {
+    let first = Ballot::first_of(era);
+    let has_entered = |(_, charter, bounds): &&(usize, Era, Bounds)| {
+        bounds.watermark.min(bounds.horizon.ballot) >= first && bounds.ceiling.era == *charter
+    };
+    faults.is_quorum(members.iter().filter(has_entered).map(|(member, ..)| *member))
+}
