@@ -5,6 +5,7 @@
 
 mod barriers;
 mod mends;
+mod merges;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use quorate_client::Provenance;
 use tokio::time::Instant;
 
 use self::mends::Rider;
+use self::merges::Merges;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::{Batch, Item};
@@ -70,6 +72,7 @@ pub(crate) struct Lanes<S: Store> {
     joins: BTreeMap<StepId, Join>,
     /// Those of them that may use any key.
     barriers: BTreeSet<StepId>,
+    merges: Merges,
     alarm: Alarm,
 }
 
@@ -108,6 +111,7 @@ impl<S: Store> Lanes<S> {
             no_room_before,
             joins,
             barriers: BTreeSet::new(),
+            merges: Merges::default(),
             alarm,
         }
     }
@@ -211,6 +215,7 @@ impl<S: Store> Lanes<S> {
             let run = self.steps.take_run(id, |_| true);
             self.window.ended(method, run.as_ref().map(|run| now - run.began));
             match (run, found) {
+                (Some(run), found) if self.merges.has(id) => self.end_merged(id, run, found, now),
                 (Some(run), Ok(Done::Value(value, provenance))) => {
                     self.succeed(id, run, (value, provenance), account)
                 }
@@ -305,6 +310,7 @@ impl<S: Store> Lanes<S> {
 
     fn end_call(&mut self, first: StepId, mut outcome: Outcome) {
         self.barriers.remove(&first);
+        self.merges.note(&outcome);
         let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
         let is_unknown = outcome.as_mut().is_err_and(|failure| {
             failure.outcome_unknown &= may_write;
@@ -367,6 +373,7 @@ impl<S: Store> Lanes<S> {
         oldest_end: StepId,
         (began, hurried): (Instant, Instant),
     ) -> Instant {
+        let merged = (self.steps[id].method() == Method::Call).then(|| self.merge(id, hurried));
         let first = &self.steps[id];
         let (method, reading) = (first.method(), first.reading.as_deref().copied());
         let (mut last, mut size, mut writes) = (id, first.action.size(), !method.is_repeatable());
@@ -415,10 +422,14 @@ impl<S: Store> Lanes<S> {
             Method::Update => Operation::Update(make_batch()),
             Method::Call => {
                 let kept = &mut self.joins.get_mut(&id).expect("it has a call").call;
-                let mut call = kept.take().expect("a call runs once at a time");
+                let (mut call, received) = merged.flatten().unwrap_or_else(|| {
+                    (kept.take().expect("a call runs once at a time"), first.received)
+                });
                 if let Call::Transact(transaction) = &mut call {
-                    *kept = is_patient.then(|| Call::Transact(transaction.clone()));
-                    transaction.order = Some((judge(), first.received));
+                    if is_patient {
+                        kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
+                    }
+                    transaction.order = Some((judge(), received));
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 }
                 Operation::Call(call, account.reservation())

@@ -242,7 +242,7 @@ impl Session {
             Handler::Script(form) => {
                 check_keys(split_keys(arguments).unwrap_or_default().0)?;
                 match self.scripts.parse(*form, arguments) {
-                    Ok(eval) => self.transaction.add_script(eval),
+                    Ok(eval) => self.transaction.add_script(eval.into()),
                     Err(reply) => self.transaction.add_reply(reply),
                 }
             }

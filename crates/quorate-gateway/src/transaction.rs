@@ -31,6 +31,8 @@ pub(crate) struct Transaction {
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
     is_bare: bool,
+    /// Whether its commands were sent one by one.
+    is_merged: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
     /// error or lost connection for a transaction that did not run.
     pub(crate) must_resolve: bool,
@@ -71,8 +73,25 @@ impl Transaction {
     pub(crate) fn of_script(eval: Eval) -> Result<Self, Reply> {
         let must_resolve = eval.has_fallback();
         let mut transaction = Self { is_bare: true, must_resolve, ..Self::default() };
-        transaction.add_script(eval);
+        transaction.add_script(eval.into());
         transaction.check_size().map(|()| transaction)
+    }
+
+    /// One that is to [absorb](Self::absorb) scripts, and give their replies in an array.
+    pub(crate) fn of_scripts() -> Self {
+        Self { is_merged: true, ..Self::default() }
+    }
+
+    /// Adds the command of `other`, if that is one script and there is room. Returns whether it did.
+    pub(crate) fn absorb(&mut self, other: &Self) -> bool {
+        let [Command::Script(eval)] = &other.commands[..] else { return false };
+        let fits = self.keys.len() + other.keys.len() <= MAX_TRANSACTION_KEYS
+            && self.bytes + other.bytes <= MAX_BYTES;
+        let is_absorbed = fits && other.is_bare && !other.must_resolve;
+        if is_absorbed {
+            self.add_script(eval.clone());
+        }
+        is_absorbed
     }
 
     pub(crate) fn scripts(&self) -> impl Iterator<Item = &Eval> {
@@ -88,7 +107,7 @@ impl Transaction {
 
     /// How many commands were queued, if it is an `EXEC`.
     pub(crate) fn queued(&self) -> Option<usize> {
-        (!self.is_bare).then_some(self.commands.len())
+        (!self.is_bare && !self.is_merged).then_some(self.commands.len())
     }
 
     pub(crate) fn check_size(&self) -> Result<(), Reply> {
@@ -124,14 +143,14 @@ impl Transaction {
         self.push(Command::Data(places, effect), bytes);
     }
 
-    pub(crate) fn add_script(&mut self, eval: Eval) {
+    pub(crate) fn add_script(&mut self, eval: Arc<Eval>) {
         for name in eval.keys() {
             let place = self.place(name, eval.is_likely_to_write());
             self.keys[place].may_write |= eval.may_write();
             self.keys[place].may_replace |= eval.may_write();
         }
         let bytes = eval.size();
-        self.push(Command::Script(eval.into()), bytes);
+        self.push(Command::Script(eval), bytes);
     }
 
     fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {

@@ -18,7 +18,9 @@ use tokio::runtime::Handle;
 use super::run::{Ran, Scope};
 use crate::reading::Reading;
 
+/// For each script of a run, up to so many.
 const QUICK_CPU: Duration = Duration::from_micros(500);
+const QUICK_SCRIPTS: usize = 8;
 const QUICK_MEMORY: usize = 1 << 20;
 const QUICK_SEARCH: u64 = 1 << 20;
 const MAX_CPU: Duration = Duration::from_secs(5);
@@ -59,8 +61,12 @@ impl Runner {
         }
         let (scope, deadline) = (self.scope.clone(), self.deadline);
         if !scope.transaction.scripts().any(|eval| eval.habits.is_slow.get()) {
-            let limits =
-                Limits { deadline, cpu: QUICK_CPU, memory: QUICK_MEMORY, search: QUICK_SEARCH };
+            let limits = Limits {
+                deadline,
+                cpu: quick_cpu(&scope),
+                memory: QUICK_MEMORY,
+                search: QUICK_SEARCH,
+            };
             match scope.run(values, self.clock.now(), limits) {
                 Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
                 ran => return Some(ran),
@@ -104,6 +110,10 @@ impl Clock {
     }
 }
 
+fn quick_cpu(scope: &Scope) -> Duration {
+    QUICK_CPU * scope.transaction.scripts().take(QUICK_SCRIPTS).count() as u32
+}
+
 async fn on_worker(
     scope: Arc<Scope>,
     values: Vec<Option<Value>>,
@@ -116,9 +126,32 @@ async fn on_worker(
         let (_permit, began) = (permit, Instant::now());
         let limits = Limits { deadline, cpu: MAX_CPU, memory: MAX_MEMORY, search: MAX_SEARCH };
         let ran = scope.run(&values, clock.now(), limits);
-        let is_slow = began.elapsed() > QUICK_CPU;
+        let is_slow = began.elapsed() > quick_cpu(&scope);
         scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
         ran
     });
     run.await.unwrap_or_else(|_| Ran::Refused("the script's interpreter failed".into()))
+}
+
+#[tokio::test]
+async fn a_slow_script_does_not_run_on_its_callers_thread() {
+    use crate::resp::Reply;
+    use crate::transaction::Transaction;
+
+    let (scripts, hour) = (super::Scripts::default(), Duration::from_secs(3600));
+    for (source, is_quick) in [
+        ("return 1", true),
+        ("for i = 1, 1e6 do end return 1", false),
+        ("return #string.rep('x', 2e6) / 2e6", false),
+        ("return string.find(string.rep('x', 2e3), string.rep('x', 1e3), 1, true)", false),
+    ] {
+        let form = super::Form { by_digest: false, is_read_only: false };
+        let eval = scripts.parse(form, &[source.into(), "0".into()]).unwrap();
+        let transaction = Transaction::of_script(eval).unwrap().into();
+        let scope = Scope { transaction, keys: Vec::new(), declared: 0 };
+        let mut runner = Runner::new(scope.into(), Clock::Unread, Instant::now() + hour);
+        assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
+        let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;
+        assert!(matches!(ran, Ran::Done(Reply::Integer(1), _)), "{source}");
+    }
 }

@@ -198,3 +198,44 @@ fn a_script_that_only_reads_disturbs_no_watch() {
     }
     assert_eq!(versions(), before);
 }
+
+#[test]
+fn a_pipelines_scripts_on_one_key_share_their_writes_and_not_their_failures() {
+    let (cluster, address) = patient();
+    let mut connection = connect(address).unwrap();
+    let source = "local n = redis.call('INCR', KEYS[1]) for i = 2, #KEYS do redis.call('INCR', KEYS[i]) end \
+                  if ARGV[1] == '1' then loadstring() end return n";
+    eval(source, &["first"]).exec(&mut connection).unwrap();
+    for (hot, width) in [("alone", 1), ("merchant", 2)] {
+        let mut all = pipe();
+        for number in 0..400 {
+            let keys = [hot, &format!("payer{}", number % 7)];
+            all.add_command(eval(source, &keys[..width])).arg(u8::from(number == 200));
+        }
+        let mut replies: Vec<Value> = all.ignore_errors().query(&mut connection).unwrap();
+        assert!(matches!(replies.remove(200), Value::ServerError(it) if it.code() == "NOTAPPLIED"));
+        assert_eq!(replies, Vec::from_iter((1..400).map(Value::Int)));
+        let certificate = cluster.client().put(hot, "").wait().unwrap();
+        let writes = certificate.stamp.version.step;
+        assert!(writes < 200, "{hot} was written {writes} times");
+    }
+}
+
+#[test]
+fn a_settle_through_another_gateway_ends_a_script_that_is_running() {
+    let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(2));
+    let [mut open, mut other] =
+        [0, 1].map(|index| connect(cluster.manifest().gateways[index].address).unwrap());
+    let slow = "local began = os.clock() while os.clock() < began + 0.6 do end \
+                for _, key in ipairs(KEYS) do redis.call('INCR', key) end";
+    for keys in [&["a"][..], &["b", "c"]] {
+        cluster.eventually("the settle overtakes the script", |_| {
+            let both = pipe().ping().add_command(eval(slow, keys)).get_packed_pipeline();
+            open.send_packed_command(&both).unwrap();
+            open.recv_response().unwrap();
+            thread::sleep(Duration::from_millis(200));
+            _ = cmd("SETTLE").arg(keys[0]).exec(&mut other);
+            format!("{:?}", open.recv_response()).contains("another connection has settled")
+        });
+    }
+}

@@ -1,0 +1,94 @@
+//! Runs a connection's scripts that wait for each other as one update or transaction.
+//!
+//! Node's libraries send all their callers' commands on one connection, so a hot key's scripts would
+//! otherwise take turns. They have all been sent and none has been answered, so they may take effect at
+//! one instant. If that is not applied, they start again in smaller groups, so that each fails only by itself.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use tokio::time::Instant;
+
+use super::Lanes;
+use crate::call::Call;
+use crate::order::Received;
+use crate::resp::Reply;
+use crate::steps::{Outcome, Run, State, StepId};
+use crate::store::{Done, Found, Store};
+use crate::transaction::Transaction;
+
+const MOST_MERGED: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Merges {
+    /// The first steps of the calls that ride on each running one. All keep their calls.
+    riders: HashMap<StepId, Vec<StepId>>,
+    /// How often [`MOST_MERGED`] is halved, for the groups that have failed of late.
+    halvings: u32,
+}
+
+impl Merges {
+    pub(super) fn has(&self, first: StepId) -> bool {
+        self.riders.contains_key(&first)
+    }
+
+    /// Notes how a call has ended.
+    pub(super) fn note(&mut self, outcome: &Outcome) {
+        self.halvings = self.halvings.saturating_sub(outcome.is_ok().into());
+    }
+}
+
+impl<S: Store> Lanes<S> {
+    /// The script that starts at `first` together with those that wait only for it and each other, and
+    /// when they were received. It is `None` if there are no others.
+    pub(super) fn merge(&mut self, first: StepId, hurried: Instant) -> Option<(Call, Received)> {
+        let (mut merged, mut members) = (Transaction::of_scripts(), Vec::new());
+        // For each call, how many of its steps are next behind those of the members.
+        let mut behind = BTreeMap::from([(first, 0)]);
+        while let Some((id, count)) = behind.pop_first()
+            && members.len() < MOST_MERGED >> self.merges.halvings
+        {
+            let join = &self.joins[&id];
+            let Some(Call::Transact(transaction)) = &join.call else { continue };
+            let idle = |id| self.idle.partition_point(|idle| *idle < id);
+            let is_next = count + idle(join.end) - idle(id) >= join.missing;
+            let has_time = self.limit(id) >= self.limit(first)
+                && (id..join.end).all(|step| self.obstacle(step, hurried).is_none());
+            if !is_next || !has_time || self.barriers.contains(&id) || !merged.absorb(transaction) {
+                continue;
+            }
+            members.push(id);
+            for next in (id..join.end).filter_map(|step| self.steps[step].next) {
+                if let Some((&call, join)) = self.joins.range(..=next).next_back()
+                    && next < join.end
+                {
+                    *behind.entry(call).or_default() += 1;
+                }
+            }
+        }
+        let [_, .., last] = members[..] else { return None };
+        let received = Received { at: self.steps[last].received.at, ..self.steps[first].received };
+        self.merges.riders.insert(first, members.split_off(1));
+        Some((Call::Transact(merged.into()), received))
+    }
+
+    /// Ends the calls of a merged operation, or has them start again.
+    pub(super) fn end_merged(&mut self, first: StepId, run: Run, found: Found, now: Instant) {
+        let riders = self.merges.riders.remove(&first).expect("it is merged");
+        match found {
+            Ok(Done::Reply(Reply::Array(replies))) => {
+                let calls = std::iter::once(first).chain(riders);
+                calls.zip(replies).for_each(|(id, reply)| self.end_call(id, Ok(reply)));
+            }
+            Err(failure) if failure.outcome_unknown => {
+                self.fail(first, run, failure.clone(), now);
+                riders.into_iter().for_each(|id| self.end_call(id, Err(failure.clone())));
+            }
+            _ => {
+                self.merges.halvings = MOST_MERGED.ilog2() - riders.len().ilog2();
+                return self.resume(Some(first));
+            }
+        }
+        self.idle.retain(|id| !matches!(self.steps[*id].state, State::Ended(_)));
+    }
+}
