@@ -55,7 +55,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md). The test is [known_issue_a_liar_plants_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
 | K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md). [a_replayed_ceiling_is_a_floor_while_a_server_may_run_an_older_release](../crates/quorate-protocol/tests/hostile/rotations/old_ceilings.rs) shows it |
-| B14 | django-redis's `incr` and Laravel's rate limiter need scripts, and raise an error | [frameworks-hide-a-refusal](bug-frameworks-hide-a-refusal.md), [the cases of `Scripts`](../tests/redis-clients/frameworks.py) |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |

@@ -240,9 +240,12 @@ impl Session {
                 self.transaction.add_reply(reply);
             }
             Handler::Script(form) => {
-                check_keys(split_keys(arguments).unwrap_or_default().0)?;
+                let keys = split_keys(arguments).map(|(keys, _)| keys);
+                keys.iter().try_for_each(|keys| check_keys(*keys))?;
                 match self.scripts.parse(*form, arguments) {
                     Ok(eval) => self.transaction.add_script(eval.into()),
+                    // Redis might have compiled it.
+                    Err(reply) if keys.is_ok() && !form.by_digest => return Err(reply),
                     Err(reply) => self.transaction.add_reply(reply),
                 }
             }

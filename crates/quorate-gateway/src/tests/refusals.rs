@@ -45,6 +45,14 @@ async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_fro
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_script_that_is_too_long_aborts_its_transaction() {
+    let mut peer = Gateway::new().connect();
+    peer.ask("MULTI|SET k 1").await;
+    peer.send(request(&["EVAL", &" ".repeat(300_000), "0"])).await;
+    assert!(peer.ask("EXEC").await.contains("-EXECABORT"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_refused_watch_aborts_the_next_transaction() {
     let long = "k".repeat(2 << 20);
     let many = |name| request(&[&[name][..], &["k"; 20_000]].concat());
