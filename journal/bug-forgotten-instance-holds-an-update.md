@@ -23,7 +23,7 @@ Keeping superseded proposals on disk would spare a restart from forgetting. It w
 
 ## Test
 
-`known_issue_an_overtaken_update_and_those_behind_it_wait_for_its_deadline` shows the wait. The schedule checks how far the wait reaches. Another client's update of the key, and the waiting client's get of it and update of another key, all succeed meanwhile. The update ends as unknown at its deadline, and the one behind
+A put is [an update now](no-blind-puts.md), so the instance has a successor that replicas can name. `an_overtaken_update_and_those_behind_it_do_not_wait_for_its_deadline` shows that. Only a put of an earlier release that surfaces late still causes the wait. The schedule checks how far the wait reaches. Another client's update of the key, and the waiting client's get of it and update of another key, all succeed meanwhile. The update ends as unknown at its deadline, and the one behind
 it then succeeds.
 
 ## Cost

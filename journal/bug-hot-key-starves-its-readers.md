@@ -23,11 +23,11 @@ A key must now have expired before that read, or be alive after it. `a_transacti
 - **Dropping only the members whose read is stale.** Later members have already seen their writes.
 - **Listing the version from before the locks.** Gets would wait less, but a backup could include a transaction without the put that it read.
 
-## What stays a limit
+## What stayed a limit until puts became updates
 
-A transaction still times out if it writes a key that is put all the time, or reads two such keys. A put is saved without looking at the key, and replicas keep no old versions.
+A transaction still timed out if it writes a key that is put all the time, or reads two such keys. A put is saved without looking at the key, and replicas keep no old versions.
 So nothing can keep it from landing between a transaction's read and write, and no instant can be shown at which two such keys had given values. Making puts wait would make them updates, which the gateway's `SET` already is.
-`known_issue_puts_starve_a_transaction_that_writes_their_key` shows it.
+[That was then done](no-blind-puts.md), and `puts_do_not_starve_a_transaction_that_writes_their_key` shows it.
 
 ## Tests
 

@@ -13,6 +13,10 @@ The table of puts in doubt belonged to one client, and a long load uses up to fi
 
 ## The fix
 
+[Puts are updates now](no-blind-puts.md), and the table is gone. The tests are in crates/quorate-lab/tests/cluster/unknown_writes.rs and crates/quorate-client/tests/library/unknown.rs.
+
+## The first fix, in 0.3.0
+
 All of a process's clients of one namespace list their puts in doubt in one table. A client adopts a listed put before it writes that key, with the rotation that
 the put's client knew, and the old rules then apply. A client that ends leaves its puts to the others. While the table is empty, this costs an operation one atomic load.
 
@@ -20,9 +24,7 @@ Giving every put to every client at once was rejected. Each would have sent all 
 At first an adopter sent the put again at once. On a link that reset at each large record, that kept failing the very write for which it had adopted the put, so it now waits 5 s.
 Choosing the loader's client by key would have mended only the loader, and not against its caller's client.
 
-The two tests of a client in crates/quorate-lab/tests/cluster/unknown_writes.rs show it, against real replicas.
-
-## What can't be fixed
+## What blind puts could not fix
 
 A library client that was cut off still sends its unknown put when it returns, over what other processes' updates saved meanwhile. These ways to stop it were weighed.
 

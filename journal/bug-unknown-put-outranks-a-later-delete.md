@@ -1,6 +1,6 @@
 # An unknown put outranked a later delete, with both clocks right
 
-An independent tester of the library, a model, found it. It is open, since a put of two rounds can't be made to keep that promise.
+An independent tester of the library, a model, found it. A put of two rounds can't be made to keep that promise, so [puts became updates](no-blind-puts.md).
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Let the fast machine's put X have reached one replica only.
 3. B's probe hears the three replicas that never saw X. Nothing that B sees depends on X, whose counter can be any number.
 
 So for any rule there is an X that puts A above B. Only a replica that refuses A's record can help, and a reader that is shown that record by a liar must then be able to discard it. That takes ballots,
-and makes the put an update. The brief's write has two rounds, so the library keeps both kinds. Updates, and so every write through a gateway, don't have this fault.
+and makes the put an update. Updates, and so every write through a gateway, don't have this fault.
 
 ## What would mend the case that was shown
 
@@ -34,4 +34,4 @@ There both saw the same counter, so a clock could break the tie. Each way does m
 
 ## Tests and cost
 
-[The tester's script](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) is expected to fail. The manual had blamed only the unknown put's own clock, and now gives the true condition. Nothing else changed.
+The schedule `put-after-anothers-unknown-put` has the tester's scenario. [The decision](no-blind-puts.md#cost) gives the cost.
