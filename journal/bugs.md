@@ -7,8 +7,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Mixed puts | A put or delete of unknown outcome from the library or the command line can replace later updates by other processes, which include a gateway's `SET` and `ERASE`. | [cut_off_library_client_wipes_out_confirmed_updates](../tests/known-issues/gaps/cut_off_library_client_wipes_out_confirmed_updates.py), [library_put_replaces_a_later_set](../tests/known-issues/known/library_put_replaces_a_later_set.py) | [unknown-put-known-to-one-client](bug-unknown-put-known-to-one-client.md), [unknown-set-outlives-settle](bug-unknown-set-outlives-settle.md) |
-| B10 | Such a put can also undo a later delete, if a clock that was ahead once wrote the key. | [unknown_put_outranks_a_later_delete_with_right_clocks](../tests/known-issues/library/unknown_put_outranks_a_later_delete_with_right_clocks.py) | [unknown-put-outranks-a-later-delete](bug-unknown-put-outranks-a-later-delete.md) |
+| Old puts | A put or delete that a client of 0.3.0 or earlier never finished can replace later writes of its key, if a liar has kept it. That ends once the namespace's data key is rotated. | [known_issue_a_put_that_a_liar_kept_from_before_the_upgrade_replaces_later_writes](../crates/quorate-protocol/tests/hostile/stray_puts.rs) | [no-blind-puts](no-blind-puts.md#puts-from-before-the-upgrade) |
 | K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
 
 ## Wrong answers and access
@@ -23,6 +22,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
+| Large writes | A write can fetch three copies of the large value that it replaces. | [known_issue_a_prepare_that_leaves_its_lookup_fetches_a_large_value_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
@@ -34,6 +34,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
+- In one of the simulator's seeds, [an orphan in a slot that its replica was gaining](no-blind-puts.md#the-simulator) was never replaced.
 - K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bug-rotation-outlasts-the-check.md).
 
 ## Limits that stay
@@ -63,14 +64,12 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 |  | If disks of a generation that a rotation skipped are restored while that rotation is unfinished, merges pass over their records until it is complete | [second-restore-loses-a-skipped-generation](bug-second-restore-loses-a-skipped-generation.md). It has no test |
 | K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
-| K31 | If a put overtakes an update, one honest "forgotten" and f silent members hold that update until its deadline, and that client's other updates of the key behind it. [A test](../crates/quorate-lab/src/sim/directed/turns.rs) shows it | [forgotten-instance-holds-an-update](bug-forgotten-instance-holds-an-update.md) |
-| Hot puts | A transaction times out if it writes a key that is put all the time, or reads two such keys | [hot-key-starves-its-readers](bug-hot-key-starves-its-readers.md), [test](../crates/quorate-protocol/tests/transactions/hot_reads.rs) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
 | B5 | A backup fails if writes outrun its reads, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md). The test is [known_issue_nothing_mends_the_status_record_of_a_lock](../crates/quorate-protocol/tests/transactions/limits.rs) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
-| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open updates | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/by-hand/large_updates_jam_small_full_disks.py), which depends on timing |
+| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open writes. So may disks of 32 MiB with values of 100 KB | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/by-hand/large_updates_jam_small_full_disks.py), which depends on timing |
 | D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_records_of_the_proposals_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
 | K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The tests are [known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk](../crates/quorate-protocol/tests/hostile/space.rs) and [known_issue_a_spent_overdraft_refuses_the_write_back_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
@@ -81,7 +80,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - Clocks near the year 2106 could use up the generations.
 - A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
-- A put that erases a validated lock during a snapshot. Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
+- Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - Wholly full disks once ignored a peer's copy of a revocation for 33 s.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
