@@ -104,13 +104,15 @@ class Reply(NamedTuple):
 
 
 def comparable(name: bytes, reply: Reply) -> Reply:
-    """The reply without what Redis leaves to chance."""
+    """The reply without what Redis leaves to chance, or to its encodings."""
     head, items = reply
     if name in families.RANDOM:
         kind = head[:1] if head[:1] in b"$," and head != b"$-1\r\n" else head
         return Reply(kind, [comparable(name, item) for item in items])
     if name in families.UNORDERED and name.endswith(b"SCAN") and items:
         return Reply(head, [items[0], Reply(items[1].head, sorted(items[1].items))])
+    if name == b"MEMORY" and head.startswith(b":"):
+        return Reply(b":", [])
     if name == b"HGETALL":
         pairs = zip(items[::2], items[1::2], strict=True)
         return Reply(head, sorted(Reply(b"", list(pair)) for pair in pairs))

@@ -105,6 +105,9 @@ SETBIT $t $i 0|1
 GETBIT $t $i
 BITCOUNT $t {$i $i} {BYTE|BIT}
 BITPOS $t 0|1 {$i} {$i} {BYTE|BIT}
+BITOP AND|OR|XOR|NOT $t $t {$t}
+LCS $t $t {LEN} {IDX} {MINMATCHLEN $n} {WITHMATCHLEN}
+MEMORY USAGE $any {SAMPLES $i}
 MSETEX 2 $t $v $t $v {NX|XX} {KEEPTTL}
 MSETEX 1 $t $v EXAT|PXAT 1|4000000001500
 MGET|EXISTS|TOUCH $any $any {$any}
@@ -112,7 +115,8 @@ MGET|EXISTS|TOUCH $any $any {$any}
 TYPE|PEXPIRETIME|PERSIST $any
 PEXPIREAT $any 4000000001500
 RENAME|RENAMENX $any $any
-COPY $any $any {DB 0} {REPLACE}
+COPY $any $any {REPLACE}
+COPY $any $any DB 0 {REPLACE}
 """.strip().splitlines()
 FORMS += [form for form in FORMS if form.startswith(b"+")] * 3
 
@@ -122,13 +126,16 @@ RANDOM = b"HRANDFIELD SRANDMEMBER SPOP ZRANDMEMBER".split()
 
 
 def commands(chance: random.Random) -> list[list[bytes]]:
-    """One command, which may have a mistake, and what must follow it."""
+    """One command, which may have a mistake, and what must go with it."""
     form = chance.choice(FORMS).removeprefix(b"+")
     chosen = re.sub(rb" \{(.*?)\}", lambda part: chance.choice([b"", b" " + part[1]]), form)
     words = [chance.choice(word.split(b"|")) for word in chosen.split()]
     words = [chance.choice(WORDS.get(word, [word])) for word in words]
-    # Ranges of names are defined only among equal scores.
-    if chance.random() < 0.15 and not form.startswith(b"ZADD lex"):
+    # Ranges of names are defined only among equal scores, and Valkey has more databases.
+    if chance.random() < 0.15 and not form.startswith(b"ZADD lex") and b"DB" not in form:
         place, junk = chance.randint(2, len(words)), chance.choice(JUNK)
         words[place : place + chance.randrange(2)] = [junk] * chance.randrange(2)
+    if words[0] == b"MEMORY" and len(words) > 2:
+        # Valkey counts a key that has expired until some other command looks at it.
+        return [[b"EXISTS", words[2]], words]
     return [words, [b"DEL", words[1]]] if words[0] == b"SPOP" else [words]

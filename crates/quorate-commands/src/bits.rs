@@ -5,20 +5,23 @@ use std::ops::Range;
 use bytes::Bytes;
 use quorate_protocol::record::MAX_VALUE;
 
-use crate::command::{Outcome, Spec, WRITE};
+use crate::command::{Cells, Outcome, STORE, Spec, WRITE};
 use crate::members::is_last;
 use crate::strings::substring;
-use crate::table::{READ, one};
+use crate::table::{READ, joint, one};
 use crate::words::number;
-use crate::{Cell, Invocation, Reply, integer};
+use crate::{Cell, Invocation, Keys, Reply, integer, is};
 
 pub(crate) static SPECS: &[Spec] = &[
     one("getbit", 3, READ, get),
     one("setbit", 4, WRITE, set),
     one("bitcount", -2, READ, count),
     one("bitpos", -3, READ, find),
+    joint("bitop", -4, STORE, Keys::Movable(|_, arguments| Ok(arguments[1..].into())), combine),
 ];
 
+/// `BITOP` may go through this many bytes.
+const MAX_COMBINED: usize = 64 << 20;
 /// Redis's own limit on an offset. Within it, a write fails as any other does that is too long.
 const OFFSETS: usize = 8 * 512 * MAX_VALUE;
 
@@ -96,4 +99,37 @@ fn find(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     // Unless an end is given, zeros follow the string.
     let beyond = (sought == 0 && arguments.len() < 4 && !offsets.is_empty()).then_some(offsets.end);
     Ok(found.or(beyond).map_or(Reply::Integer(-1), Reply::count))
+}
+
+fn combine(cells: &mut Cells, arguments: &Invocation) -> Outcome {
+    let (name, mut first) = (&arguments[0], 0);
+    let operation: fn(u8, u8) -> u8 = match () {
+        () if is(name, "and") => {
+            first = 0xff;
+            |all, next| all & next
+        }
+        () if is(name, "or") => |all, next| all | next,
+        () if is(name, "xor") => |all, next| all ^ next,
+        () if is(name, "not") && cells.len() == 2 => |_, next| !next,
+        () if is(name, "not") => {
+            Err(Reply::error("BITOP NOT must be called with a single source key."))?
+        }
+        () => Err(Reply::syntax_error())?,
+    };
+    let string = |position: usize| Ok(cells[position].string()?.map_or(&[][..], Bytes::as_ref));
+    let sources = (1..cells.len()).map(string).collect::<Result<Vec<_>, Reply>>()?;
+    let length = sources.iter().map(|source| source.len()).max().unwrap_or(0);
+    if length * sources.len() > MAX_COMBINED {
+        return Err(Reply::error(format_args!("a command may combine {MAX_COMBINED} bytes")));
+    }
+    let mut result = vec![first; length];
+    for source in sources {
+        let padded = source.iter().chain(std::iter::repeat(&0));
+        result.iter_mut().zip(padded).for_each(|(all, next)| *all = operation(*all, *next));
+    }
+    cells[0].delete();
+    if length > 0 {
+        cells[0].store(result.into());
+    }
+    Ok(Reply::count(length))
 }

@@ -1,11 +1,13 @@
 //! The commands on keys of any kind.
 
+use bytes::Bytes;
+
 use crate::command::{COPY, Cells, Outcome, Spec, WRITE};
 use crate::expiry::{self, Unit};
 use crate::strings::delete;
 use crate::table::{READ, action, each, joint};
 use crate::words::number;
-use crate::{Action, Answer, Gather, Invocation, Keys, Reply, is};
+use crate::{Action, Answer, Gather, Invocation, Keys, Reply, is, quote};
 
 #[rustfmt::skip]
 pub(crate) static SPECS: &[Spec] = &[
@@ -26,6 +28,7 @@ pub(crate) static SPECS: &[Spec] = &[
     joint("rename", 3, WRITE, Keys::Two, |cells, _| rename(cells, true).map(|_| Reply::OK)),
     joint("renamenx", 3, WRITE, Keys::Two, |cells, _| rename(cells, false)),
     joint("copy", -3, COPY, Keys::Two, copy),
+    joint("memory", -2, READ, Keys::Movable(memory_key), memory_usage),
 ];
 
 /// Copies the first key to the second. Returns whether it did.
@@ -64,4 +67,24 @@ fn copy(cells: &mut Cells, arguments: &Invocation) -> Outcome {
         return Err(Reply::error("source and destination objects are the same"));
     }
     Ok(Reply::Integer(assign(cells, may_replace).into()))
+}
+
+fn memory_key(_: &str, arguments: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
+    match arguments {
+        [word, ..] if !is(word, "usage") => {
+            Err(Reply::error(format_args!("unknown subcommand {}", quote(word))))
+        }
+        [_] => Err(Reply::wrong_arity("memory|usage")),
+        _ => Ok(arguments[1..2].into()),
+    }
+}
+
+/// The length of the stored value, which is what its limit applies to.
+fn memory_usage(cells: &mut Cells, arguments: &Invocation) -> Outcome {
+    for option in arguments[2..].chunks(2) {
+        if !matches!(option, [word, samples] if is(word, "samples") && number(samples)? >= 0) {
+            return Err(Reply::syntax_error());
+        }
+    }
+    Ok(cells[0].clone().into_value().map_or(Reply::Null, |value| Reply::count(value.bytes.len())))
 }

@@ -28,6 +28,7 @@ mod expiry;
 mod floats;
 mod hashes;
 mod keys;
+mod lcs;
 mod lists;
 mod members;
 mod pattern;

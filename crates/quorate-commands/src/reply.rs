@@ -49,9 +49,6 @@ pub enum Reply {
     Pairs(Vec<(Reply, Reply)>),
     /// Text for people to read as it is.
     Verbatim(String),
-    /// An array that breaks off after this text, which is no item. The connection must then close. A strict
-    /// parser fails at the text, and a lenient one at the end of the input.
-    Broken(String),
 }
 
 impl Reply {
@@ -136,7 +133,7 @@ impl Reply {
         match self {
             Self::Integer(_) | Self::Double(_) | Self::Boolean(_) => 0,
             Self::Null | Self::NullArray => 0,
-            Self::Error(text) | Self::Verbatim(text) | Self::Broken(text) => text.len(),
+            Self::Error(text) | Self::Verbatim(text) => text.len(),
             Self::Status(bytes) | Self::BigNumber(bytes) | Self::Bulk(bytes) => bytes.len(),
             Self::Array(items) | Self::Set(items) => items.iter().map(nested).sum(),
             Self::Map(pairs) | Self::Pairs(pairs) => {
@@ -161,11 +158,6 @@ impl Reply {
         match self {
             Self::Status(text) => line(b'+', text, out),
             Self::Error(text) => line(b'-', one_line(text).as_bytes(), out),
-            Self::Broken(text) => {
-                // phpredis takes each stray byte for an item.
-                header(b'*', text.len() + 4, out);
-                line(b'?', one_line(text).as_bytes(), out);
-            }
             Self::Integer(number) => header(b':', *number, out),
             Self::Double(number) if resp3 => line(b',', format_double(*number).as_bytes(), out),
             Self::Double(number) => blob(b'$', format_double(*number).as_bytes(), out),

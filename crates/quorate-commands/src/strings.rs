@@ -35,6 +35,7 @@ pub(crate) static SPECS: &[Spec] = &[
     joint("mset", -3, WRITE, Keys::Pairs, mset),
     joint("msetnx", -3, WRITE, Keys::Pairs, msetnx),
     joint("msetex", -4, WRITE | TIME, Keys::Movable(msetex_keys), msetex),
+    joint("lcs", -3, READ, Keys::Two, crate::lcs::lcs),
     one("incrbyfloat", 3, WRITE, add_float),
     one("getrange", 4, VALUE, get_range),
     one("substr", 4, VALUE, get_range),

@@ -54,7 +54,7 @@ pub(crate) fn to_value(lua: &Lua, protocol: Protocol, reply: Reply) -> Result<Va
         (Reply::Bulk(bytes), _) => string(&bytes),
         (Reply::Integer(whole), _) => Ok(Value::Number(whole as f64)),
         (Reply::Status(text), _) => tagged("ok", string(&text)?),
-        (Reply::Error(text) | Reply::Broken(text), _) => tagged("err", string(text.as_bytes())?),
+        (Reply::Error(text), _) => tagged("err", string(text.as_bytes())?),
         (Reply::Array(items), _) | (Reply::Set(items), Protocol::Resp2) => {
             list(&mut items.into_iter())
         }
