@@ -16,6 +16,7 @@ use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::{Decree, Mandate};
 use quorate_protocol::time::{Micros, Now};
 
+use crate::collections::Combiner;
 use crate::config::{ClientConfig, Options};
 use crate::driver;
 use crate::error::{Error, OpenError, Reason};
@@ -79,6 +80,7 @@ struct Shared {
     namer: Namer,
     link: Link,
     spawner: Spawner,
+    combiner: Combiner,
 }
 
 impl Client {
@@ -120,6 +122,7 @@ impl Client {
             options,
             mandate,
             namer: Namer::new(&access.secrets),
+            combiner: Combiner::new(link.budget(Namer::new(&access.secrets))),
             link,
             spawner,
         };
@@ -366,6 +369,15 @@ impl Client {
 
     pub(crate) fn spawner(&self) -> &Spawner {
         &self.shared.spawner
+    }
+
+    pub(crate) fn combiner(&self) -> &Combiner {
+        &self.shared.combiner
+    }
+
+    /// Its timeout, and that of an update which advances in a line.
+    pub(crate) fn timeouts(&self) -> [Micros; 2] {
+        [self.timeout, self.longest].map(micros)
     }
 
     pub(crate) fn access(&self) -> &Access {

@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use quorate_client::Annotated;
 use smallvec::SmallVec;
 
-use crate::action::{Action, Cell, convert};
+use crate::action::{Action, Cell, KeyAction, convert};
 use crate::budget::{Account, Reservation};
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
@@ -62,16 +62,35 @@ impl Batch {
         self.items.iter().map(|item| item.action.size()).max().unwrap_or(0)
     }
 
+    /// Whether it can share a cell with other connections' batches, which spares it decoding a collection.
+    /// Its steps then need neither the time nor the value that it found.
+    pub(crate) fn can_share(&self) -> bool {
+        self.items.iter().all(|item| matches!(item.action, Action::Apply(KeyAction::Invoke(_))))
+    }
+
+    /// The memory that its actions hold.
+    pub(crate) fn bytes(&self) -> usize {
+        self.items.iter().map(|item| item.action.size()).sum()
+    }
+
     /// Applies the actions that fit, and returns whether to write the result. Only the last call counts.
     pub(crate) fn apply(&self, key: &mut Annotated) -> bool {
+        let times = self.reading.as_ref().map(Reading::now);
+        let mut cell = Cell::new(key.content.take().map(convert), times);
+        let is_written = self.apply_to(&mut cell, &mut key.annotation);
+        key.content = cell.into_value().map(convert);
+        is_written
+    }
+
+    pub(crate) fn apply_to(&self, cell: &mut Cell, annotation: &mut Vec<u8>) -> bool {
         let Applied { replies, room } = &mut *self.applied();
-        let (times, mut items) = (self.reading.as_ref().map(Reading::now), &self.items[..]);
-        let (found, before) = (key.content.take().map(convert), Cutoffs::decode(&key.annotation));
+        let (mut items, before) = (&self.items[..], Cutoffs::decode(annotation));
+        let found = items.iter().any(|item| item.action.returns_value()).then(|| cell.clone());
         let is_blind = items[0].action.is_blind();
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
         // those before it run again.
         'run: loop {
-            let (mut cell, mut cutoffs) = (Cell::new(found.clone(), times), before.clone());
+            let mut cutoffs = before.clone();
             // Only a new version tells a watcher that the key has been written.
             let mut is_written = false;
             replies.clear();
@@ -84,9 +103,10 @@ impl Batch {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
                     break;
                 }
-                let reply = action.apply(&mut cell);
+                let reply = action.apply(cell);
                 if !room.grow(action.room_for(&reply), *is_oldest) {
                     items = &items[..replies.len()];
+                    *cell = found.clone().expect("only a value needs room");
                     continue 'run;
                 }
                 replies.push(Ok(reply));
@@ -95,8 +115,7 @@ impl Batch {
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
                 }
             }
-            *key =
-                Annotated { content: cell.into_value().map(convert), annotation: cutoffs.encode() };
+            *annotation = cutoffs.encode();
             return is_written || self.must_write && !is_blind;
         }
     }

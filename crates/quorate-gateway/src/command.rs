@@ -90,10 +90,28 @@ pub(crate) fn find(name: &[u8]) -> Option<usize> {
     INDEX.find(name)
 }
 
+/// The families of commands that programs often expect beside those on collections.
+const LEFT_OUT: [(&str, &str); 4] = [
+    ("commands that block", "blpop brpop blmove brpoplpush blmpop bzpopmin bzpopmax bzmpop"),
+    (
+        "streams",
+        "xadd xread xreadgroup xgroup xrange xrevrange xlen xack xdel xtrim xinfo xpending",
+    ),
+    ("publishing", "publish spublish subscribe psubscribe ssubscribe pubsub"),
+    (
+        "deadlines for fields",
+        "hexpire hpexpire hexpireat hpexpireat hsetex hgetex httl hpttl hpersist",
+    ),
+];
+
 /// Why a command that is not in the table is refused. Callers look for these words, and then fall back.
 pub(crate) fn unknown(name: &[u8]) -> String {
     // Redis also quotes the arguments. They may be values or a password, and errors get logged.
-    format!("unknown command {}", quote(name))
+    let unknown = format!("unknown command {}", quote(name));
+    match LEFT_OUT.iter().find(|(_, names)| names.split(' ').any(|known| is(name, known))) {
+        Some((family, _)) => format!("{unknown}: the gateway has no {family}"),
+        None => unknown,
+    }
 }
 
 impl Command {

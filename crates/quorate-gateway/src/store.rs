@@ -125,10 +125,11 @@ pub(crate) struct ClientQueues {
 impl Queue for ClientQueues {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         // A key keeps to one client, which applies its waiting updates together and in order.
-        let queue = match &mut self.queues[..] {
-            [only] => only,
-            all => &mut all[FixedState::default().hash_one(key) as usize % all.len()],
+        let place = match self.queues.len() {
+            1 => 0,
+            count => FixedState::default().hash_one(key) as usize % count,
         };
+        let queue = &mut self.queues[place];
         // All calls go to one client, which merges the transactions that wait for a hot key.
         let client = || self.current.borrow().all[0].clone();
         let mut write = |kind, batch: Arc<Batch>| {
@@ -138,6 +139,14 @@ impl Queue for ClientQueues {
             Operation::Get => return queue.get(tag, deadline.into(), key),
             Operation::Settle(batch) => return write(Rewrite::Settle, batch),
             Operation::Overwrite(batch) => return write(Rewrite::Overwrite(batch.size()), batch),
+            Operation::Update(batch) if batch.can_share() => {
+                let client =
+                    self.current.borrow().all[place].with_timeout(deadline - Instant::now());
+                let bytes = batch.bytes();
+                let update =
+                    client.update_cell(key, bytes, move |cell, it| batch.apply_to(cell, it));
+                update.map_ok(|found| Done::Value(found, None)).err_into().boxed()
+            }
             Operation::Update(batch) => return write(Rewrite::Update, batch),
             Operation::Clock => {
                 let client = client().with_timeout(deadline - Instant::now());

@@ -29,6 +29,7 @@
 //! # }
 //! ```
 
+mod combiner;
 mod kinds;
 mod replies;
 
@@ -38,12 +39,10 @@ use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt, future};
 use quorate_commands::{Cell, Effect, convert};
 pub use quorate_commands::{Data, Reply, Unstorable};
-use quorate_protocol::envelope::{Envelope, Space};
 
+pub(crate) use self::combiner::Combiner;
 pub use self::kinds::{Hash, List, Set, SortedSet};
 use self::replies::FromReply;
-use crate::client::vetoable;
-use crate::pending::{Finish, Name};
 use crate::{Client, Content, Declared, Error, Reason, Running, Transaction};
 
 /// A command on one key or several, whose result is a `T`.
@@ -142,23 +141,18 @@ impl Client {
 impl Client {
     fn execute_update(
         &self,
-        plan: Plan,
+        Plan { keys, places, effect }: Plan,
     ) -> impl Future<Output = Result<Result<Reply, Reason>, Error>> + use<> {
-        let (name, last) =
-            (Name::from_slice(&plan.keys[0].name), Arc::new(Mutex::new(Ok(Reply::Null))));
-        let (own_name, reply) = (name.clone(), last.clone());
-        let (update, veto) = vetoable(move |found| {
-            let old = Envelope::of(Space::User, &own_name, found)?;
-            let mut contents = [old.content.map(|content| content.owned())];
-            let (result, written) = plan.run(&mut contents);
-            *reply.lock().expect("never poisoned") = result;
-            let content = contents[0].as_ref().map(Content::borrowed);
-            Ok(written[0].then(|| Envelope { content, ..old }.encode()))
+        // Only the last run counts.
+        let last = Arc::new(Mutex::new(None));
+        let own = last.clone();
+        let update = self.update_cell(&keys[0].name, effect.size(), move |cell, _| {
+            let cells = std::slice::from_mut(cell);
+            let result = replies::check(effect.run(cells, &places), cells);
+            *own.lock().expect("never poisoned") = Some(result);
+            std::mem::take(&mut cells[0].is_written)
         });
-        let pending = self.start(&name, [], || (update, Finish::update_content(&name, veto)));
-        pending.map_ok(move |_| {
-            std::mem::replace(&mut *last.lock().expect("never poisoned"), Ok(Reply::Null))
-        })
+        update.map_ok(move |_| last.lock().expect("never poisoned").take().expect("it has run"))
     }
 }
 

@@ -25,7 +25,7 @@ pub(super) fn check(reply: Reply, cells: &[Cell]) -> Result<Reply, Reason> {
         (error @ Reply::Error(_), _) => Err(match cells.iter().find_map(Cell::wrong_kind) {
             Some(kind) if error == Reply::wrong_type() => Reason::WrongKind(kind),
             _ if error == Reply::damaged() => Reason::Malformed,
-            _ if cells.iter().any(|cell| cell.has_overflowed) => Reason::WouldOverflow,
+            _ if error == Reply::too_large() => Reason::WouldOverflow,
             _ => Reason::Refused(message(error)),
         }),
         (reply, _) => Ok(reply),

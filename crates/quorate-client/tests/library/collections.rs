@@ -1,5 +1,6 @@
 //! Hashes, lists, sets and sorted sets on a real cluster.
 
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -171,4 +172,28 @@ async fn rival_commands_each_take_effect_once_and_get_their_own_results() {
     counts.sort();
     assert_eq!(counts, Vec::from_iter(1..=20));
     assert_eq!(clients[1].execute(done.range(0, -1)).await.unwrap(), pushed[..20]);
+}
+
+#[test]
+fn commands_that_wait_for_one_key_share_one_cell() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client().with_timeout(Duration::from_secs(3600));
+    let ((entered, has_entered), (release, released)) = (channel(), channel::<()>());
+    let blocker = client.update("other", move |_| {
+        _ = (entered.send(()), released.recv());
+        Change::Keep
+    });
+    has_entered.recv().unwrap();
+
+    let push = client.execute(List::new("k").push_back(["a"]));
+    let same = client.update_cell(b"k", 0, |cell, _| {
+        assert_eq!(cell.show(), Reply::Array(vec![Reply::text("a")]));
+        false
+    });
+    // A command with less time must not wait as long as those.
+    let hurried = client.with_timeout(Duration::from_secs(600)).update_cell(b"k", 0, |_, _| false);
+    drop(release);
+    assert_eq!((push.wait(), same.wait()), (Ok(1), Ok(None)));
+    assert!(hurried.wait().unwrap().is_some() && blocker.wait().is_ok());
+    assert!(client.update_cell(b"k", 0, |_, _| false).wait().unwrap().is_some());
 }

@@ -1,6 +1,7 @@
 //! Whole connections, over an in-memory pipe and a scripted store, in virtual time.
 
 mod closes;
+mod collections;
 mod commands;
 mod crowds;
 mod cutoffs;
