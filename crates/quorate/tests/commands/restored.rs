@@ -194,6 +194,8 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     let (running, _new) = (start(&old), start(&new));
     eventually("the old owners vote", || all_show(&old, "state", "voting"));
     eventually("the new ones wait", || all_show(&new, "advice", "salvage"));
+    // A replica reviews its leftovers once a second.
+    std::thread::sleep(Duration::from_millis(2500));
     drop(running);
     dev.run("salvage --group 1 --accept-loss").ok();
     let _old = start(&old);
