@@ -99,14 +99,15 @@ async fn a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write(
     }
 }
 
-/// The first waits for a transaction, and its own close comes only after the second `SET`.
+/// Only the `ERASE` must wait for the transaction, and its close comes after the `SET`.
 #[tokio::test(start_paused = true)]
-async fn no_set_passes_one_that_waits_and_is_about_to_half_close() {
+async fn no_set_passes_a_write_that_waits_and_is_about_to_half_close() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);
-    let _transaction = gateway.send_and_close("MSET k 0 j 0").await;
-    let mut peers = [(); 2].map(|()| gateway.connect());
-    peers[0].send("SET k 1\n").await;
+    let mut peers = [(); 3].map(|()| gateway.connect());
+    peers[2].send("MSET k 0 j 0\n").await;
+    sleep(MOMENT).await;
+    peers[0].send("ERASE k\n").await;
     sleep(MOMENT).await;
     peers[1].send("SET k 2\n").await;
     sleep(MOMENT).await;

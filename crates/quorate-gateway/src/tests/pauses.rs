@@ -58,7 +58,7 @@ async fn a_pause_refuses_no_write_that_nothing_may_have_overtaken() {
 async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor_its_write() {
     let (write, reads) = ("SET k old EX 100\n", super::each("GET", 6000));
     for commands in [["SET k old\n", &reads], [write, &reads], [&reads, write]] {
-        for round in [30, 400] {
+        for (round, is_close_seen) in [(30, true), (400, true), (30, false), (400, false)] {
             let gateway = Gateway::new();
             let (mut closed, mut other) = (gateway.connect(), gateway.connect());
             closed.ask("PING").await;
@@ -67,9 +67,11 @@ async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor
             advance(Duration::from_millis(400)).await;
             sleep(Duration::from_millis(2)).await;
             closed.send(commands.concat()).await;
-            closed.stream.shutdown().await.unwrap();
+            if is_close_seen {
+                closed.stream.shutdown().await.unwrap();
+            }
             assert_eq!(other.replies().await, "+OK|");
-            // This makes the gateway forget the remedies that it no longer needs.
+            // Later commands don't make the gateway forget the `SET`.
             sleep(Duration::from_secs(1)).await;
             other.ask("SET j 1").await;
             closed.replies().await;
