@@ -20,4 +20,4 @@ The manual gives each library's setting to turn retries off, and idempotency key
 
 ## Cost
 
-Nothing changed.
+Nothing changed. Since 0.4.0 there is no malformed reply, and the threat model states this limit.

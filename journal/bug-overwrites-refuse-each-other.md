@@ -52,3 +52,8 @@ The order itself forces the turns. Each caller's `SET` must follow the last call
 | Undo the fix that caused it | That brings back the lost writes, which are worse |
 
 `known_issue_a_crowd_that_half_closes_behind_transactions_takes_turns` shows it.
+
+## The second fix
+
+[One rule](given-up-writes.md) replaced the offers. An overwrite now waits only until the earlier one is in the client's queue, where they are merged. A caller that has half-closed can't give up and send again, so it waits for as long as the line moves.
+The crowd above still takes its turns, and is slowed where it was refused: `a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused`. That file has the measurements.

@@ -38,3 +38,21 @@ The connection closes only after its other commands have ended, or they could la
 ## Cost
 
 A caller with no name gets the id to resolve only if its library quotes the malformed line, and loses the replies that were pipelined behind that `EXEC`. One that resends after a lost connection may apply the transaction twice, as it would after a gateway's crash. No time is added.
+
+## The second fix
+
+The first fix chose a reply by the case of a letter, and sent malformed RESP on purpose. Both are gone, so a caller with no name needs one well-formed answer that no library mistakes.
+
+| Reply to an unknown `EXEC` | Who takes it for something else |
+|---|---|
+| An error, or anything else that is no array | phpredis, for a failed `WATCH` |
+| A closed connection, which was the plan | redis-py before version 5, for a failed `WATCH` |
+| An array of errors | Hand-written clients, and the usual code around an ioredis or Jedis that gives no name, for a commit |
+
+There is none, so the gateway does not say "unknown" to such a caller. It resolves the transaction, for as long as that takes, and gives the true replies or `NOTAPPLIED`. It closes with no reply only if the caller has left or the gateway must stop.
+A caller whose own timeout passes first is where it would be with a stalled Redis. That leaves redis-py 4 with a `socket_timeout`, which reports a failed `WATCH` then, and needs the manual's idempotency key.
+
+`a_caller_with_no_name_is_told_the_true_outcome_of_each_exec` stops replicas until a commit is caught. The tester's script ran 3,824 payments of the real phpredis through 30 stalls, and none was made twice.
+
+The code `UNSUPPORTED` now goes to every caller with no name. The guess that lower case meant an old go-redis is gone with its guard: such a caller's short pipelines are slowed under overload like anyone's, so it must give its name or turn its retries off.
+Refusing every unnamed caller's pipeline instead would fail `redis-cli --pipe`, and drop an unnamed Jedis's writes unseen.

@@ -111,3 +111,12 @@ Only a time in the record could tell, and then an answer would rest on two machi
 
 **A write that the gateway holds, on a connection that is still open.** A plain `SET` does not end it within its timeout, or from a bulk load. Nor does any remedy for half a timeout, if it is behind a `SETTLE` or `ERASE` that had to wait. Nothing shows that its
 caller has given up, and ordering all such writes made ordinary crowds and loads fail, as above. A caller that gives up so early must close its connection.
+
+## The fourth fix
+
+An independent tester of 0.3.0, a model, put an `MGET` of 2,100 keys before the `SET`, and a closed connection's older write replaced it. Each key of an `MGET` counted twice, so the pipeline passed for a bulk load, whose `SET`s left no mark.
+
+That was the fourth route through the same table, so [one rule](given-up-writes.md) replaced the table. The record now holds the time that the argument above ruled out. It was wrong that an answer would then rest on two clocks, since the time only ever refuses a write.
+Of the three limits, the first stays, and `CLIENT KILL` ends such a write. The second holds only for a quarter of a timeout, and the third has lost its exception for writes behind a `SETTLE`.
+
+The gateway's tests `cutoffs` and `a_closed_connections_write_replaces_nothing_that_another_gateway_has_saved_since` show it. The tester's script passes.

@@ -1,9 +1,10 @@
-"""redis-py while the replicas or the gateway are paused. It sends again what it gave up on."""
+"""redis-py and ioredis while the replicas or the gateway are paused."""
 
 import json
 import os
 import signal
 import socket
+import subprocess
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,17 @@ import redis
 HOST = "127.0.0.1"
 MANIFEST = json.loads(Path(os.environ["MANIFEST"]).read_text())
 PORTS = [int(gateway["address"].split(":")[1]) for gateway in MANIFEST["gateways"]]
+# As loaders do, it looks at no reply.
+LOADER = """
+const client = new (require("ioredis"))({ host: "127.0.0.1", port: process.argv[1] });
+client.on("ready", () => console.log("ready"));
+process.stdin.once("data", async () => {
+  const pipeline = client.pipeline();
+  for (let key = 0; key < 1000; key++) pipeline.set(`loaded:${key}`, 1);
+  await pipeline.exec();
+  process.exit();
+});
+"""
 
 
 def send(pids: list[int], which: signal.Signals) -> None:
@@ -47,6 +59,20 @@ class Pauses(unittest.TestCase):
                 call.result()
         resume.join()
         self.assertLessEqual(set(client.mget(keys)), {None, b"1"})
+
+    def test_a_pipeline_of_ioredis_is_saved_after_a_stall(self) -> None:
+        replicas, pipe = [node["pid"] for node in MANIFEST["nodes"][:2]], subprocess.PIPE
+        command = ["node", "-e", LOADER, str(PORTS[0])]
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe) as loader:
+            assert loader.stdout
+            loader.stdout.readline()
+            send(replicas, signal.SIGSTOP)
+            resume = threading.Timer(2.5, send, [replicas, signal.SIGCONT])
+            resume.start()
+            loader.communicate(b"\n", timeout=120)
+            resume.join()
+        with redis.Redis(HOST, PORTS[0]) as client:
+            self.assertEqual(client.exists(*(f"loaded:{key}" for key in range(1000))), 1000)
 
     def test_a_write_that_was_given_up_does_not_replace_a_newer_one(self) -> None:
         pool = redis.ConnectionPool(

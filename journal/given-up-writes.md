@@ -1,0 +1,97 @@
+# One rule for writes that were given up
+
+## The problem
+
+A caller stops waiting for a write, and sends `SET`, `ERASE` or `SETTLE` on another connection. The first write must not take effect after that.
+
+Release 0.3.0 listed every unanswered write of a gateway, and had the later command wait for it, refuse it, leave a mark for it or run in its place. That took 936 lines and [three rounds of fixes](bug-write-of-a-closed-connection-lands-late.md).
+It was safe only if every route from a socket to the cluster passed the table. It still lost a confirmed `SET` behind a long `MGET`, it could not see another gateway, and it [refused crowds](bug-overwrites-refuse-each-other.md).
+
+## The rule
+
+A command that replaces or settles a key leaves a *cutoff* in the record: the time at which its gateway received it. A write checks the cutoffs inside its own update or transaction, and is not applied if it was received before one that reaches it.
+
+The record's envelope has an *annotation* for this, of up to 127 bytes. The library knows only that every write keeps it, also a delete and an expiry. Nothing can come between the check and the write, so it does not matter where the write had waited.
+A transaction checks each key that it may write, so scripts and collections need nothing of their own.
+
+| Choice | Why |
+|---|---|
+| Only replacements leave a cutoff | If every write did, two slowed loads of `INCR`s would refuse each other |
+| A cutoff has two times, for writes that were given up and for all | That is the manual's old table. A `SET` raises the second to a timeout ago, and a `SET` in a long pipeline does not raise it, so loads that share keys don't fail |
+| An overtaken `SET` is refused, and never answered OK as if it had come first | That would be a lost write whenever the other clock is ahead. A refusal is true whatever the clocks show |
+| A cutoff names its connection | After a pause a write counts as received when the pause began, and would be ended by its own connection's earlier `SET` |
+| The gateway asks the kernel for closes before it gives out a time | This part of the old design stays. A `SET` can be read before the last write of a connection that closed first |
+
+A small *line* remains, in which a command waits for the earlier writes that it would refuse. Nothing rests on it but the absence of refusals, and the tests of the rule overtake it on purpose.
+An update leaves the line as it starts, since a client keeps a key's updates in order. That was once rejected, because an update that meets a lock leaves that order. Now that costs only a refusal.
+
+The new modules have 656 lines without their tests: 145 for the cutoffs, 238 for times, closes and `CLIENT KILL`, 214 for the line, and 59 that join them.
+
+## Clocks that differ
+
+| Option | What goes wrong |
+|---|---|
+| One time in the record, compared as it is | A gateway that is 50 ms ahead settles a key, and the next `SET` through another is refused. One that is an hour ahead blocks the key for an hour |
+| Ignore a cutoff that is within 100 ms | A pipeline of 20,000 is closed and the `SET` follows at once, so the two times are close however long the write then waits |
+| `SETTLE` waits out the uncertainty, as Spanner's commits do | Each takes 200 ms, and refuses the writes that come meanwhile |
+| One time, and the gateway that set it | Another gateway's later `SET` hides the first gateway's own cutoff |
+| A cutoff for each gateway. Another's binds only a write that has waited a quarter of the timeout | Chosen |
+
+These were weighed on paper. With the last, a gateway's own order needs no right clock: its time follows the wall clock forward and never back. A prompt write is never refused for another's named cutoff.
+One that is over 2 s in the future binds only writes that were given up, so a wrong clock does not stop a distant gateway, all of whose transactions are slow.
+
+A record has room for six cutoffs. Those that are old or too many are merged into one that binds everyone, so merging can only refuse more. The first draft folded them into the writer's own, where a fast clock would have hidden them.
+
+What is left:
+
+- Through another gateway, a write that is younger than a quarter of the timeout can still land late. So can one whose gateway's clock is ahead by more than the gap between the two commands. Ending those means refusing ordinary writes whenever clocks differ.
+- A gateway whose clock is wrong by a day drops the others' cutoffs of the keys that it replaces. One that is over 2 s slow can lose its own to merging, for the writes of open connections.
+- A gateway whose clock is set back keeps its lead until it restarts.
+- The library's and the command's writes keep cutoffs, and leave none.
+
+## Under other ways of writing
+
+The rule needs two things of the layers below.
+
+**A write that leaves a cutoff must be saved as itself.** If a put may be absorbed by a rival's later one, its annotation is lost, since the rival never read it. So the gateway's `SET` is no blind put: it depends on the annotation that it finds, and needs a parent that is current.
+It may be absorbed only by a write whose cutoffs cover its own. Merging a client's waiting updates is fine, since each function still runs on the last one's result.
+
+**A tombstone must outlive the writes that it ends.** No write is applied after 12 hours, and a cutoff is kept for 24. So dead keys may be dropped after a grace of a day, but not sooner. If a rotation or a revocation hurries the drop,
+a write that is still in a slowed pipeline can bring an erased key back. The gateway must then refuse the writes that it received before that era, or an annotated tombstone must keep its grace.
+
+## Cost
+
+A replaced key's plaintext has 21 bytes more, and 41 if several gateways write it. Padding hides that up to 128 bytes. A full namespace does not count it as growth, so that a `SET` of the same size goes on, and the overdraft bears it.
+A transaction now writes a key that it sets to its old value. Each read of a socket that holds a write takes one more system call.
+
+These are commands a second from redis-benchmark, with f = 1 on 32 idle cores. They are the ranges of four alternating runs of the commit that brought the rule and its parent. No reply was an error, and the counter was right.
+
+| Load | Before | After |
+|---|---|---|
+| `SET`s of random keys, 16 connections 64 deep | 52,900 to 71,700 | 57,500 to 63,000 |
+| The same on one key | 251,000 to 263,000 | 239,000 to 271,000, with a median 4% lower |
+| One `SET` at a time | 457 to 511 | 464 to 519 |
+| `SET`s of 64 KiB | 758 to 832 | 766 to 837 |
+| `MSET`s of two keys | 3,560 to 4,010 | 3,410 to 3,970 |
+| Pipelined `GET`s | 432,000 to 486,000 | 443,000 to 469,000 |
+
+Next, 48 callers loop on one key for 4 s, with the replicas 15 ms away. Each cell is one run on three busy cores, and gives the commands that succeeded and were refused. The last column is from a test build.
+
+| Pipeline | Gateways | 0.3.0 | The rule's first version | Now |
+|---|---|---|---|---|
+| `SET`, half-closed | 1 | 1,701 and 0 | 1,704 and 55 | 1,920 and 0 |
+| `SET`, `EXPIRE`, half-closed | 1 | 2,886 and 0 | 2,396 and 2 | 2,593 and 1 |
+| `MSET`, half-closed | 1 | 1,393 and 0 | 988 and 69 | 1,201 and 0 |
+| `SET`, `MSET`, half-closed | 1 | 211 and 181 | 130 and 0, in 14 s | 136 and 0, in 13 s |
+| `SET`, half-closed | 2 | 1,170 and 0 | 1,660 and 6 | 1,970 and 0 |
+| `MSET`, half-closed | 2 | 698 and 0 | 647 and 27 | 699 and 23 |
+| `MSET`, `ERASE` | 1 | 578 and 0 | 866 and 0 | 960 and 0 |
+| `SETTLE`, `SET` | 1 | 1,000 and 0 | 3,506 and 0 | 3,936 and 0 |
+| `ERASE`, `MSET` | 1 | 592 and 0 | 173 and 217 | 197 and 197 |
+
+The first version waited only for connections that had closed. But a close comes a moment after its write, so a `SET` passed one that was waiting, which was then refused. Now nothing passes a write that waits in the line. The scripted tests had missed this, since their closes come at once.
+
+Two rows are worse than before, and both are the price of a stronger promise. Gateways don't wait for each other's writes, so a half-closed transaction that loses its key for a quarter of a timeout is refused. And each `ERASE` must follow the last caller's `MSET`, which follows that caller's `ERASE`.
+Release 0.3.0 spared them their turns by not ending such a write at all.
+
+A last run gave up random writes on two gateways, behind nothing, transactions or 4,200 `GET`s, and sent a random `SET`, `MSET`, `ERASE` or `SETTLE`. With 0.3.0 the old write won 76 of 670 times. Now it won none of 723.
