@@ -3,6 +3,8 @@
 #[allow(dead_code)]
 #[path = "../../quorate-client/tests/support/cluster.rs"]
 mod cluster;
+#[path = "bulk/from_redis.rs"]
+mod from_redis;
 #[path = "bulk/incremental.rs"]
 mod incremental;
 #[path = "bulk/kinds.rs"]

@@ -1,8 +1,10 @@
 //! `quorate import`.
 
 mod batch;
+mod copy;
 mod input;
 mod reads;
+mod redis;
 mod resume;
 mod writer;
 
@@ -10,7 +12,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quorate_client::{Client, Version};
-use serde_json::json;
 
 use self::batch::Batch;
 use self::input::Input;
@@ -19,13 +20,17 @@ use self::resume::{Changes, Resumed, State, resume};
 use self::writer::{Policy, Step, Writer};
 use super::Progress;
 use super::checkpoint::{Checkpoint, Left};
-use crate::output::{count, note, say};
 
-/// Put each key and value of a JSON Lines file. Run it again to resume
+/// Put each key and value of a JSON Lines file, or of a Redis database. Run it again to resume
 #[derive(Debug, clap::Args)]
 pub(crate) struct Import {
     /// The file to read, or - for standard input
-    file: PathBuf,
+    #[arg(required_unless_present = "from")]
+    file: Option<PathBuf>,
+    /// Copy this Redis database instead: redis://HOST:PORT/DATABASE, or rediss:// for TLS. The password
+    /// is read from $REDISCLI_AUTH
+    #[arg(long, value_name = "URL", conflicts_with_all = ["file", "checkpoint"])]
+    from: Option<String>,
     /// Where to keep progress [default: FILE.checkpoint]
     #[arg(long)]
     checkpoint: Option<PathBuf>,
@@ -45,7 +50,10 @@ struct Job<'a> {
 
 impl Import {
     pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
-        let (file, writer) = (&self.file, Writer::new(client, self.policy));
+        let Some(file) = &self.file else {
+            return copy::copy(client, &self.from.unwrap_or_default(), self.policy, json);
+        };
+        let writer = Writer::new(client, self.policy);
         let (input, changes) = (Input::open(file)?, Changes::default());
         let mut job = Job { client, input, writer, changes, checkpoint: None };
         let mut length = f64::INFINITY;
@@ -59,12 +67,9 @@ impl Import {
         } else {
             ensure!(self.checkpoint.is_none(), "only a file can resume; leave out --checkpoint");
         }
-        let ended = job.put_all(length);
-        if ended.is_err() && job.writer.imported > 0 {
-            note(format_args!("Imported {} before it stopped.", count(job.writer.imported, "key")));
-        }
-        ended?;
-        job.finish(json)
+        let ended =
+            job.put_all(length).and_then(|()| job.checkpoint.map_or(Ok(()), Checkpoint::remove));
+        job.writer.report(ended, job.changes.len(), json)
     }
 }
 
@@ -119,22 +124,5 @@ impl Job<'_> {
         let Some(checkpoint) = &mut self.checkpoint else { return Ok(()) };
         let state = State { saved, begun: self.input.prefix(self.client), before };
         checkpoint.save(&state).context("name a writable place with --checkpoint")
-    }
-
-    fn finish(self, json: bool) -> Result<()> {
-        let (keys, left) = (self.writer.imported, self.changes.len() + self.writer.left);
-        self.checkpoint.map_or(Ok(()), Checkpoint::remove)?;
-        let mut summary = json!({ "keys": keys });
-        self.writer.expired.report(&mut summary);
-        if left > 0 {
-            note(format_args!("Left {} with another value than the file's.", count(left, "key")));
-            summary["changed_since"] = left.into();
-        }
-        if json {
-            say(summary)?
-        } else {
-            note(format_args!("Imported {}.", count(keys, "key")))
-        }
-        Ok(())
     }
 }

@@ -95,6 +95,11 @@ impl Progress {
         }
     }
 
+    /// Hides the bar while `print` runs.
+    fn aside<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.0.suspend(print)
+    }
+
     fn show(&self, keys: u64, share: f64) {
         self.0.set_position((share * Self::STEPS as f64) as u64);
         self.0.set_message(format!("{keys} keys"));

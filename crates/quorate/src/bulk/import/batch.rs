@@ -24,12 +24,19 @@ impl Batch {
     /// Reads a batch, but nothing after line `last`. The result is whether more may follow, or the
     /// mistake at which the batch ended.
     pub(super) fn read(input: &mut Input, last: u64) -> (Self, Result<bool>) {
+        Self::collect(|| Ok(input.next(last)?.map(|entry| (entry, input.lines))))
+    }
+
+    /// The same, from a function that gives each entry with its number.
+    pub(super) fn collect(
+        mut next: impl FnMut() -> Result<Option<(Entry, u64)>>,
+    ) -> (Self, Result<bool>) {
         let (mut lines, mut bytes) = (Vec::new(), 0);
         let goes_on = loop {
-            match input.next(last) {
-                Ok(Some(entry)) => {
+            match next() {
+                Ok(Some((entry, number))) => {
                     bytes += entry.name.len() + entry.value.len();
-                    lines.push((entry, input.lines));
+                    lines.push((entry, number));
                 }
                 ended => break ended.map(|_| false),
             }

@@ -5,13 +5,14 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, bail};
 use quorate_client::{Client, Entry, Loader};
 use quorate_protocol::record::Id;
+use serde_json::json;
 
 use super::batch::Batch;
 use super::reads::Held;
 use crate::bulk::WRITE_FAILED;
 use crate::bulk::digest::{self, Digest};
 use crate::bulk::expired::Expired;
-use crate::output::count;
+use crate::output::{count, note, say};
 
 /// How many of its own values an import remembers, which is as many as fit in about 140 MB.
 const MAX_OWN: usize = 7_000_000;
@@ -51,14 +52,16 @@ pub(super) struct Writer<'a> {
     own: HashSet<Id>,
     /// How many lines it has imported, and how many conflicts it has left.
     pub(super) imported: usize,
-    pub(super) left: usize,
-    pub(super) expired: Expired,
+    left: usize,
+    expired: Expired,
+    /// Whether its entries come from lines, which an error can name.
+    pub(super) has_lines: bool,
 }
 
 impl<'a> Writer<'a> {
     pub(super) fn new(client: &'a Client, policy: Policy) -> Self {
         let (loader, own, expired) = (Loader::new(client), HashSet::new(), Expired::default());
-        Self { client, loader, policy, own, imported: 0, left: 0, expired }
+        Self { client, loader, policy, own, imported: 0, left: 0, expired, has_lines: true }
     }
 
     /// Notes a value that this import has put, in this run or an earlier one.
@@ -116,13 +119,35 @@ impl<'a> Writer<'a> {
         self.note_conflicts(lines.map(|(_, line)| line).collect())
     }
 
+    /// Says what the import has done, given how it `ended`, and how many keys it found `changed` on resuming.
+    pub(super) fn report(&self, ended: Result<()>, changed: usize, json: bool) -> Result<()> {
+        let (keys, left) = (count(self.imported, "key"), changed + self.left);
+        if ended.is_err() && self.imported > 0 {
+            note(format_args!("Imported {keys} before it stopped."));
+        }
+        ended?;
+        let mut summary = json!({ "keys": self.imported });
+        self.expired.report(&mut summary);
+        if left > 0 {
+            let source = if self.has_lines { "the file's" } else { "the source's" };
+            note(format_args!("Left {} with another value than {source}.", count(left, "key")));
+            summary["changed_since"] = left.into();
+        }
+        if json {
+            say(summary)?
+        } else {
+            note(format_args!("Imported {keys}."))
+        }
+        Ok(())
+    }
+
     fn note_conflicts(&mut self, lines: Vec<u64>) -> Result<()> {
         self.left += lines.len();
         if !lines.is_empty() && !self.policy.keep_changes {
             bail!(
                 "the namespace holds other values for {}; pass --overwrite to replace them, or \
                  --keep-changes to leave them",
-                show_keys(lines)
+                if self.has_lines { show_keys(lines) } else { count(lines.len(), "key") }
             );
         }
         Ok(())

@@ -1,0 +1,72 @@
+//! `quorate import --from`, which copies a Redis database.
+
+use anyhow::{Context, Result, ensure};
+use quorate_client::Client;
+use serde_json::json;
+
+use super::batch::Batch;
+use super::reads::read_all;
+use super::redis::{Found, Source};
+use super::writer::{Policy, Writer};
+use crate::bulk::Progress;
+use crate::output::{count, note, say};
+
+const READ_FAILED: &str = "can't read from Redis";
+
+pub(super) fn copy(client: &Client, url: &str, policy: Policy, json: bool) -> Result<()> {
+    let mut source = Source::connect(url).context(READ_FAILED)?;
+    if !source.others.is_empty() {
+        note(format_args!(
+            "These databases have keys too, and are not copied: {}.",
+            source.others.join(", ")
+        ));
+    }
+    let (mut writer, mut skipped) = (Writer::new(client, policy), 0);
+    writer.has_lines = false;
+    let ended = put_all(client, &mut source, &mut writer, |name, cause| {
+        skipped += 1;
+        let key = crate::names::show(name);
+        Ok(say(if json {
+            json!({ "skipped": key, "cause": cause }).to_string()
+        } else {
+            format!("{key}\t{cause}")
+        })?)
+    });
+    let ended = ended.and_then(|()| {
+        ensure!(skipped == 0, "skipped {}, which the output lists", count(skipped, "key"));
+        Ok(())
+    });
+    writer.report(ended, 0, json)
+}
+
+fn put_all(
+    client: &Client,
+    source: &mut Source,
+    writer: &mut Writer,
+    mut skip: impl FnMut(&[u8], &str) -> Result<()>,
+) -> Result<()> {
+    let (progress, mut page, mut seen) = (Progress::new(), Vec::<Found>::new(), 0);
+    loop {
+        let (batch, goes_on) = Batch::collect(|| {
+            loop {
+                match page.pop() {
+                    Some(Ok(entry)) => return Ok(Some((entry, 0))),
+                    Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,
+                    None => match source.next().context(READ_FAILED)? {
+                        Some(next) => (seen, page) = (seen + next.len(), next),
+                        None => return Ok(None),
+                    },
+                }
+            }
+        });
+        let held = read_all(client, &batch.entries)?;
+        let steps = batch.entries.iter().zip(held).map(|(entry, held)| writer.step(entry, held));
+        let steps = Vec::from_iter(steps);
+        writer.check(&batch, &steps)?;
+        writer.put(batch, steps)?;
+        progress.show(writer.imported as u64, seen as f64 / source.size as f64);
+        if !goes_on? {
+            return Ok(());
+        }
+    }
+}

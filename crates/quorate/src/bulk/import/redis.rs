@@ -1,0 +1,204 @@
+//! Reads a Redis database, a page of keys at a time. It sends no command that writes.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quorate_client::collections::Data;
+use quorate_client::{Content, Entry, MAX_NAME, Reason};
+use quorate_commands::Unstorable;
+use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use redis::{Cmd, Connection, IntoConnectionInfo, ProtocolVersion, Value, cmd, pipe};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const PAGE_KEYS: usize = 1000;
+/// How much of the source's memory is read in one of its transactions, besides one key.
+const READ_BYTES: usize = 8 << 20;
+/// A key that takes more of the source's memory can't fit a record, and is not read.
+const LARGEST_USAGE: usize = 128 << 20;
+/// The most that the source's clock may differ, for its deadlines to be taken as they are.
+const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
+
+/// A key, or its name and why it can't be copied.
+pub(super) type Found = Result<Entry, (Vec<u8>, String)>;
+
+pub(super) struct Source {
+    connection: Connection,
+    /// `None` once the scan has ended.
+    cursor: Option<u64>,
+    /// The keys of the scan's last page that have yet to be read.
+    listed: Vec<Listed>,
+    /// How many keys it had at first.
+    pub(super) size: usize,
+    /// The other databases that have keys.
+    pub(super) others: Vec<String>,
+    /// Whether it can tell deadlines by this machine's clock. Otherwise they are worked out from lifetimes,
+    /// and so differ a little in each run.
+    tells_deadlines: bool,
+    has_expiring_fields: bool,
+}
+
+struct Listed {
+    name: Vec<u8>,
+    kind: String,
+    usage: usize,
+}
+
+impl Source {
+    /// No error quotes `url`, which may have a password.
+    pub(super) fn connect(url: &str) -> Result<Self> {
+        let expected =
+            "--from needs a URL such as redis://HOST:PORT/DATABASE, or rediss:// for TLS";
+        let address = url.into_connection_info().ok().context(expected)?;
+        let mut settings = address.redis_settings().clone().set_protocol(ProtocolVersion::RESP2);
+        if let (None, Ok(password)) = (settings.password(), std::env::var("REDISCLI_AUTH")) {
+            settings = settings.set_password(password);
+        }
+        let database = format!("db{}", settings.db());
+        let client = redis::Client::open(address.set_redis_settings(settings))?;
+        let mut connection = client.get_connection_with_timeout(TIMEOUT)?;
+        connection.set_read_timeout(Some(TIMEOUT))?;
+        connection.set_write_timeout(Some(TIMEOUT))?;
+
+        let info: String = cmd("INFO").query(&mut connection)?;
+        let fields = || info.lines().filter_map(|line| line.split_once(':'));
+        ensure!(
+            !fields().any(|field| field == ("cluster_enabled", "1")),
+            "it is part of a Redis Cluster, and only a single server can be imported"
+        );
+        let is_database =
+            |name: &str| name.strip_prefix("db").is_some_and(|n| n.parse::<u32>().is_ok());
+        let others = fields().filter(|(name, _)| is_database(name) && *name != database);
+        let counts = fields().filter(|(name, _)| *name == database).flat_map(|it| it.1.split(','));
+        let has_expiring_fields =
+            counts.filter_map(|count| count.split_once('=')).any(|(name, count)| {
+                ["subexpiry", "keys_with_volatile_items"].contains(&name) && count != "0"
+            });
+
+        let asked = Now::read().wall;
+        let (seconds, micros): (Micros, Micros) = cmd("TIME").query(&mut connection)?;
+        let agreeing = asked - CLOCK_AGREEMENT..Now::read().wall + CLOCK_AGREEMENT;
+        // Redis 6 lacks this command.
+        let tells_deadlines = agreeing.contains(&(seconds * 1_000_000 + micros))
+            && cmd("PEXPIRETIME").arg("").exec(&mut connection).is_ok();
+        Ok(Self {
+            size: cmd("DBSIZE").query(&mut connection)?,
+            others: others.map(|(name, _)| name["db".len()..].into()).collect(),
+            connection,
+            cursor: Some(0),
+            listed: Vec::new(),
+            tells_deadlines,
+            has_expiring_fields,
+        })
+    }
+
+    /// The next keys, or `None` at the end. A key may come twice.
+    pub(super) fn next(&mut self) -> Result<Option<Vec<Found>>> {
+        while self.listed.is_empty() {
+            let Some(cursor) = self.cursor else { return Ok(None) };
+            self.list(cursor)?;
+        }
+        let (mut found, mut wanted, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut reads = pipe();
+        // The value and its deadline are then of one instant.
+        reads.atomic().ignore_errors();
+        while let Some(key) = self.listed.pop_if(|_| bytes < READ_BYTES) {
+            match key.read() {
+                Err(cause) => found.push(Err((key.name, cause))),
+                Ok(read) => {
+                    reads.cmd("TYPE").arg(&key.name).add_command(read);
+                    reads
+                        .cmd(if self.tells_deadlines { "PEXPIRETIME" } else { "PTTL" })
+                        .arg(&key.name);
+                    bytes += key.usage;
+                    wanted.push(key);
+                }
+            }
+        }
+        if wanted.is_empty() {
+            return Ok(Some(found));
+        }
+        let replies: Vec<(String, Value, i64)> = reads.query(&mut self.connection)?;
+        ensure!(replies.len() == wanted.len(), "a reply is missing");
+        let origin = if self.tells_deadlines { 0 } else { Now::read().wall };
+        for (key, (kind, value, millis)) in wanted.into_iter().zip(replies) {
+            let deadline = Micros::try_from(millis).ok().map(|it| it.saturating_mul(MILLISECOND));
+            let content = match &*kind {
+                "none" => continue,
+                _ if kind != key.kind => Err("its kind changed while it was read".into()),
+                _ => self.content(&key, value)?,
+            };
+            found.push(match content {
+                Err(cause) => Err((key.name, cause)),
+                Ok(Content { kind, bytes, .. }) => {
+                    let deadline = deadline.map(|it| it.saturating_add(origin));
+                    Ok(Entry { name: key.name, kind, value: bytes, deadline })
+                }
+            });
+        }
+        Ok(Some(found))
+    }
+
+    fn list(&mut self, cursor: u64) -> Result<()> {
+        let (next, names): (u64, Vec<Vec<u8>>) =
+            cmd("SCAN").arg(cursor).arg("COUNT").arg(PAGE_KEYS).query(&mut self.connection)?;
+        self.cursor = (next != 0).then_some(next);
+        if names.is_empty() {
+            return Ok(());
+        }
+        let mut probes = pipe();
+        for name in &names {
+            probes.cmd("TYPE").arg(name).cmd("MEMORY").arg("USAGE").arg(name);
+        }
+        let probed: Vec<(String, Option<usize>)> = probes.query(&mut self.connection)?;
+        let present = names.into_iter().zip(probed).filter(|(_, (kind, _))| kind != "none");
+        let listed = |(name, (kind, usage)): (_, (_, Option<_>))| Listed {
+            name,
+            kind,
+            usage: usage.unwrap_or(0),
+        };
+        self.listed.extend(present.map(listed));
+        Ok(())
+    }
+
+    /// A key's stored form, or why it has none.
+    fn content(&mut self, key: &Listed, value: Value) -> Result<Result<Content, String>> {
+        let value = value.extract_error()?;
+        let data = match &*key.kind {
+            "string" => Data::String(redis::from_redis_value(value)?),
+            "hash" => Data::Hash(redis::from_redis_value(value)?),
+            "list" => Data::List(redis::from_redis_value(value)?),
+            "set" => Data::Set(redis::from_redis_value(value)?),
+            _ => Data::SortedSet(redis::from_redis_value(value)?),
+        };
+        if let (Data::Hash(fields), true) = (&data, self.has_expiring_fields) {
+            let mut ask = cmd("HPTTL");
+            ask.arg(&key.name).arg("FIELDS").arg(fields.len());
+            fields.iter().for_each(|(field, _)| _ = ask.arg(field));
+            if ask.query::<Vec<i64>>(&mut self.connection)?.iter().any(|&millis| millis != -1) {
+                return Ok(Err("its fields have deadlines of their own".into()));
+            }
+        }
+        Ok(data.encode().map_err(|cause| cause.to_string()))
+    }
+}
+
+impl Listed {
+    /// The command that reads all of it, or why it can't be copied.
+    fn read(&self) -> Result<Cmd, String> {
+        let (name, rest): (_, &[&str]) = match &*self.kind {
+            _ if self.name.len() > MAX_NAME => {
+                Err(Reason::NameTooLong(self.name.len()).to_string())?
+            }
+            "string" => ("GET", &[]),
+            "hash" => ("HGETALL", &[]),
+            "list" => ("LRANGE", &["0", "-1"]),
+            "set" => ("SMEMBERS", &[]),
+            "zset" => ("ZRANGE", &["0", "-1", "WITHSCORES"]),
+            other => Err(format!("Quorate has no kind {other:?}"))?,
+        };
+        match self.usage {
+            ..=LARGEST_USAGE => Ok(cmd(name).arg(&self.name).arg(rest).clone()),
+            _ => Err(Unstorable::TooLarge.to_string()),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! `import --from`, against the valkey-server on the PATH.
+
+use std::net::TcpListener;
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use quorate_client::collections::Data;
+use redis::{Connection, cmd, pipe};
+
+use super::*;
+
+const PASSWORD: &str = "hunter2";
+
+struct Valkey {
+    process: Child,
+    url: String,
+    connection: Connection,
+}
+
+impl Valkey {
+    fn start(here: &Path, options: &str) -> Self {
+        let socket = here.join("valkey");
+        let mut command = Command::new("valkey-server");
+        command.args(["--port", "0", "--save", "", "--requirepass", PASSWORD, "--unixsocket"]);
+        command.arg(&socket).args(options.split_terminator(' ')).current_dir(here);
+        let mut process = command.stdout(Stdio::null()).spawn().expect("it needs valkey-server");
+        let url = format!("redis+unix://{}?db=0", socket.display());
+        let client = redis::Client::open(format!("{url}&pass={PASSWORD}")).unwrap();
+        loop {
+            assert_eq!(process.try_wait().unwrap(), None);
+            match client.get_connection() {
+                Ok(connection) => return Self { process, url, connection },
+                Err(_) => sleep(Duration::from_millis(10)),
+            }
+        }
+    }
+
+    /// Runs commands, which `|` separates.
+    fn run(&mut self, commands: &str) {
+        for words in commands.split('|').map(|command| Vec::from_iter(command.split(' '))) {
+            cmd(words[0]).arg(&words[1..]).exec(&mut self.connection).unwrap();
+        }
+    }
+
+    fn import(&self, cluster: &TestCluster, options: &str) -> Output {
+        let arguments = format!("import --from {}{options}", self.url);
+        let mut command = command(cluster, cluster.dir.path(), &arguments);
+        command.env("REDISCLI_AUTH", PASSWORD).output().unwrap()
+    }
+}
+
+impl Drop for Valkey {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+fn held(cluster: &TestCluster, name: impl AsRef<[u8]>) -> Option<(Data, Option<u64>)> {
+    let content = cluster.client().get_content(name).wait().unwrap()?;
+    Some((Data::decode(content.kind, content.bytes).unwrap(), content.deadline))
+}
+
+#[test]
+fn it_copies_every_kind_with_its_deadline_and_can_be_run_again() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    source.run(
+        "HSET h a 1|RPUSH l 2 1 2|SADD s x|ZADD z 0.1 m -inf n|PEXPIREAT l 9000000000000|\
+         SELECT 3|SET elsewhere 1|SELECT 0",
+    );
+    let mut fill = pipe();
+    (0..2500).for_each(|number| _ = fill.set(number, number));
+    fill.set(b"\xff\0", b"\xfe").set("", "").exec(&mut source.connection).unwrap();
+
+    for _ in 0..2 {
+        let said = succeeds(source.import(&cluster, ""));
+        assert!(said.contains("Imported 2506 keys") && said.contains("not copied: 3."), "{said}");
+    }
+    let expected: [(&[u8], _, _); 7] = [
+        (b"h", Data::Hash(vec![("a".into(), "1".into())]), None),
+        (b"l", Data::List(vec!["2".into(), "1".into(), "2".into()]), Some(9_000_000_000_000_000)),
+        (b"s", Data::Set(vec!["x".into()]), None),
+        (b"z", Data::SortedSet(vec![("n".into(), f64::NEG_INFINITY), ("m".into(), 0.1)]), None),
+        (b"\xff\0", Data::String(vec![0xfe]), None),
+        (b"", Data::String(vec![]), None),
+        (b"2499", Data::String("2499".into()), None),
+    ];
+    for (name, data, deadline) in expected {
+        assert_eq!(held(&cluster, name), Some((data, deadline)));
+    }
+    assert_eq!(succeeds(quorate(&cluster, cluster.dir.path(), "list")).lines().count(), 2506);
+
+    source.run("SET 7 newer");
+    fails(source.import(&cluster, ""), "other values for 1 key; pass --overwrite");
+    succeeds(source.import(&cluster, " --overwrite"));
+    assert_eq!(held(&cluster, "7"), Some((Data::String("newer".into()), None)));
+}
+
+#[test]
+fn it_names_each_key_that_it_skips_copies_the_rest_and_fails() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    let long = "k".repeat(MAX_NAME + 1);
+    source.run(&format!(
+        "XADD stream * a 1|HSET fields a 1 b 2|HEXPIRE fields 999 FIELDS 1 b|HSET fine a 1|\
+         SETRANGE large {MAX_VALUE} x|SETRANGE huge 200000000 x|SET {long} 1|\
+         SET distant 1 PXAT 9000000000000000000"
+    ));
+    let output = source.import(&cluster, "");
+    let listed = String::from_utf8(output.stdout.clone()).unwrap();
+    let mut names = Vec::from_iter(listed.lines().map(|line| line.split_once('\t').unwrap().0));
+    names.sort();
+    assert_eq!(names, ["fields", "huge", &long, "large", "stream"]);
+    fails(output, "skipped 5 keys");
+    assert!(held(&cluster, "fine").is_some() && held(&cluster, "distant").is_some());
+}
+
+#[test]
+fn a_source_that_tells_no_deadlines_gives_lifetimes() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "--rename-command PEXPIRETIME other");
+    source.run("SET lasting 1|SET session 1 PXAT 9000000000000");
+    succeeds(source.import(&cluster, ""));
+    assert_eq!(held(&cluster, "lasting").unwrap().1, None);
+    let deadline = held(&cluster, "session").unwrap().1.unwrap();
+    assert_eq!((deadline + 1_000_000) / 1_000_000_000, 9_000_000);
+}
+
+#[test]
+fn a_part_of_a_cluster_is_refused_and_no_error_shows_a_password() {
+    let cluster = TestCluster::start(1);
+    let here = cluster.dir.path();
+    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let options = format!("--cluster-enabled yes --bind 127.0.0.1 --cluster-port {port}");
+    let source = Valkey::start(here, &options);
+    fails(source.import(&cluster, ""), "part of a Redis Cluster");
+    for url in [format!("{}&pass=secret", source.url), "http://:secret@localhost".into()] {
+        let output = quorate(&cluster, here, &format!("import --from {url}"));
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("secret"));
+        fails(output, "can't read from Redis");
+    }
+}
