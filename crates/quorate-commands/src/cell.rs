@@ -76,6 +76,12 @@ impl Cell {
         Some(Value { kind, deadline: self.deadline, bytes })
     }
 
+    /// Roughly the memory that its content takes.
+    pub fn size(&self) -> usize {
+        let opened = |held: &Held| held.opened.get()?.as_deref().map(Collection::size);
+        self.held.as_ref().map_or(0, |held| opened(held).unwrap_or(held.bytes.len()))
+    }
+
     /// All that it holds, as `GET`, `HGETALL`, `LRANGE`, `SMEMBERS` or `ZRANGE` with scores gives it.
     pub fn show(&self) -> Reply {
         match &self.held {

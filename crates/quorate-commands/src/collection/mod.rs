@@ -143,6 +143,11 @@ impl Collection {
         self.spans.len()
     }
 
+    /// Roughly the memory that it takes.
+    pub(crate) fn size(&self) -> usize {
+        self.bytes + (self.spans.len() + self.members.len()) * size_of::<Span>()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.spans.is_empty()
     }

@@ -17,7 +17,7 @@ use crate::resp::Reply;
 use crate::session;
 use crate::transaction::Transaction;
 
-/// The most keys that a script may use.
+/// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
 /// How many commands a run may go on for, to find more keys, once it has missed one.
 const MAX_GUESSES: usize = 4 * MAX_KEYS;
@@ -64,6 +64,7 @@ impl Scope {
             times,
             has_told_time: false,
             guesses: 0,
+            room: limits.memory,
             ending: None,
         };
         let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
@@ -112,6 +113,8 @@ struct Run {
     times: Option<Times>,
     has_told_time: bool,
     guesses: usize,
+    /// By how many bytes its cells may still grow.
+    room: usize,
     ending: Option<Ran>,
 }
 
@@ -204,7 +207,15 @@ impl Commands<'_> {
             self.times()?;
         }
         let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
-        Some(command.effect.run(self.cells, &places?))
+        let places = places?;
+        let size = |cells: &[Cell]| places.iter().map(|&place| cells[place].size()).sum::<usize>();
+        let before = size(self.cells);
+        let reply = command.effect.run(self.cells, &places);
+        match self.run.room.checked_sub(size(self.cells).saturating_sub(before)) {
+            Some(room) => self.run.room = room,
+            None => return self.run.end(Ran::Stopped(Stop::Memory)),
+        }
+        Some(reply)
     }
 
     fn refuse(&mut self, cause: String) -> Reply {
@@ -223,7 +234,7 @@ impl Commands<'_> {
             return Some(place);
         }
         self.eval.habits.strays.set(true);
-        if run.declared + run.used.len() == MAX_KEYS {
+        if run.declared + run.used.len() >= MAX_KEYS {
             let cause = format!("a script may use {MAX_KEYS} keys");
             return run.end(Ran::Refused(cause.into()));
         }
