@@ -29,14 +29,14 @@ enum Target {
 }
 
 enum Caller {
-    Redis(redis::Connection),
+    Redis(Box<redis::Connection>),
     Library(Client),
 }
 
 impl Target {
     fn connect(&self) -> Result<Caller> {
         Ok(match self {
-            Self::Redis(client) => Caller::Redis(client.get_connection()?),
+            Self::Redis(client) => Caller::Redis(client.get_connection()?.into()),
             Self::Library(client) => Caller::Library(client.clone()),
         })
     }
