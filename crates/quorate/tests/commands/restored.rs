@@ -198,6 +198,7 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     std::thread::sleep(Duration::from_millis(2500));
     drop(running);
     dev.run("salvage --group 1 --accept-loss").ok();
+    eventually("they wait for the old owners", || all_show(&new, "waits_for", &old[0].name));
     let _old = start(&old);
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
