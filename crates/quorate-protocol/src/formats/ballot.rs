@@ -90,6 +90,21 @@ impl Ballot {
         Some(Self { step: self.step.checked_add(1)?, ..self })
     }
 
+    /// The highest ballot below this one, which turns a ceiling into an upper bound. Zero has none, and stays.
+    #[must_use]
+    pub fn previous(self) -> Self {
+        let Self { era, form, counter, writer, step } = self;
+        let last = Self { era, form, ..Self::MAX };
+        match (era.0, form, counter, writer, step) {
+            (.., 1..) => Self { step: step - 1, ..self },
+            (.., 1.., _) => Self { counter, writer: writer - 1, ..last },
+            (_, _, 1.., ..) => Self { counter: counter - 1, ..last },
+            (_, Form::Write, ..) => Self { form: Form::Record, ..last },
+            (1.., ..) => Self { era: Era(era.0 - 1), ..Self::MAX },
+            _ => Self::ZERO,
+        }
+    }
+
     /// The version of the stored record that has this ballot, if it is a record's.
     pub fn record_version(self) -> Option<Version> {
         let Self { era: Era(generation), form, counter, writer: tag, step } = self;

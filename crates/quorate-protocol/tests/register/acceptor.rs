@@ -1,6 +1,8 @@
 //! One acceptor, with every message and commit in the test's hands. A ballot's counter is its session too.
 
-use quorate_protocol::formats::ballot::Ballot;
+use std::collections::BTreeMap;
+
+use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::Verdict::*;
@@ -8,12 +10,41 @@ use quorate_protocol::formats::messages::{Prepare, Recall, Verdict};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::acceptor::{Acceptor, Notice, Settings};
+use quorate_protocol::replica::acceptor::{Acceptor, Change, Changes, Notice, Settings, Top};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::group::Disk;
 use crate::samples::{ballot, batch, key, vote, write};
+
+#[derive(Clone, Default)]
+struct Disk {
+    ceiling: Ballot,
+    tops: BTreeMap<Id, (Held, State)>,
+}
+
+impl Disk {
+    fn apply(&mut self, Changes { ceiling, keys }: Changes) {
+        self.ceiling = ceiling.unwrap_or(self.ceiling);
+        for (id, change) in keys {
+            match change {
+                Change::Top(Some(write), state) => drop(self.tops.insert(id, (write, state))),
+                Change::Top(None, _) => drop(self.tops.remove(&id)),
+                Change::State(fingerprint, state) => {
+                    let top = self.tops.get_mut(&id).unwrap();
+                    assert_eq!(top.0.rank().fingerprint, fingerprint);
+                    top.1 = state;
+                }
+            }
+        }
+    }
+
+    fn open(&self, settings: Settings, faults: Faults) -> Acceptor {
+        let open = self.tops.iter().filter(|(_, (_, state))| *state != State::Final);
+        let open =
+            open.map(|(id, (write, state))| (*id, Top { rank: write.rank(), state: *state }));
+        Acceptor::new(settings, faults, 1, self.ceiling.max(Ballot::first_of(Era::FIRST)), open)
+    }
+}
 
 const ID: Id = Id([0; 16]);
 

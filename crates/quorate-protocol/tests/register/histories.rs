@@ -2,7 +2,8 @@
 //!
 //! `QUORATE_SEEDS=FIRST..END` runs other seeds, and `QUORATE_TRACE=1` prints every message.
 
-use quorate_protocol::replica::acceptor::Settings;
+use quorate_protocol::replica::acceptor::{Acceptor, Settings};
+use quorate_protocol::replica::pass;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -28,6 +29,7 @@ fn group(seed: u64, faults: usize) -> Group {
         *[Settings::default(), tight, Settings { shortest_turn: 5 * MILLISECOND, ..tight }]
             .choose(&mut rng)
             .unwrap();
+    let settings = pass::Settings { acceptor: settings, ..pass::Settings::default() };
     let mut group = Group::new(seed, faults, &liars, rng.random_range(2..=5), settings);
     let (jitter, stalls) =
         (*[600, 20_000].choose(&mut rng).unwrap(), *[0.0, 0.01, 0.05].choose(&mut rng).unwrap());
@@ -107,22 +109,25 @@ fn run(seed: u64, faults: usize) -> Group {
             group.history.entries.iter().filter(|it| it.key == key).collect::<Vec<_>>()
         );
     }
-    group.run_for(100 * SECOND);
-    for member in &group.members {
-        assert_eq!(member.acceptor.backlog(), member.acceptor.open_writes(), "seed {seed}");
-        assert_eq!(member.acceptor.minimum(), member.acceptor.ceiling(), "seed {seed}");
-    }
+    let is_at_rest =
+        |it: &Acceptor| it.backlog() == it.open_writes() && it.minimum() == it.ceiling();
+    let are_at_rest = |group: &Group| group.members.iter().all(|it| is_at_rest(it.acceptor()));
+    assert!(group.run_until(100 * SECOND, are_at_rest), "seed {seed}");
     group
 }
 
-fn sweep(faults: usize, usual: u64) {
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
     let given = std::env::var("QUORATE_SEEDS").ok();
     let given = given
         .as_ref()
         .and_then(|it| it.split_once(".."))
         .map(|(a, b)| a.parse().unwrap()..b.parse().unwrap());
+    given.unwrap_or(0..usual)
+}
+
+fn sweep(faults: usize, usual: u64) {
     let (mut calls, mut unknown, mut absorbed, mut preempted) = (0, 0, 0, 0);
-    for seed in given.unwrap_or(0..usual) {
+    for seed in seeds(usual) {
         let history = run(seed, faults).history;
         calls += history.entries.len();
         unknown += history

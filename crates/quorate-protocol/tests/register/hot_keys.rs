@@ -1,6 +1,6 @@
 //! Crowds on one key, at a round trip of 3 ms on the virtual clock, with three liars among ten members.
 
-use quorate_protocol::replica::acceptor::Settings;
+use quorate_protocol::replica::pass::Settings;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use crate::group::history::{Call, Ending};

@@ -1,4 +1,4 @@
-//! The register that ballots make: its formats and rules, the acceptor, and whole groups with liars.
+//! The register that ballots make: its formats and rules, the acceptor, passes, and whole groups with liars.
 
 mod acceptor;
 mod eras;
@@ -6,6 +6,8 @@ mod formats;
 mod group;
 mod histories;
 mod hot_keys;
+mod passes;
 mod proposer;
 mod rules;
 mod samples;
+mod storms;

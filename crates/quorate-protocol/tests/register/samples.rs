@@ -3,17 +3,21 @@
 use std::sync::Arc;
 
 use quorate_protocol::certificate::{Vote, VoteRoot, VoteTree};
-use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey};
+use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed};
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::horizon::Scope;
 use quorate_protocol::formats::votes::{AcceptedTree, Bitmap};
-use quorate_protocol::formats::write::{HashedWrite, Header, Mask, Write};
+use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Mask, Write};
 use quorate_protocol::incarnation::Incarnation;
-use quorate_protocol::map::{Layout, Map, MapBody, Node, NodeId, Phase, SLOTS};
+use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::replica::acceptor::CheckedBatch;
 
+/// The one that clients use.
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
+pub const NAMESPACES: [Namespace; 2] = [NAMESPACE, Namespace([8; 8])];
 
 pub fn key(number: u8) -> Key {
     Key { namespace: NAMESPACE, id: Id([number; 16]) }
@@ -24,7 +28,9 @@ pub fn server(member: usize) -> SecretKey {
 }
 
 pub fn writer() -> SecretKey {
-    SecretKey::from_seed([202; 32])
+    static WRITER: std::sync::LazyLock<SecretKey> =
+        std::sync::LazyLock::new(|| SecretKey::from_seed([202; 32]));
+    WRITER.clone()
 }
 
 fn operator() -> SecretKey {
@@ -37,15 +43,36 @@ pub fn cluster() -> Cluster {
     *CLUSTER
 }
 
-/// One group.
-pub fn map(faults: usize) -> Map {
-    let size = 3 * faults as u32 + 1;
-    let node = |id: u32| Node {
+fn node(id: u32) -> Node {
+    Node {
         name: format!("s{id}"),
         provider: format!("p{id}"),
         address: format!("s{id}.example:7400"),
         key: server(id as usize).public(),
-    };
+    }
+}
+
+/// The next epoch's map, in which the group has these members.
+pub fn next_map(map: &Map, members: &[usize]) -> Map {
+    let (mut body, ids) = (map.draft_next(), members.iter().map(|it| NodeId(*it as u32)));
+    body.nodes = ids.clone().map(|id| (id, node(id.0))).collect();
+    (body.layout.groups, body.next_node) = ([(0, ids.collect())].into(), 100);
+    Map::sign(body, &operator()).unwrap()
+}
+
+pub fn scope(map: &Map) -> Scope {
+    let members = map.layout.members(0).iter().map(|id| (*id, map.nodes[id].key)).collect();
+    Scope { members, slots: SlotSet::from_fn(|_| true) }
+}
+
+pub fn ceiling(namespace: Namespace, ballot: Ballot, clock: u64) -> Signed<Ceiling> {
+    let (signer, Ballot { era, counter, .. }) = (writer().public(), ballot);
+    Signed::new(&cluster(), &writer(), Ceiling { namespace, signer, era, counter, clock })
+}
+
+/// One group.
+pub fn map(faults: usize) -> Map {
+    let size = 3 * faults as u32 + 1;
     let groups = [(0, (0..size).map(NodeId).collect())].into();
     let body = MapBody {
         cluster: cluster(),
@@ -78,17 +105,34 @@ pub fn write(key: Key, counter: u64, trail: &[Fingerprint], value: &[u8]) -> Has
     HashedWrite::new(key, Write { header, ciphertext: value.to_vec().into() })
 }
 
+/// A write whose discard time is the first second.
+pub fn tombstone(key: Key, counter: u64) -> HashedWrite {
+    let header =
+        Header { ballot: ballot(counter), discard: Some(DiscardTime(1)), ..Header::default() };
+    HashedWrite::new(key, Write { header, ciphertext: vec![0; 8].into() })
+}
+
 pub fn batch(writes: impl IntoIterator<Item = HashedWrite>) -> CheckedBatch {
     Arc::new(HashedBatch::sign(&cluster(), &writer(), Vec::from_iter(writes)))
 }
 
 /// A vote in epoch 1, by a member that knows these incarnations.
 pub fn vote_knowing(secret: &SecretKey, member: usize, known: &[u32], subject: Digest) -> Vote {
-    let node = NodeId(member as u32);
-    let own = Incarnation { node, number: known[member], nonce: 0 };
+    vote_by(secret, member, 1, known, subject)
+}
+
+pub fn vote_by(
+    secret: &SecretKey,
+    node: usize,
+    epoch: Epoch,
+    known: &[u32],
+    subject: Digest,
+) -> Vote {
+    let node = NodeId(node as u32);
+    let own = Incarnation { node, number: 1, nonce: 0 };
     let tree = VoteTree::new([subject].into_iter(), &own);
     let signature =
-        secret.sign(&cluster(), &VoteRoot { epoch: 1, incarnations: known, root: tree.root() });
+        secret.sign(&cluster(), &VoteRoot { epoch, incarnations: known, root: tree.root() });
     Vote { node, incarnations: known.into(), path: tree.path(0), signature }
 }
 

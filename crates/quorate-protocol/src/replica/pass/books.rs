@@ -110,10 +110,10 @@ impl Books {
             staged.rank.fingerprint == rank.fingerprint || self.acceptor.staged_tops(&id) > 1
         });
         if may_be_staged {
-            rank.ballot = self.acceptor.staged_ceiling();
+            rank.ballot = self.acceptor.staged_ceiling().previous();
             return Top { rank, state: State::Copied };
         }
-        rank.ballot = rank.ballot.min(self.acceptor.unlisted_bound());
+        rank.ballot = rank.ballot.min(self.acceptor.unlisted_bound().previous());
         Top { rank, state: State::Final }
     }
 

@@ -78,8 +78,8 @@ impl Check {
             Job::Reply(peer, serial, unchecked) => {
                 let mut claims = Vec::new();
                 let reply = unchecked.open(&self.cluster, &mut claims);
-                let are_signed = !Claim::check_all(claims, &mut rng).contains(&false);
-                let signed = |reply| are_signed.then_some(reply).ok_or(Offence::ForgedRecord);
+                let all_hold = !Claim::check_all(claims, &mut rng).contains(&false);
+                let signed = |reply| all_hold.then_some(reply).ok_or(Offence::ForgedRecord);
                 Outcome::Reply(peer, serial, reply.and_then(signed))
             }
             Job::Votes(epoch, namespace, root, votes) => {

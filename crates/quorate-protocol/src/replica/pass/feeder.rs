@@ -181,12 +181,15 @@ impl Feeder {
                 feed.page(cx, namespaces, *wants_entries, &mut effort)
             }
             Request::Lookup { namespace, ids, expected } => match namespaces.get(namespace) {
-                Some(pass) if ids.iter().all(|id| feed.slots.contains(slot(id))) => {
+                Some(pass) if feed.wants(ids) => {
                     feed.look_up(cx, pass, ids, expected.as_deref(), &mut effort)
                 }
                 _ => closed,
             },
-            Request::Fetch(namespace, ids) => fetch(cx, *namespace, ids, &mut effort),
+            Request::Fetch(namespace, ids) if feed.wants(ids) => {
+                fetch(cx, *namespace, ids, &mut effort)
+            }
+            Request::Fetch(..) => closed,
             Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots, &mut effort))),
         };
         self.pace.spend(cx.now, effort);
@@ -199,6 +202,10 @@ impl Feed {
         let (receipts, sent, answers) = Default::default();
         let unreported = namespaces.names().collect();
         Self { slots, receipts, unreported, sent, listing: None, answers }
+    }
+
+    fn wants(&self, ids: &[Id]) -> bool {
+        ids.iter().all(|id| self.slots.contains(slot(id)))
     }
 
     fn begin(&mut self, all: &Namespaces, again: Vec<Namespace>, list: Vec<(Namespace, Ballot)>) {
@@ -249,6 +256,10 @@ impl Feed {
             if listed.is_pending() && self.receipts.is_empty() {
                 return Poll::Pending;
             }
+        }
+        for Entries { namespace, bound, .. } in &mut page.entries {
+            let ceiling = namespaces.get(namespace).map(|it| it.books().acceptor.staged_ceiling());
+            *bound = ceiling.map_or(*bound, |ceiling| ceiling.previous().min(*bound));
         }
         page.receipts.extend(self.receipts.drain(..limit.min(self.receipts.len())));
         let mut reports = Vec::new();

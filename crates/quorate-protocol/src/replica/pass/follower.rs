@@ -36,8 +36,14 @@ const LOOKUPS: usize = 8;
 const SHARE: Micros = 4;
 /// How long a peer that has lied is asked nothing, and one that was slow is the last to be asked for writes.
 const PENALTY: Micros = 10 * SECOND;
-/// How long a peer rests for each signature in its reports, and for each key that it listed in vain.
-const REST_EACH: Micros = 100;
+/// How long a peer rests for each signature in its reports.
+const REST_PER_SIGNATURE: Micros = 100;
+/// The same for each report or receipt, and for a page that has no entry. No liar can then fill the replica's time.
+const REST_PER_REPORT: Micros = 20;
+const REST_PER_RECEIPT: Micros = 4;
+const REST_PER_PAGE: Micros = 1000;
+/// How long its listing rests for each lookup that it has caused in vain.
+const REST_PER_VAIN_HINT: Micros = 1000;
 
 #[derive(Debug)]
 enum Asked {
@@ -69,7 +75,8 @@ struct Peer {
     /// It is asked nothing until then.
     ready_at: Micros,
     pull_at: Micros,
-    has_more: bool,
+    /// Whether a page has gone ahead of lookups, and they have had no turn since.
+    has_pulled: bool,
     /// The namespaces whose reports the follower has missed.
     again: BTreeSet<Namespace>,
     /// Those in the listing that is under way.
@@ -213,7 +220,7 @@ impl Follower {
                 }
             }
         }
-        peer.ready_at = cx.now + REST_EACH * signatures_in(&reply.reports) as Micros;
+        peer.ready_at = cx.now + REST_PER_SIGNATURE * signatures_in(&reply.reports) as Micros;
         let (keys, roots) = match &asked {
             Asked::Fetch(_, namespace, keys) => (
                 keys.iter().map(|&(_, id)| Key { namespace: *namespace, id }).collect(),
@@ -309,10 +316,6 @@ impl Follower {
     ) {
         let Some(lookup) = self.lookups.get_mut(&serial) else { return };
         for (index, write) in writes {
-            let is_admitted = |it: &Held| {
-                cx.host.may_sign(&it.key().namespace, &it.signer(), it.rank().ballot.era)
-            };
-            let write = write.filter(is_admitted);
             let length = write.as_ref().map_or(0, |write| write.ciphertext().len());
             self.unlanded.0 += crate::storage::size(length) as usize;
             self.pace.spend(cx.now, pace::of_write(length));
@@ -400,7 +403,8 @@ impl Follower {
         let is_busy =
             !peer.missing.0.is_empty() || !peer.listing.is_empty() || !self.lookups.is_empty();
         let soon = if is_busy { cx.now + cx.view.settings.patience / 2 } else { Micros::MAX };
-        let times = [peer.ready_at, peer.pull_at, peer.listed_at.1, soon].into_iter();
+        let times =
+            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.pace.ready(), soon].into_iter();
         times.filter(|at| *at > cx.now).min().unwrap_or(Micros::MAX)
     }
 
@@ -419,17 +423,19 @@ impl Follower {
         if let Some(roots) = self.batches_for(cx, peer) {
             return Some((Asked::Batches(roots.clone()), Request::Batches(roots)));
         }
-        if may_pull && peer.pull_at <= cx.now {
+        // A peer that always has more still gets every other turn for lookups.
+        let is_due = may_pull && peer.pull_at <= cx.now;
+        if is_due && !replace(&mut peer.has_pulled, true) {
             return Some(peer.pull(cx, namespaces, member, false));
         }
+        peer.has_pulled = false;
         if let Some(request) = self.lookup_for(cx, namespaces, member, peer) {
             return Some(request);
         }
         let may_list = self.may_list(cx, namespaces, peer)
             && !(peer.listing.is_empty()
                 && namespaces.unlisted(cx.now, cx.view, member).is_empty());
-        (may_pull && (may_list || peer.has_more))
-            .then(|| peer.pull(cx, namespaces, member, may_list))
+        (is_due || may_pull && may_list).then(|| peer.pull(cx, namespaces, member, may_list))
     }
 
     /// Missed batches that have not come from their writers, and that no other peer is about to give.
@@ -486,7 +492,7 @@ impl Follower {
             matches!(asked, Asked::Page { has_entries: true })
                 && cx.now < other.listed_at.0 + cx.view.settings.patience
         };
-        peer.listed_at.1 <= cx.now
+        peer.listed_at.1.max(self.pace.ready()) <= cx.now
             && !namespaces.has_fresh_keys()
             && !self.peers.values().any(is_listing)
     }
@@ -539,7 +545,11 @@ impl Peer {
         is_fenced: bool,
     ) {
         let Page { receipts, entries, ends_listing, has_more } = page;
-        (self.has_more, self.pull_at) = (has_more, cx.now + cx.view.settings.period);
+        let rest = REST_PER_REPORT * reports.len() as Micros
+            + REST_PER_RECEIPT * receipts.len() as Micros
+            + REST_PER_PAGE * Micros::from(entries.is_empty());
+        self.pull_at = cx.now + if has_more { rest } else { rest.max(cx.view.settings.period) };
+        self.listed_at.1 = self.listed_at.1.max(cx.now + rest);
         for report in reports {
             if let Some(pass) = namespaces.get_mut(&report.namespace) {
                 self.paged.push(report.namespace);
@@ -557,7 +567,8 @@ impl Peer {
             }
             // A liar can list for ever, and each key costs every member a lookup.
             let in_vain = pass.session_mut(member).take_vain_hints();
-            self.listed_at.1 = self.listed_at.1.max(cx.now) + REST_EACH * in_vain as Micros;
+            self.listed_at.1 =
+                self.listed_at.1.max(cx.now) + REST_PER_VAIN_HINT * in_vain as Micros;
         }
         for namespace in if ends_listing { take(&mut self.listing) } else { Vec::new() } {
             if let Some(pass) = namespaces.get_mut(&namespace) {

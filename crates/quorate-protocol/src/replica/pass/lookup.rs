@@ -44,7 +44,7 @@ impl Question {
     ) -> Option<Vec<(Rank, State)>> {
         let confirm = |&fingerprint: &Fingerprint| match fingerprint {
             Fingerprint::ABSENT => (Rank::ABSENT, State::Final),
-            _ => (Rank { ballot: ceiling, fingerprint }, State::Final),
+            _ => (Rank { ballot: ceiling.previous(), fingerprint }, State::Final),
         };
         let mut tops = Vec::with_capacity(self.ids.len());
         for (index, run) in runs.into_iter().enumerate() {
@@ -123,8 +123,6 @@ struct Evidence {
 pub(super) struct Lookup {
     question: Arc<Question>,
     keys: Vec<Wanted>,
-    /// The replica's horizon when it began.
-    horizon: Ballot,
     began: Micros,
     /// How long it waits for slow peers. That doubles with each try.
     patience: Micros,
@@ -150,7 +148,6 @@ impl Lookup {
         Some(Self {
             keys: ids.iter().map(wanted).collect(),
             question: Arc::new(Question { namespace: pass.books().namespace(), ids, expected }),
-            horizon: pass.books().latest().horizon.ballot,
             began: cx.now,
             patience: cx.view.settings.patience << tries.saturating_sub(1).min(6),
             asked: Vec::new(),
@@ -283,14 +280,13 @@ impl Lookup {
     }
 
     /// Its own top, unless that has changed since the lookup began. The answers may then be older.
-    fn unchanged(&self, cx: Context, pass: &Pass, key: &Wanted) -> Option<Own> {
+    ///
+    /// A key may also have been written and dropped again. Older answers are then below the [floor](Pass::floor).
+    fn unchanged(cx: Context, pass: &Pass, key: &Wanted) -> Option<Own> {
         let (before, own) = key.before.zip(Own::of(cx, pass, key.id))?;
-        // A key can be written and dropped again only under a new horizon.
-        let may_have_returned =
-            own.top.rank.is_absent() && self.horizon != pass.books().latest().horizon.ballot;
         let is_same = before.top.rank.fingerprint == own.top.rank.fingerprint
             && before.is_open == own.is_open;
-        (is_same && !may_have_returned).then_some(own)
+        is_same.then_some(own)
     }
 
     /// The answers that count, if they are enough.
@@ -356,7 +352,7 @@ impl Lookup {
         key: &mut Wanted,
         out: &mut Vec<Output>,
     ) -> Result<Stage, Damaged> {
-        let Some(mut own) = self.unchanged(cx, pass, key) else { return Ok(Stage::Ended) };
+        let Some(mut own) = Self::unchanged(cx, pass, key) else { return Ok(Stage::Ended) };
         let is_exact = self.question.expected.is_none();
         if is_exact && Self::read_own(cx, pass, key, &mut own)?.is_pending() {
             self.stale_at = cx.now + DISK_WAIT;
@@ -381,13 +377,23 @@ impl Lookup {
             let watermark = pass.books().latest().watermark;
             let may_copy =
                 |(rank, _): &&(Rank, Finding)| !rank.is_absent() && rank.ballot >= watermark;
-            if let Some(&(rank, finding)) = known.iter().find(may_copy) {
+            // Only an undecided write needs its signer judged. A decided one's may be void by now.
+            let is_signed = |(rank, _): &&(Rank, Finding)| {
+                rank.fingerprint == own.top.rank.fingerprint
+                    || key.fetched.iter().any(|it| {
+                        it.rank() == *rank
+                            && cx.host.may_sign(&it.key().namespace, &it.signer(), rank.ballot.era)
+                    })
+            };
+            if let Some(&(rank, finding)) = known.iter().filter(may_copy).find(is_signed) {
                 evidence.adopt(cx, pass, key, rank, finding);
             } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter().filter(may_copy)) {
                 return Ok(fetch);
-            } else if is_exact && !known.is_empty() {
+            } else if is_exact
+                && known.iter().any(|it| !may_copy(&it) && (it.0.is_absent() || is_signed(&it)))
+            {
                 // Nothing above that candidate was chosen, and the replica has what was below its watermark.
-                pass.excuse(key.id);
+                pass.excuse(cx.view, key.id);
             }
         }
         let own = own.top.rank.fingerprint;
@@ -396,7 +402,10 @@ impl Lookup {
         }
         // A write that members may still accept needs no writer yet.
         let mut current = known.iter().chain(&rumoured);
-        if is_exact && current.all(|(rank, it)| !it.is_decided && rank.ballot < it.through) {
+        if is_exact
+            && !cx.view.has_switched()
+            && current.all(|(rank, it)| !it.is_decided && rank.ballot < it.through)
+        {
             pass.note_offer(key.id);
             out.push(Output::Offer(pass.books().key(key.id)));
         }

@@ -43,8 +43,10 @@ pub(super) struct Pass {
     endorser: Endorser,
     /// Whether its merge could end, were the replica allowed to end one.
     has_merged: bool,
+    /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
+    has_forgotten_keys: bool,
     moved_at: Micros,
-    /// The watermark moves at most this often.
+
     next_tick: Micros,
     last_shown: Option<Shown>,
 }
@@ -63,6 +65,7 @@ impl Pass {
             comparison: Comparison::default(),
             endorser: Endorser::default(),
             has_merged: false,
+            has_forgotten_keys: false,
             moved_at: cx.now,
             next_tick: 0,
             last_shown: None,
@@ -103,7 +106,7 @@ impl Pass {
         self.sources = (0..view.size()).map(|_| Source::new(view.seed)).collect();
         (self.receipts, self.agenda) = (Receipts::new(view.seed), Agenda::new(view.seed));
         (self.unchecked, self.comparison) = (Hints::new(view.seed), Comparison::default());
-        self.has_merged = false;
+        (self.has_merged, self.has_forgotten_keys) = (false, false);
         if view.me().is_none() {
             self.books.begin_merge(Condition::Lost);
         }
@@ -334,9 +337,14 @@ impl Pass {
         most: usize,
     ) {
         let session = &mut self.sources[member].session;
-        let (has_room, retry_at) = (session.hints.len() < most, cx.now + cx.view.settings.lateness);
-        if session.hint(new.0, new.1, has_room, retry_at) {
+        // A hint that no ceiling covers could never be dismissed.
+        let is_covered = new.1.is_below(self.books.acceptor.staged_ceiling());
+        let has_room = session.hints.len() < most || session.hints.get(&new.0).is_some();
+        if is_covered && has_room {
+            session.hints.add(new.0, new.1);
             self.agenda.add(new.0, at);
+        } else {
+            session.spoil(cx.now + cx.view.settings.lateness);
         }
     }
 
@@ -401,7 +409,9 @@ impl Pass {
 
     /// When a lookup is due, if enough members could answer one.
     pub(super) fn lookup_due(&self, view: &View) -> Option<Micros> {
-        let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX)?;
+        // Once the group has switched, its members' tops only serve merges.
+        let is_of_use = self.books.is_merging() || !view.has_switched();
+        let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX && is_of_use)?;
         let peers = (0..view.size()).filter(|member| self.would_ask(*member));
         let members = peers.chain(view.me()).chain(view.allowances.declared.iter().copied());
         view.faults().is_quorum(members).then_some(due)
@@ -456,14 +466,25 @@ impl Pass {
     pub(super) fn settle(&mut self, view: &View, id: Id, current: Rank, through: Ballot) {
         self.comparison.note(through.max(current.ballot));
         self.unchecked.dismiss(&id, |_| true);
-        let through = if view.has_switched() { Ballot::ZERO } else { through };
-        self.sources.iter_mut().for_each(|source| source.session.settle(id, current, through));
+        // After a switch, hints hold back only the merge.
+        let through = if view.has_switched() { Ballot::MAX } else { through };
+        let was_vain = self.books.acceptor.staged_tops(&id) == 0;
+        self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, was_vain));
     }
 
     /// Notes that a merge need not wait for the key, though the watermark must.
-    pub(super) fn excuse(&mut self, id: Id) {
-        self.unchecked.looked_up(id, Ballot::ZERO);
-        self.sources.iter_mut().for_each(|it| it.session.hints.looked_up(id, Ballot::ZERO));
+    ///
+    /// There may be more such keys than hints have room for, and no writer can decide them until merges end.
+    /// So it forgets some, and later goes through everything again.
+    pub(super) fn excuse(&mut self, view: &View, id: Id) {
+        let is_crowded = self.agenda.len() > view.settings.hints / 2;
+        self.has_forgotten_keys |= is_crowded;
+        for hints in
+            self.sources.iter_mut().map(|it| &mut it.session.hints).chain([&mut self.unchecked])
+        {
+            hints.dismiss(&id, |_| is_crowded);
+            hints.looked_up(id, Ballot::ZERO);
+        }
     }
 
     /// The key's lookup is over.
@@ -480,18 +501,19 @@ impl Pass {
 
 /// The watermark, and the end of a merge.
 impl Pass {
-    /// Does what is due. Returns when to poll again.
+    /// Does what is due. The watermark moves at most once in a `tick`. Returns when to poll again.
     pub(super) fn poll(
         &mut self,
         now: Now,
         cx: Context,
+        tick: Micros,
         out: &mut Vec<Output>,
     ) -> Result<Micros, Damaged> {
         let (namespace, mut notices) = (self.books.namespace(), Vec::new());
         let mut wake = self.next_tick;
         self.books.acceptor.poll(cx.now, &mut notices);
         if self.next_tick <= cx.now {
-            self.next_tick = cx.now + cx.view.settings.patience;
+            self.next_tick = cx.now + tick;
             let late = self.receipts.review(cx.now, cx.view).into_iter();
             notices.extend(late.map(|(writer, root)| Notice::WantVotes(writer, root)));
             self.advance(cx);
@@ -575,19 +597,24 @@ impl Pass {
             self.may_ask_everyone(view, covers.iter().map(|it| (it.member, it.condition)));
         let by_everyone = || target(faults, Basis::Everyone, &covers).filter(|_| has_everyone);
         let goal = target(faults, Basis::Voters, &covers).or_else(by_everyone);
-        let goal = goal.filter(|_| !view.has_switched()).unwrap_or_default();
-        let limit =
-            if self.is_thorough(view) { self.checked(view).unwrap_or_default() } else { goal };
         let deadline = cx.now + view.settings.lateness;
-        let has_risen =
-            self.books.raise_watermark(goal.min(limit).min(self.unchecked.allows()), deadline);
+        let has_risen = self
+            .books
+            .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
         if has_risen || self.books.latest().watermark >= self.books.acceptor.minimum() {
             self.moved_at = cx.now;
         }
         if self.books.is_merging() {
             self.end_merge(view, &covers, has_everyone);
         }
-        if self.must_compare(cx, goal) {
+        let is_idle = goal.is_some() && self.agenda.len() == 0 && !self.comparison.is_scanning();
+        let starts_again = self.has_forgotten_keys && is_idle;
+        if starts_again {
+            self.has_forgotten_keys = false;
+            let retry_at = cx.now + view.settings.lateness;
+            self.sources.iter_mut().for_each(|source| source.session.unlist(retry_at));
+        }
+        if starts_again || self.must_compare(cx, goal.unwrap_or_default()) {
             self.comparison.begin(&self.books);
             if !self.books.is_merging() {
                 self.comparison.note(self.books.acceptor.unlisted_bound());
@@ -596,6 +623,15 @@ impl Pass {
         for (_, id) in Vec::from_iter(self.books.acceptor.overdue().take(OVERDUE)) {
             self.agenda.add(id, None);
         }
+    }
+
+    /// The highest watermark that its own state allows, whatever its peers' sessions do.
+    fn own_limit(&self, view: &View) -> Ballot {
+        if view.has_switched() || self.has_forgotten_keys {
+            return Ballot::ZERO;
+        }
+        let checked = self.checked(view).unwrap_or_default();
+        self.unchecked.allows().min(if self.is_thorough(view) { checked } else { Ballot::MAX })
     }
 
     /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.

@@ -10,6 +10,9 @@ use crate::record::Namespace;
 use crate::storage::Damaged;
 use crate::time::{Micros, Now};
 
+/// With many namespaces each watermark moves less often, so that all take a small part of the time.
+const TICK_EACH: Micros = 200;
+
 /// One time for each of some namespaces.
 #[derive(Default)]
 struct Timers {
@@ -102,10 +105,11 @@ impl Namespaces {
         out: &mut Vec<Output>,
     ) -> Result<Vec<Namespace>, Damaged> {
         self.touched.extend(self.polls.due(cx.now));
+        let tick = cx.view.settings.patience.max(TICK_EACH * self.passes.len() as Micros);
         let mut changed = Vec::new();
         while let Some(namespace) = self.touched.pop_first() {
             let pass = self.passes.get_mut(&namespace).expect("only open namespaces are touched");
-            self.polls.set(namespace, pass.poll(now, cx, out)?);
+            self.polls.set(namespace, pass.poll(now, cx, tick, out)?);
             changed.extend(pass.has_new_report(cx.view).then_some(namespace));
             self.commits.set(namespace, pass.books().commit_by());
             self.uncommitted.insert(namespace);

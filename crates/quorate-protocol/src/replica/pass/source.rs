@@ -1,6 +1,6 @@
 //! What a follower has learned from one peer about one namespace.
 
-use super::hints::{Hint, Hints};
+use super::hints::Hints;
 use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::horizon::Endorsement;
@@ -116,9 +116,15 @@ impl Session {
 
     /// A later incarnation of some member has become known.
     pub(super) fn unfence(&mut self) {
-        if self.listed.take_if(|it| it.condition != Condition::Voting).is_some() {
-            self.spoil(0);
+        if self.listed.is_some_and(|it| it.condition != Condition::Voting) {
+            self.unlist(0);
         }
+    }
+
+    /// It counts for nothing until another listing has ended.
+    pub(super) fn unlist(&mut self, retry_at: Micros) {
+        self.listed = None;
+        self.spoil(retry_at);
     }
 
     /// Every receipt of the last page has been accounted for.
@@ -137,20 +143,9 @@ impl Session {
         };
     }
 
-    /// Returns whether it keeps the hint.
-    pub(super) fn hint(&mut self, id: Id, hint: Hint, has_room: bool, retry_at: Micros) -> bool {
-        let is_kept = has_room || self.hints.get(&id).is_some();
-        match is_kept {
-            true => self.hints.add(id, hint),
-            false => self.spoil(retry_at),
-        }
-        is_kept
-    }
-
     /// Notes a lookup by which the replica holds `current`, and whatever else can be chosen below `through`.
-    pub(super) fn settle(&mut self, id: Id, current: Rank, through: Ballot) {
-        let is_vain = |hint: &Hint| hint.latest.fingerprint != current.fingerprint;
-        self.vain_hints += usize::from(self.hints.get(&id).is_some_and(is_vain));
+    pub(super) fn settle(&mut self, id: Id, current: Rank, through: Ballot, was_vain: bool) {
+        self.vain_hints += usize::from(was_vain && self.hints.get(&id).is_some());
         self.hints.dismiss(&id, |hint| hint.is_covered_by(current));
         self.hints.looked_up(id, through);
     }

@@ -74,10 +74,7 @@ impl View {
 
     pub(super) fn regroup(&mut self, group: Group) {
         assert!(group.epoch >= self.group.epoch, "an epoch only rises");
-        assert!(
-            self.group.scope.slots.covers(&group.scope.slots),
-            "new slots have their own passes"
-        );
+        assert!(self.group.scope.slots == group.scope.slots, "other slots have their own passes");
         (self.scope, self.group) = (group.scope.digest(), group);
         self.end_wait();
     }

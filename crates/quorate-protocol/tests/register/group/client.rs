@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use quorate_protocol::batch::BatchRoot;
 use quorate_protocol::crypto::{Claim, Digest, SecretKey, encode};
-use quorate_protocol::formats::ballot::{Ballot, Rank};
-use quorate_protocol::formats::batch::{HashedBatch, Held};
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
+use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Prepare, Round};
-use quorate_protocol::formats::votes::BatchVotes;
-use quorate_protocol::formats::write::{Flags, HashedWrite, Mask};
+use quorate_protocol::formats::write::{DiscardTime, Flags, HashedWrite, Mask};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::{Id, Key, Proof};
 use quorate_protocol::register::*;
@@ -19,8 +19,8 @@ use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use super::history::{Call, Ending, History, Value};
-use super::{Reply, Request, Signed};
-use crate::samples::{Pad, ballot, cluster, key, writer};
+use super::{Orders, Reply, Request, Signed};
+use crate::samples::{NAMESPACE, Pad, ceiling, cluster, key, writer};
 
 const PATIENCE: Micros = 400 * MILLISECOND;
 
@@ -42,6 +42,7 @@ fn verifies(certificate: &Certificate, map: &Map) -> bool {
 struct Knowledge {
     map: Map,
     round: Round,
+    orders: Orders,
 }
 
 impl Mask for Knowledge {
@@ -68,11 +69,12 @@ impl Context for Knowledge {
     }
 
     fn is_valid(&mut self, certificate: &Certificate) -> bool {
-        verifies(certificate, &self.map)
+        let restored = self.orders.restore.map_or(Era(0), |(era, _)| era);
+        certificate.chosen.header.ballot.era >= restored && verifies(certificate, &self.map)
     }
 
     fn is_overridden(&self) -> bool {
-        false
+        self.orders.is_overridden
     }
 }
 
@@ -106,6 +108,9 @@ pub struct Client {
     number: usize,
     secret: SecretKey,
     cx: Knowledge,
+    /// The latest that it knows of each member.
+    incarnations: Vec<u32>,
+    signed_ceiling: Option<quorate_protocol::crypto::Signed<Ceiling>>,
     /// How far its ballots run ahead of the true time.
     pub lead: i64,
     pub keeps_promises: bool,
@@ -131,7 +136,9 @@ impl Client {
         Self {
             number,
             secret: writer(),
-            cx: Knowledge { map, round: Round(0) },
+            cx: Knowledge { map, round: Round(0), orders: Orders::default() },
+            incarnations: Vec::new(),
+            signed_ceiling: None,
             lead: 0,
             keeps_promises: true,
             last_counter: 0,
@@ -145,6 +152,35 @@ impl Client {
             flush_at: Micros::MAX,
             out: Vec::new(),
         }
+    }
+
+    pub fn map(&self) -> &Map {
+        &self.cx.map
+    }
+
+    pub fn obey(&mut self, orders: Orders) {
+        self.cx.orders = orders;
+    }
+
+    /// It gives up its calls, and turns to the map's members.
+    pub fn follow(&mut self, now: Micros, map: Map, history: &mut History) {
+        self.crash(now, history);
+        (self.cx.map, self.incarnations, self.sent_ceilings) = (map, Vec::new(), BTreeMap::new());
+    }
+
+    /// Takes in the incarnations that come with a reply. Returns whether its member's is the latest.
+    pub fn learn(&mut self, member: usize, shown: &[u32]) -> bool {
+        self.incarnations.resize(shown.len(), 1);
+        for (other, known) in self.incarnations.iter_mut().enumerate() {
+            if std::mem::replace(known, shown[other].max(*known)) < *known {
+                self.sent.iter_mut().for_each(|sent| sent.count.forget(other));
+                self.calls.values_mut().for_each(|call| match &mut call.machine {
+                    Machine::Get(get) => get.forget(other),
+                    Machine::Write(proposer) => proposer.forget(other, &mut call.steps),
+                });
+            }
+        }
+        shown[member] == self.incarnations[member]
     }
 
     pub fn is_idle(&self) -> bool {
@@ -198,7 +234,8 @@ impl Client {
         };
         for member in members {
             if self.sent_ceilings.insert(member, self.ceiling).unwrap_or_default() != self.ceiling {
-                self.out.push((member, Request::Ceiling(self.ceiling)));
+                self.out
+                    .extend(self.signed_ceiling.clone().map(|it| (member, Request::Ceiling(it))));
             }
             self.out.push((member, request.clone()));
         }
@@ -241,7 +278,7 @@ impl Client {
                     let tail = tails.iter().find(|(at, _)| *at == index).map(|(_, tail)| *tail);
                     call.hear_vote(member, write.header().ballot, tail);
                     if let Some(votes) = chosen.remove(&index) {
-                        call.chosen(write.rank().fingerprint, 1, votes, steps);
+                        call.chosen(write.rank().fingerprint, self.cx.map.epoch(), votes, steps);
                     }
                 }
             }
@@ -286,16 +323,9 @@ impl Client {
             BTreeMap::from_iter(self.unsigned.drain(..).map(|write| (write.key().id, write)));
         let batch =
             Arc::new(HashedBatch::sign(&cluster(), &self.secret, writes.into_values().collect()));
-        for (index, write) in batch.writes().iter().enumerate() {
-            signed.writes.insert(write.rank().fingerprint, Held::Batched(batch.clone(), index));
-        }
-        signed.votes.entry(batch.root()).or_insert(BatchVotes {
-            root: batch.root(),
-            epoch: 1,
-            votes: Vec::new(),
-        });
+        signed.add(self.cx.map.epoch(), &batch);
         if !self.sent.iter().any(|sent| sent.batch.root() == batch.root()) {
-            let count = VoteCount::new(self.cx.faults(), 1, &batch);
+            let count = VoteCount::new(self.cx.faults(), self.cx.map.epoch(), &batch);
             self.sent.push_front(Sent {
                 batch: batch.clone(),
                 count,
@@ -364,12 +394,16 @@ impl Client {
             WriteStep::Prepare { .. } | WriteStep::Offer(_) if is_void => {}
             WriteStep::Prepare { above, passes_ceiling } => {
                 let above = if passes_ceiling { above.max(self.shown_ceiling) } else { above };
+                let era = self.cx.orders.era.unwrap_or(Era::FIRST);
+                let above = above.max(Ballot::first_of(era));
                 let counter = now
                     .saturating_add_signed(self.lead)
                     .max(above.counter.max(self.last_counter) + 1);
                 (self.lead, self.last_counter) = (counter as i64 - now as i64, counter);
+                let ballot = |counter| Ballot::at(era, counter);
                 if ballot(counter + SECOND) > self.ceiling {
                     self.ceiling = ballot(counter + 2 * SECOND);
+                    self.signed_ceiling = Some(ceiling(NAMESPACE, self.ceiling, now));
                 }
                 proposer
                     .prepared(&self.cx, Ballot { writer: self.number as u64, ..ballot(counter) });
@@ -377,7 +411,7 @@ impl Client {
                 self.send(To::All, prepare(proposer.ballot()));
             }
             WriteStep::Remind(to) => self.send(to, prepare(proposer.ballot())),
-            WriteStep::Offer(parent) => self.answer_offer(call, parent),
+            WriteStep::Offer(parent) => self.answer_offer(now, call, parent),
             WriteStep::Withdraw => {}
             WriteStep::Propose(write) => {
                 self.unsigned.push(write);
@@ -405,11 +439,12 @@ impl Client {
         None
     }
 
-    fn answer_offer(&mut self, call: &mut Running, parent: Parent) {
+    fn answer_offer(&mut self, now: Micros, call: &mut Running, parent: Parent) {
         let Machine::Write(proposer) = &mut call.machine else { unreachable!() };
         let draft = |value: Value, is_blind| {
             let flags = Flags { is_blind, is_intent: false };
-            Draft { ciphertext: value.to_le_bytes().to_vec().into(), discard: None, flags }
+            let discard = (value == 0).then_some(DiscardTime((now / SECOND) as u32));
+            Draft { ciphertext: value.to_le_bytes().to_vec().into(), discard, flags }
         };
         call.found = value(parent.write.as_ref());
         match call.call.effect(call.found) {
@@ -418,7 +453,7 @@ impl Client {
                 let draft = draft(new, matches!(call.call, Call::Put(_)));
                 proposer.write(&self.cx, draft, Purpose::Effect, &mut call.steps);
             }
-            None if parent.is_settled && call.call != Call::Settle => {
+            None if parent.is_settled && !matches!(call.call, Call::Settle | Call::Tidy) => {
                 proposer.leave(&mut call.steps)
             }
             None if parent.write.is_some() => proposer.repeat(&self.cx, &mut call.steps),

@@ -19,6 +19,8 @@ pub enum Call {
     /// Writes the second value if it finds the first, and returns what it found.
     Swap(Value, Value),
     Settle,
+    /// Settles a key that a member has offered. Nobody reads its result.
+    Tidy,
 }
 
 impl Call {
@@ -95,8 +97,11 @@ impl History {
     pub fn broken_key(&self) -> Option<u8> {
         let keys = BTreeSet::from_iter(self.entries.iter().map(|entry| entry.key));
         keys.into_iter().find(|&key| {
-            let counts =
-                |it: &&Entry| it.key == key && !matches!(it.end, Some((_, Ending::NotApplied)));
+            let counts = |it: &&Entry| {
+                it.key == key
+                    && it.call != Call::Tidy
+                    && !matches!(it.end, Some((_, Ending::NotApplied)))
+            };
             let calls = Vec::from_iter(self.entries.iter().filter(counts).copied());
             assert!(calls.len() <= 128);
             !explains(&calls, 0, 0, &mut HashSet::new())

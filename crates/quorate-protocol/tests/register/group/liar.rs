@@ -10,14 +10,16 @@ use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Body, Certified, Recall, Shown, Tell, Verdict};
 use quorate_protocol::formats::votes::{AcceptedTree, Bitmap};
 use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::map::Epoch;
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;
 use rand::rngs::ChaCha12Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::false_peer::{FalsePeer, Manner};
 use super::{Reply, Request, Signed};
-use crate::samples::{ballot, server, vote_knowing};
+use crate::samples::{ballot, server, vote_by};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conduct {
@@ -29,7 +31,10 @@ pub enum Conduct {
 }
 
 pub struct Liar {
-    index: usize,
+    pub node: usize,
+    pub peer: FalsePeer,
+    /// That of the client which it is answering.
+    epoch: Epoch,
     secret: SecretKey,
     faults: Faults,
     pub conduct: Conduct,
@@ -38,8 +43,15 @@ pub struct Liar {
 
 impl Liar {
     pub fn new(index: usize, faults: Faults, conduct: Conduct, seed: u64) -> Self {
+        let manner = match conduct {
+            Conduct::Silent => Manner::Silent,
+            Conduct::Agreeable => Manner::Flattering,
+            Conduct::Mixed => Manner::Inventing,
+        };
         Self {
-            index,
+            node: index,
+            peer: FalsePeer::new(index, manner, seed),
+            epoch: 1,
             secret: server(index),
             faults,
             conduct,
@@ -87,7 +99,8 @@ impl Liar {
         votes.votes.extend([self.vote(batch.tree()), self.vote(batch.tree())]);
         let (_, votes) = votes.by_write(batch.tree(), Bitmap::from_iter([*index])).pop()?;
         let (key, chosen) = (*held.key(), held.link().clone());
-        let certificate = Certificate { epoch: 1, key, chosen, ancestors: Vec::new(), votes };
+        let certificate =
+            Certificate { epoch: self.epoch, key, chosen, ancestors: Vec::new(), votes };
         let ciphertext =
             Some(if self.is_spiteful() { vec![9; 8].into() } else { held.ciphertext().clone() });
         Some(Tell::Certified(Arc::new(Certified { certificate, ciphertext })))
@@ -99,7 +112,10 @@ impl Liar {
     ) -> (Bitmap, quorate_protocol::certificate::Vote) {
         let all = Bitmap::all(batch.width());
         let subject = AcceptedTree::new(batch, all).unwrap().subject();
-        (all, vote_knowing(&self.secret, self.index, &vec![1; 3 * self.faults.0 + 1], subject))
+        (
+            all,
+            vote_by(&self.secret, self.node, self.epoch, &vec![1; 3 * self.faults.0 + 1], subject),
+        )
     }
 
     fn refusal(&mut self, about: Ballot) -> Tell {
@@ -109,8 +125,9 @@ impl Liar {
         Tell::Verdict { ballot: about, verdict, tail: ballot(u64::MAX), shown: None }
     }
 
-    pub fn answer(&mut self, request: Request, signed: &Signed) -> Vec<Reply> {
-        let watermark = *[Ballot::ZERO, ballot(u64::MAX)].choose(&mut self.rng).unwrap();
+    pub fn answer(&mut self, epoch: Epoch, request: Request, signed: &Signed) -> Vec<Reply> {
+        self.epoch = epoch;
+        let watermark = *[Ballot::ZERO, Ballot::MAX].choose(&mut self.rng).unwrap();
         let bounds =
             Bounds { ceiling: signed.ceiling, minimum: watermark, watermark, ..Bounds::default() };
         let (id, tells) = match request {

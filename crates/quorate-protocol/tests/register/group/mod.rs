@@ -1,29 +1,40 @@
-//! One group of real acceptors and real calls, on a virtual clock. Sessions keep their order or end.
+//! One group of real acceptors, passes and calls, on a virtual clock. Sessions keep their order or end.
 
 mod client;
+mod disk;
+mod false_peer;
 pub mod history;
 mod liar;
 mod member;
+mod oracle;
+pub mod peers;
+pub mod plots;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 pub use client::Client;
+pub use disk::Disk;
+pub use false_peer::Manner;
 use history::{Call, History};
 pub use liar::Conduct;
 use liar::Liar;
-pub use member::{Disk, Member};
+pub use member::{Member, Orders};
+use oracle::Oracle;
+use peers::{Packet, Trap};
 use quorate_protocol::certificate::Vote;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::Held;
-use quorate_protocol::formats::bounds::Bounds;
+use quorate_protocol::formats::bounds::{Bounds, Ceiling};
 use quorate_protocol::formats::messages::{Ask, Tell};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
-use quorate_protocol::map::Map;
-use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::map::{Epoch, Map};
+use quorate_protocol::offence::Offence;
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::replica::acceptor::{CheckedBatch, Settings};
+use quorate_protocol::replica::acceptor::CheckedBatch;
+use quorate_protocol::replica::pass::{self, Checked, Settings};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use rand::rngs::ChaCha12Rng;
@@ -34,7 +45,7 @@ use crate::samples;
 #[derive(Clone, Debug)]
 pub enum Request {
     Ask(Id, Ask),
-    Ceiling(Ballot),
+    Ceiling(quorate_protocol::crypto::Signed<Ceiling>),
     Batch(CheckedBatch),
     Votes(BatchVotes),
 }
@@ -49,10 +60,14 @@ pub enum Reply {
 #[derive(Debug)]
 enum Event {
     Request(usize, SessionId, Request),
-    Reply(usize, SessionId, Reply),
-    /// A member's commit ends, unless it has restarted since this start.
-    Synced(usize, u32),
-    Receipts(usize, Id, Fingerprint),
+    /// With the epoch and the incarnations of its member.
+    Reply(usize, SessionId, Box<(Epoch, Vec<u32>, Reply)>),
+    Peer(Box<Packet>),
+    /// A member's store shows its commit, unless it has restarted since this start.
+    Written(usize, u32),
+    /// The member hears so.
+    Landed(usize, u32),
+    Checked(usize, u32, Checked),
     WakeMember(usize),
     WakeClient(usize),
 }
@@ -61,10 +76,21 @@ enum Event {
 #[derive(Default)]
 pub struct Signed {
     pub writes: BTreeMap<Fingerprint, Held>,
-    /// The honest members that have voted for each write.
-    pub voters: BTreeMap<Fingerprint, Vec<usize>>,
+
+    pub batches: Vec<CheckedBatch>,
     pub votes: BTreeMap<Digest, BatchVotes>,
     pub ceiling: Ballot,
+}
+
+impl Signed {
+    pub fn add(&mut self, epoch: Epoch, batch: &CheckedBatch) {
+        for (index, write) in batch.writes().iter().enumerate() {
+            self.writes.insert(write.rank().fingerprint, Held::Batched(batch.clone(), index));
+        }
+        let root = batch.root();
+        self.votes.entry(root).or_insert(BatchVotes { root, epoch, votes: Vec::new() });
+        self.batches.push(batch.clone());
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -93,21 +119,42 @@ pub struct Group {
     pub rng: ChaCha12Rng,
     pub map: Map,
     pub network: Network,
-    /// The honest ones come first.
+    /// The honest ones, whose ids come first. Those that join later come after the liars'.
     pub members: Vec<Member>,
     pub liars: Vec<Liar>,
     pub clients: Vec<Client>,
     pub history: History,
     pub signed: Signed,
-    /// Whether members learn that their tops are final.
-    pub has_receipts: bool,
+    pub orders: Orders,
+    pub oracle: Oracle,
+    /// The keys that the oracle checks whenever a commit lands.
+    pub watched: Vec<Key>,
+    /// The client that decides the keys that members offer, and signs the time when they ask.
+    pub janitor: Option<usize>,
+    pub offers: BTreeSet<Key>,
+    pub offences: Vec<Offence>,
+    /// The bytes on the sessions of the followers that are listed here.
+    pub peer_bytes: BTreeMap<usize, usize>,
+    pub trap: Option<Trap>,
+    pub held: Vec<Packet>,
+    /// What a formatted disk holds.
+    pub blank: Disk,
+    settings: Settings,
+    last_incarnation: u32,
+    cut_off: BTreeSet<usize>,
+    /// How often each follower's session to each peer has been reset.
+    peer_links: BTreeMap<(usize, usize), u64>,
     links: BTreeMap<(usize, usize), Link>,
     agenda: BTreeMap<(Micros, u64), Event>,
     events: u64,
     wakes: BTreeMap<(bool, usize), Micros>,
 }
 
-static IS_TRACED: LazyLock<bool> = LazyLock::new(|| std::env::var_os("QUORATE_TRACE").is_some());
+pub fn is_traced() -> bool {
+    static IS_TRACED: LazyLock<bool> =
+        LazyLock::new(|| std::env::var_os("QUORATE_TRACE").is_some());
+    *IS_TRACED
+}
 
 fn client_of(session: SessionId) -> usize {
     (session >> 32) as usize
@@ -122,22 +169,74 @@ impl Group {
         settings: Settings,
     ) -> Self {
         let (honest, map) = (3 * faults + 1 - liars.len(), samples::map(faults));
-        let faults = Faults(faults);
-        Self {
+        let (faults, mut blank) = (Faults(faults), Disk::blank());
+        blank.segment_bits = [0, 2, 8][seed as usize % 3];
+        let (scope, phase) = (samples::scope(&map), pass::Phase::Serving);
+        let followed = pass::Group { epoch: 1, scope, other_scopes: Vec::new(), phase };
+        let member = |node| Member::new(node, followed.clone(), settings, blank.clone());
+        let mut group = Self {
             now: 1000 * MILLISECOND,
             rng: ChaCha12Rng::seed_from_u64(seed),
             network: Network::CALM,
-            members: (0..honest).map(|member| Member::new(member, faults, settings)).collect(),
+            members: (0..honest).map(member).collect(),
             liars: (honest..).zip(liars).map(|(at, it)| Liar::new(at, faults, *it, seed)).collect(),
             clients: (0..clients).map(|number| Client::new(number, map.clone())).collect(),
             map,
             history: History::default(),
             signed: Signed::default(),
-            has_receipts: true,
+            orders: Orders::default(),
+            oracle: Oracle::default(),
+            watched: Vec::new(),
+            janitor: None,
+            offers: BTreeSet::new(),
+            offences: Vec::new(),
+            peer_bytes: BTreeMap::new(),
+            trap: None,
+            held: Vec::new(),
+            blank,
+            settings,
+            last_incarnation: 1,
+            cut_off: BTreeSet::new(),
+            peer_links: BTreeMap::new(),
             links: BTreeMap::new(),
             agenda: BTreeMap::new(),
             events: 0,
             wakes: BTreeMap::new(),
+        };
+        (0..honest).for_each(|node| group.start(node, None));
+        group
+    }
+
+    pub fn member(&self, node: usize) -> &Member {
+        self.members.iter().find(|member| member.node == node).unwrap()
+    }
+
+    pub fn member_mut(&mut self, node: usize) -> &mut Member {
+        self.members.iter_mut().find(|member| member.node == node).unwrap()
+    }
+
+    /// Changes how the liars treat their followers, who then have to ask again.
+    pub fn set_manner(&mut self, manner: Manner) {
+        for liar in 0..self.liars.len() {
+            if std::mem::replace(&mut self.liars[liar].peer.manner, manner) != manner {
+                self.reset_all(self.liars[liar].node);
+            }
+        }
+    }
+
+    fn offer(&mut self, node: usize, key: Key) {
+        self.offers.insert(key);
+        let is_heard = key == samples::key(key.id.0[0]) && !self.cut_off.contains(&node);
+        if let Some(janitor) = self.janitor.filter(|_| is_heard) {
+            self.call(janitor, key.id.0[0], Call::Tidy);
+        }
+    }
+
+    fn ask_clock(&mut self, node: usize, namespace: Namespace) {
+        if let Some(janitor) = self.janitor {
+            let ceiling = samples::ceiling(namespace, samples::ballot(0), self.now);
+            let (due, session) = (self.delay(), self.session(janitor, node));
+            self.at(due, Event::Request(node, session, Request::Ceiling(ceiling)));
         }
     }
 
@@ -160,12 +259,14 @@ impl Group {
     pub fn reset(&mut self, client: usize, member: usize) {
         let link = self.links.entry((client, member)).or_default();
         *link = Link { resets: link.resets + 1, ..Link::default() };
-        self.clients[client].reconnected(member);
+        if let Some(index) = self.index_for(client, member) {
+            self.clients[client].reconnected(index);
+        }
     }
 
-    pub fn restart(&mut self, member: usize, keeps_commit: bool) {
-        self.members[member].restart(keeps_commit);
-        (0..self.clients.len()).for_each(|client| self.reset(client, member));
+    /// A server's place in the group that a client knows.
+    fn index_for(&self, client: usize, node: usize) -> Option<usize> {
+        self.clients[client].map().layout.members(0).iter().position(|it| it.0 as usize == node)
     }
 
     /// Begins a call, unless the client has one of that key. Returns whether it did.
@@ -190,6 +291,15 @@ impl Group {
         self.now = end;
     }
 
+    /// Returns whether it came true in time.
+    pub fn run_until(&mut self, limit: Micros, mut is_done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !is_done(self) && self.now < end {
+            self.run_for(20 * MILLISECOND);
+        }
+        is_done(self)
+    }
+
     /// Returns whether every call ended in time.
     pub fn run_until_idle(&mut self, limit: Micros) -> bool {
         let end = self.now + limit;
@@ -204,7 +314,7 @@ impl Group {
         };
         let ((time, _), event) = next.remove_entry();
         self.now = self.now.max(time);
-        if *IS_TRACED && matches!(event, Event::Request(..) | Event::Reply(..)) {
+        if is_traced() && matches!(event, Event::Request(..) | Event::Reply(..)) {
             println!("{time} {event:?}");
         }
         match event {
@@ -216,20 +326,35 @@ impl Group {
             Event::Reply(member, session, reply)
                 if session == self.session(client_of(session), member) =>
             {
-                self.clients[client_of(session)].hear(member, reply);
-                self.poll_client(client_of(session));
-            }
-            Event::Synced(member, starts) if starts == self.members[member].starts => {
-                for write in self.members[member].synced(self.now, &mut self.signed) {
-                    self.count_receipt(member, write);
+                let ((epoch, incarnations, reply), number) = (*reply, client_of(session));
+                let (index, client) = (self.index_for(number, member), &mut self.clients[number]);
+                if let Some(index) = index.filter(|_| epoch == client.map().epoch()) {
+                    if incarnations.is_empty() || client.learn(index, &incarnations) {
+                        client.hear(index, reply);
+                    }
+                    self.poll_client(number);
                 }
-                self.poll_member(member);
             }
-            Event::Receipts(member, id, write) => {
-                self.members[member].acceptor.make_final(id, write);
-                self.poll_member(member);
+            Event::Peer(packet) => self.deliver(*packet),
+            Event::Written(member, starts) if starts == self.member(member).starts => {
+                self.member_mut(member).write_commit();
+                let due = self.now + self.rng.random_range(0..=self.network.fsync / 4);
+                self.at(due, Event::Landed(member, starts));
+                self.watched.clone().into_iter().for_each(|key| self.check(key));
             }
-            Event::WakeMember(member) if self.wakes.remove(&(true, member)).is_some() => {
+            Event::Landed(node, starts) if starts == self.member(node).starts => {
+                let member = self.members.iter_mut().find(|it| it.node == node).unwrap();
+                member.landed(self.now, &mut self.signed);
+                self.poll_member(node);
+                self.watched.clone().into_iter().for_each(|key| self.check(key));
+            }
+            Event::Checked(node, starts, checked) if starts == self.member(node).starts => {
+                let (now, member) = (self.now, self.member_mut(node));
+                member.passes.checked(now, &member.disk, checked);
+                self.poll_member(node);
+            }
+            Event::WakeMember(member) if self.wakes.get(&(true, member)) == Some(&time) => {
+                self.wakes.remove(&(true, member));
                 self.poll_member(member)
             }
             Event::WakeClient(client) if self.wakes.remove(&(false, client)).is_some() => {
@@ -240,35 +365,23 @@ impl Group {
         true
     }
 
-    fn serve(&mut self, member: usize, session: SessionId, request: Request) {
-        if let Some(liar) = member.checked_sub(self.members.len()) {
-            let replies = self.liars[liar].answer(request, &self.signed);
-            replies.into_iter().for_each(|reply| self.reply(member, session, reply));
-        } else {
-            self.members[member].handle(self.now, session, request);
-            self.poll_member(member);
+    fn serve(&mut self, node: usize, session: SessionId, request: Request) {
+        let (now, epoch) = (self.now, self.clients[client_of(session)].map().epoch());
+        if let Some(liar) = self.liars.iter_mut().find(|liar| liar.node == node) {
+            let replies = liar.answer(epoch, request, &self.signed);
+            replies.into_iter().for_each(|it| self.reply(node, session, (epoch, Vec::new(), it)));
+        } else if !self.cut_off.contains(&node) && self.member(node).group.epoch == epoch {
+            self.member_mut(node).handle(now, session, request);
+            self.poll_member(node);
         }
     }
 
-    /// Liars give a receipt for everything, so a write is final once enough honest members have it.
-    fn count_receipt(&mut self, member: usize, write: Held) {
-        let (id, fingerprint) = (write.key().id, write.rank().fingerprint);
-        let voters = self.signed.voters.entry(fingerprint).or_default();
-        voters.extend((!voters.contains(&member)).then_some(member));
-        if self.has_receipts && voters.len() + self.liars.len() >= self.map.quorum() {
-            for member in voters.clone() {
-                let due = self.delay() + self.rng.random_range(0..100 * MILLISECOND);
-                self.at(due, Event::Receipts(member, id, fingerprint));
-            }
-        }
-    }
-
-    fn reply(&mut self, member: usize, session: SessionId, reply: Reply) {
+    fn reply(&mut self, member: usize, session: SessionId, reply: (Epoch, Vec<u32>, Reply)) {
         let due = self.delay();
         let link = self.links.entry((client_of(session), member)).or_default();
         link.last_reply = link.last_reply.max(due);
         let due = link.last_reply;
-        self.at(due, Event::Reply(member, session, reply));
+        self.at(due, Event::Reply(member, session, Box::new(reply)));
     }
 
     fn wake(&mut self, who: (bool, usize), time: Micros, event: Event) {
@@ -278,25 +391,28 @@ impl Group {
         }
     }
 
-    fn poll_member(&mut self, member: usize) {
-        for (session, reply) in self.members[member].poll(self.now) {
-            self.reply(member, session, reply);
+    pub fn poll_member(&mut self, node: usize) {
+        let (now, member) = (self.now, self.member_mut(node));
+        let ((replies, outputs), has_begun) = (member.poll(now), member.begin_commit(now));
+        let (epoch, starts, wake) = (member.group.epoch, member.starts, member.next_wake());
+        for (session, reply) in replies {
+            if client_of(session) < self.clients.len() && !self.cut_off.contains(&node) {
+                self.reply(node, session, (epoch, self.member(node).numbers(), reply));
+            }
         }
-        if self.members[member].begin_commit() {
-            let due = self.now + self.rng.random_range(self.network.fsync / 2..=self.network.fsync);
-            self.at(due, Event::Synced(member, self.members[member].starts));
+        outputs.into_iter().for_each(|output| self.carry_out(node, output));
+        if has_begun {
+            let due = now + self.rng.random_range(self.network.fsync / 2..=self.network.fsync);
+            self.at(due, Event::Written(node, starts));
         }
-        self.wake(
-            (true, member),
-            self.members[member].acceptor.next_wake(),
-            Event::WakeMember(member),
-        );
+        self.wake((true, node), wake.max(now + 1), Event::WakeMember(node));
     }
 
     fn poll_client(&mut self, client: usize) {
         for (member, request) in
             self.clients[client].poll(self.now, &mut self.history, &mut self.signed)
         {
+            let member = self.clients[client].map().layout.members(0)[member].0 as usize;
             let (due, session) = (self.delay(), self.session(client, member));
             let link = self.links.entry((client, member)).or_default();
             link.last_request = link.last_request.max(due);

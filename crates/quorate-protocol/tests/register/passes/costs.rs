@@ -1,0 +1,105 @@
+//! What catching up costs, in bytes on the returning member's sessions. `QUORATE_KEYS` sets the size.
+
+use quorate_protocol::crypto::encode;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::record::{Id, Key};
+use quorate_protocol::replica::acceptor::CheckedBatch;
+use quorate_protocol::replica::pass::Settings;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use rand::RngExt;
+
+use crate::group::{Conduct, Group, Manner, Request};
+use crate::samples::*;
+
+/// Ten members, of which three treat their followers in this manner.
+fn group(liars: Option<Manner>) -> Group {
+    let conducts = Vec::from_iter(liars.iter().flat_map(|_| [Conduct::Agreeable; 3]));
+    let mut group = Group::new(2, 3, &conducts, 1, Settings::default());
+    liars.into_iter().for_each(|manner| group.set_manner(manner));
+    group.run_for(SECOND);
+    group
+}
+
+/// Sends batches of this size to the members from `first` on. Returns the bytes of their writes with their proofs.
+fn load(group: &mut Group, first: usize, size: usize) -> usize {
+    let keys: usize = std::env::var("QUORATE_KEYS").map_or(8192, |keys| keys.parse().unwrap());
+    let mut bytes = 0;
+    for number in 0..keys / size {
+        let (now, rng) = (group.now, &mut group.rng);
+        let new =
+            |_| write(Key { namespace: NAMESPACE, id: Id(rng.random()) }, now, &[], &[7; 240]);
+        let batch: CheckedBatch = batch((0..size).map(new));
+        bytes += (0..size)
+            .map(|it| 16 + encode(&Held::Batched(batch.clone(), it).signed()).len())
+            .sum::<usize>();
+        group.signed.add(1, &batch);
+        let ceiling = (number % 256 == 0).then(|| ceiling(NAMESPACE, ballot(now + SECOND), now));
+        for node in first..group.members.len() {
+            let requests = ceiling
+                .clone()
+                .map(Request::Ceiling)
+                .into_iter()
+                .chain([Request::Batch(batch.clone())]);
+            requests.for_each(|request| group.member_mut(node).handle(now, u64::MAX, request));
+            group.poll_member(node);
+        }
+        group.run_for(MILLISECOND);
+    }
+    group.run_for(13 * SECOND);
+    bytes
+}
+
+fn catch_up(liars: Option<Manner>, is_lost: bool) -> f64 {
+    let mut group = group(liars);
+    group.cut_off(0);
+    let bytes = load(&mut group, 1, 16);
+    group.peer_bytes.insert(0, 0);
+    let (began, wall) = (group.now, std::time::Instant::now());
+    group.heal();
+    if is_lost {
+        group.lose_disk(0);
+    }
+    let goal = group.member(1).bounds().watermark;
+    let is_done =
+        |group: &Group| group.member(0).votes() && group.member(0).bounds().watermark >= goal;
+    assert!(group.run_until(600 * SECOND, is_done));
+    let (own, peer) = (&group.member(0).disk, &group.member(1).disk);
+    assert!(
+        peer.tops()
+            .all(|(write, _)| own.top(write.key()).is_some_and(|it| it.0.rank() == write.rank()))
+    );
+    let (ratio, keys) = (group.peer_bytes[&0] as f64 / bytes as f64, own.tops().count());
+    println!(
+        "{liars:?}, lost {is_lost}: {ratio:.2} times {} B for each of {keys} keys, in {} virtual ms and {:?}",
+        bytes / keys,
+        (group.now - began) / MILLISECOND,
+        wall.elapsed(),
+    );
+    ratio
+}
+
+#[test]
+fn catching_up_takes_at_most_1_9_times_the_bytes() {
+    for (liars, is_lost) in
+        [None, Some(Manner::Flattering)].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        assert!(catch_up(liars, is_lost) <= 1.9);
+    }
+}
+
+#[test]
+fn steady_writes_cost_bytes_for_each_batch() {
+    let mut group = group(None);
+    group.peer_bytes.insert(0, 0);
+    load(&mut group, 0, 64);
+    let busy = group.peer_bytes.insert(0, 0).unwrap();
+    let (keys, lasted) = (group.member(0).disk.tops().count(), group.now - SECOND - SECOND);
+    group.run_for(lasted);
+    let idle = group.peer_bytes[&0];
+    println!(
+        "{} B a write, and {} B/s when idle",
+        (busy - idle) / keys,
+        idle as u64 * SECOND / lasted
+    );
+    assert!((busy - idle) / keys <= 12 && group.member(0).acceptor().open_writes() == 0);
+}

@@ -1,0 +1,125 @@
+//! What a member tells a follower.
+
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::State::Final;
+use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, run_digest};
+use quorate_protocol::map::{NodeId, SlotSet, slot};
+use quorate_protocol::record::Id;
+use quorate_protocol::replica::pass::Settings;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use super::bench::Bench;
+use super::quick;
+use crate::samples::*;
+
+/// It holds ten keys, and its follower wants them all, or all but key 9.
+fn feeding(settings: Settings, wants_all: bool) -> Bench {
+    let (mut bench, all) =
+        (Bench::with(0, settings), batch((0..10).map(|it| write(key(it), 5, &[], b"v"))));
+    (0..10).for_each(|index| bench.member.disk.store(Held::Batched(all.clone(), index), Final));
+    bench.raise_ceiling(ballot(6));
+    bench.run();
+    bench.ask(Request::Open(SlotSet::from_fn(|it| wants_all || it != slot(&key(9).id))));
+    bench
+}
+
+fn pull(bench: &mut Bench, begins: bool, wants_entries: bool) -> (Reply, Page) {
+    let list = Vec::from_iter(begins.then_some((NAMESPACE, Ballot::ZERO)));
+    let reply = bench.ask(Request::Pull { again: Vec::new(), list, wants_entries });
+    let Body::Page(page) = reply.body.clone() else { panic!("{reply:?}") };
+    (reply, page)
+}
+
+fn names(page: &Page) -> impl Iterator<Item = u8> {
+    page.entries.iter().flat_map(|entries| &entries.tops).map(|(id, _)| id.0[0])
+}
+
+#[test]
+fn a_listing_has_moved_and_unreadable_tops_but_none_that_a_lookup_has_shown() {
+    let mut bench = feeding(Settings { page: 2, ..quick() }, false);
+    let mut listed = Vec::from_iter(names(&pull(&mut bench, true, true).1));
+    bench.member.disk.relocate(&key(4));
+    bench.member.disk.unreadable.insert(key(5));
+    let expected = Some(vec![run_digest(&[bench.member.top(&key(6)).rank.fingerprint])]);
+    let reply = bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(6).id], expected });
+    assert_eq!(reply.body, Body::Answers(vec![None]));
+    loop {
+        let (_, page) = pull(&mut bench, false, true);
+        listed.extend(names(&page));
+        if page.ends_listing {
+            break;
+        }
+    }
+    assert_eq!(listed, [0, 1, 2, 3, 5, 7, 8, 4]);
+}
+
+#[test]
+fn a_lookup_confirms_only_final_tops() {
+    let (mut bench, open) = (feeding(quick(), true), batch([write(key(20), 10, &[], b"v")]));
+    bench.send(&open);
+    bench.run_for(5 * MILLISECOND);
+    let expected = Some(vec![run_digest(&[open.writes()[0].rank().fingerprint])]);
+    let reply =
+        bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(20).id], expected });
+    assert_ne!(reply.body, Body::Answers(vec![None]));
+}
+
+#[test]
+fn a_minimum_ballot_follows_all_earlier_receipts() {
+    let mut bench = feeding(Settings { page: 1, ..quick() }, true);
+    (10..20).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
+    bench.run();
+    let mut receipts = 0;
+    loop {
+        let (reply, page) = pull(&mut bench, false, false);
+        receipts += page.receipts.len();
+        if reply.reports.iter().any(|report| report.stance.bounds.minimum == ballot(20)) {
+            break;
+        }
+    }
+    assert_eq!(receipts, 10);
+}
+
+#[test]
+fn a_follower_that_falls_too_far_behind_loses_its_session() {
+    let mut bench = feeding(Settings { unsent_receipts: 3, ..quick() }, true);
+    (10..14).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
+    bench.run();
+    let request = Request::Pull { again: Vec::new(), list: Vec::new(), wants_entries: false };
+    assert_eq!(bench.ask(request).body, Body::Closed);
+}
+
+#[test]
+fn a_request_past_the_limits_is_an_offence() {
+    let mut bench = feeding(quick(), true);
+    bench
+        .member
+        .passes
+        .request(NodeId(1), Request::Fetch(NAMESPACE, vec![Id([0; 16]); MAX_ASKED + 1]));
+    bench.step();
+    assert_eq!(bench.offences.len(), 1);
+}
+
+#[test]
+fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
+    let served = |has_clients: bool| {
+        let mut bench = feeding(quick(), true);
+        let (end, mut writes) = (bench.now + SECOND, 0);
+        while bench.now < end {
+            if has_clients {
+                bench.member.passes.note_clients(bench.now, 0);
+            }
+            let Body::Writes(given) =
+                bench.ask(Request::Fetch(NAMESPACE, vec![key(1).id; 250])).body
+            else {
+                panic!("a fetch gets writes");
+            };
+            writes += given.len();
+        }
+        writes
+    };
+    // It counts 4 µs for a write.
+    assert_eq!(served(false), 250_000);
+    assert!((30_000..37_000).contains(&served(true)));
+}

@@ -1,0 +1,352 @@
+//! When a member that may have lost data votes again, and what it takes over from another group.
+
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
+use quorate_protocol::formats::batch::{HashedBatch, Held};
+use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::pass::Request;
+use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
+use quorate_protocol::incarnation::Condition::{self, Lost, Unproven, Voting};
+use quorate_protocol::incarnation::Remedy;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::replica::pass::{Cause, Group, Phase};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use super::bench::{Bench, PEERS, is_lookup, put, rank};
+use super::quick;
+use crate::group::Reply;
+use crate::samples::*;
+
+fn merging(own: Condition, peers: [Condition; 3]) -> Bench {
+    let mut bench = Bench::new();
+    bench.start(Some(own));
+    bench.seal(PEERS, 20);
+    PEERS.into_iter().zip(peers).for_each(|(peer, it)| bench.peer(peer).stance.condition = it);
+    bench
+}
+
+fn votes_in_the_end(bench: &mut Bench) -> bool {
+    bench.run();
+    bench.member.votes()
+}
+
+#[test]
+fn a_merge_takes_three_other_voters_that_know_its_incarnation() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.peer(3).incarnations.insert(NodeId(0), 1);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(3).incarnations.insert(NodeId(0), 2);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Final), ballot(20)));
+}
+
+#[test]
+fn a_merge_waits_for_each_listed_key() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(2).hold(&put(10), Accepted);
+    bench.each([1, 2], |peer| peer.gives_writes = false);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(2).gives_writes = true;
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+}
+
+#[test]
+fn a_merge_copies_no_write_of_a_stranger() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    let stranger = HashedBatch::sign(&cluster(), &server(3), vec![write(key(1), 15, &[], b"v")]);
+    bench.peer(3).hold(&stranger.into(), Final);
+    assert!(!votes_in_the_end(&mut bench));
+    assert_eq!(bench.top().0, Rank::ABSENT);
+}
+
+#[test]
+fn a_merge_refuses_all_that_it_may_have_promised() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.peer(1).stance.bounds.ceiling = ballot(50);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(1).evidence.ceiling = Some(ceiling(NAMESPACE, ballot(50), 0));
+    while !bench.member.votes() {
+        bench.step();
+    }
+    assert_eq!(bench.member.bounds().minimum, ballot(50));
+}
+
+#[test]
+fn a_merge_must_reach_its_peers_endorsements() {
+    for peers in [[Voting; 3], [Unproven; 3]] {
+        let mut bench = merging(Lost, peers);
+        bench.each([1, 2], |peer| peer.hold(&put(10), Copied));
+        bench.peer(1).stance.bounds.endorsed = ballot(15);
+        assert!(!votes_in_the_end(&mut bench), "{peers:?}");
+        bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.member.bounds().endorsed, ballot(20));
+    }
+}
+
+#[test]
+fn a_group_restarts_though_no_writer_can_decide_a_key() {
+    let mut bench = merging(Unproven, [Unproven; 3]);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Copied));
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.watermark(), bench.member.bounds().endorsed), (ballot(10), ballot(15)));
+}
+
+#[test]
+fn its_own_accepts_become_copies_and_earn_no_vote() {
+    let mut bench = Bench::new();
+    bench.run();
+    bench.send(&put(10));
+    bench.member.begin_merge(Unproven, 2, false);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 2)]));
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.seal(PEERS, 20);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Copied));
+    assert!(!bench.to_clients.iter().any(|reply| matches!(reply, Reply::Vote { .. })));
+}
+
+#[test]
+fn a_merge_copies_nothing_below_its_watermark() {
+    let mut bench = Bench::new();
+    bench.save(&put(5));
+    bench.seal(PEERS, 20);
+    bench.run();
+    // Peer 1 has a dead write below the watermark. The liar lists the key.
+    bench.start(Some(Unproven));
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(3).hold(&put(25), Copied);
+    bench.peer(3).answers_absent = true;
+    bench.raise_ceiling(ballot(30));
+    bench.run();
+    assert_eq!(bench.top(), (rank(&put(5)), Final));
+}
+
+#[test]
+fn with_too_few_voters_every_member_must_agree() {
+    let mut bench = merging(Unproven, [Unproven, Unproven, Voting]);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.silence(1);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(1).ignores = |_| false;
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Copied));
+}
+
+#[test]
+fn among_members_that_do_not_vote_it_takes_every_accept_to_decide() {
+    for (is_own, state) in [(false, Copied), (true, Final)] {
+        let mut bench = Bench::new();
+        if is_own {
+            bench.send(&put(10));
+            bench.run_for(10 * MILLISECOND);
+        }
+        bench.start(Some(Unproven));
+        bench.each(PEERS, |peer| peer.stance.condition = Unproven);
+        bench.each(PEERS, |peer| peer.hold(&put(10), Accepted));
+        bench.seal(PEERS, 20);
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.top(), (rank(&put(10)), state));
+    }
+}
+
+#[test]
+fn members_that_do_not_vote_count_only_if_they_know_the_latest_incarnations() {
+    let mut bench = merging(Unproven, [Unproven; 3]);
+    bench.peer(3).ends_listings = false;
+    bench.run();
+    // Peers 1 and 2 have listed. Peer 3 then turns out to have restarted, which only it knows.
+    bench.peer(3).incarnations.insert(NodeId(3), 2);
+    bench.peer(3).ends_listings = true;
+    assert!(!votes_in_the_end(&mut bench));
+    bench.each([1, 2], |peer| peer.incarnations.extend([(NodeId(3), 2)]));
+    assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn the_answers_of_such_members_count_only_then_too() {
+    let mut bench = merging(Unproven, [Unproven; 3]);
+    bench.peer(3).incarnations.insert(NodeId(3), 2);
+    bench.member.learn(&[(NodeId(3), 2)].into());
+    bench.peer(3).hold(&put(10), Accepted);
+    bench.run();
+    assert_eq!(bench.top().0, Rank::ABSENT);
+}
+
+#[test]
+fn a_peer_that_has_merged_is_listed_again() {
+    let mut bench = merging(Lost, [Lost, Voting, Voting]);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(1).hold(&put(10), Copied);
+    bench.peer(1).stance.condition = Voting;
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top().0, rank(&put(10)));
+}
+
+#[test]
+fn two_lost_disks_need_a_salvage() {
+    let mut bench = merging(Lost, [Lost, Unproven, Voting]);
+    bench.peer(2).hold(&put(10), Final);
+    assert!(!votes_in_the_end(&mut bench));
+    assert_eq!(bench.cause(), Some(Cause::Lost(vec![NodeId(0), NodeId(1)])));
+    assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+    bench.run();
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Copied));
+}
+
+#[test]
+fn a_silent_member_may_be_declared_faulty() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.silence(3);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    assert!(!votes_in_the_end(&mut bench));
+    assert!(!bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(2), NodeId(3)])));
+    assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(3)])));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+#[test]
+fn a_vouch_waits_until_two_peers_have_the_incarnation() {
+    assert!(!merging(Lost, [Voting; 3]).member.passes.apply_override(&Remedy::Vouch));
+    let mut bench = merging(Unproven, [Unproven, Lost, Unproven]);
+    bench.silence(3);
+    assert!(bench.member.passes.apply_override(&Remedy::Vouch));
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(2).stance.condition = Unproven;
+    assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn nobody_votes_in_a_provisional_incarnation() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.member.begin_merge(Lost, 3, true);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 3)]));
+    assert!(!votes_in_the_end(&mut bench) && bench.member.passes.has_merged());
+}
+
+#[test]
+fn under_an_override_a_last_copy_is_kept_and_offered() {
+    let mut bench = Bench::new();
+    bench.save(&put(10));
+    bench.each(PEERS, |peer| peer.hold(&put(5), Final));
+    bench.orders.is_overridden = true;
+    bench.start(None);
+    bench.seal(PEERS, 20);
+    bench.run();
+    assert_eq!((bench.top().0, bench.watermark()), (rank(&put(10)), ballot(11)));
+    assert_eq!(bench.offers[0], key(1));
+}
+
+fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
+    let first = Ballot::first_of(Era(2));
+    (bench.orders.era, bench.orders.restore) = (Some(Era(2)), Some((Era(2), floor)));
+    bench.start(None);
+    bench.each(PEERS, |peer| {
+        peer.stance.restored = first;
+        (peer.stance.bounds.minimum, peer.stance.bounds.horizon.ballot) = (first, floor);
+    });
+    first
+}
+
+#[test]
+fn after_a_restore_no_older_top_is_final_until_every_key_is_compared() {
+    let mut bench = Bench::new();
+    bench.save(&put(10));
+    bench.each(PEERS, |peer| peer.hold(&put(5), Accepted));
+    bench.each(PEERS, |peer| peer.hold(&batch([write(key(2), 4, &[], b"v")]), Accepted));
+    bench.each(PEERS, |peer| peer.ignores = is_lookup);
+    let first = restore(&mut bench, ballot(3));
+    bench.run();
+    assert_eq!((bench.top().1, bench.watermark()), (Accepted, ballot(11)));
+    bench.each(PEERS, |peer| peer.ignores = |_| false);
+    bench.run_for(3 * SECOND);
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(5)), Final), first));
+    assert!(bench.member.disk.top(&key(2)).is_some(), "it lists below its watermark");
+}
+
+#[test]
+fn a_restore_voids_older_votes_horizons_and_disks() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 8);
+    bench.show_horizon(PEERS, ballot(8), 0);
+    bench.run();
+    bench.send(&put(10));
+    bench.run_for(10 * MILLISECOND);
+    restore(&mut bench, ballot(3));
+    bench.each(PEERS, |peer| peer.stance.restored = Ballot::ZERO);
+    bench.peer(1).evidence.certificates[0] = Some(super::bench::certificate(ballot(8), 0));
+    bench.send(&put(10));
+    let votes = PEERS.map(|member| vote(member, &put(10), Bitmap::all(1))).to_vec();
+    bench.peer(1).give_receipt(&put(10), None);
+    bench.run_for(250 * MILLISECOND);
+    bench
+        .member
+        .passes
+        .learn_votes(&NAMESPACE, &BatchVotes { root: put(10).root(), epoch: 1, votes });
+    bench.run();
+    assert_eq!((bench.member.acceptor().open_writes(), bench.watermark()), (1, ballot(8)));
+    assert_eq!(bench.member.bounds().horizon.ballot, ballot(3));
+}
+
+#[test]
+fn a_merge_makes_an_undecided_old_record_a_copy() {
+    let mut bench = Bench::new();
+    bench.member.disk.store(Held::Batched(put(10), 0), Final);
+    let ledger = Ledger::of_unproven_tops(Voting, ballot(20));
+    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, [None, None]));
+    bench.start(Some(Unproven));
+    bench.each(PEERS, |peer| peer.stance.condition = Unproven);
+    bench.seal(PEERS, 20);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+}
+
+fn enter(bench: &mut Bench, epoch: u64, phase: Phase) {
+    bench.member.regroup(Group { epoch, phase, ..bench.member.group.clone() });
+    bench.each(PEERS, |peer| peer.epoch = epoch);
+    bench.run();
+}
+
+#[test]
+fn a_newcomer_reaches_the_last_endorsements_and_raises_no_watermark_after_the_switch() {
+    let mut bench = Bench::with(4, quick());
+    let is_merging = |bench: &Bench| bench.member.progress(0, NAMESPACE).is_merging;
+    bench.seal(PEERS, 20);
+    bench.peer(1).stance.bounds.endorsed = ballot(25);
+    bench.run();
+    assert!(bench.member.passes.has_merged() && is_merging(&bench));
+    enter(&mut bench, 2, Phase::Closing);
+    assert!(is_merging(&bench));
+    bench.seal(PEERS, 30);
+    bench.run();
+    assert!(!is_merging(&bench));
+    bench.seal([], 50);
+    bench.each(PEERS, |peer| peer.hold(&put(40), Accepted));
+    bench.each(PEERS, |peer| peer.stance.bounds.minimum = ballot(50));
+    bench.each(PEERS, |peer| peer.ignores = |it| !matches!(it, Request::Open(_)));
+    enter(&mut bench, 3, Phase::Switched { staying: vec![NodeId(3)] });
+    assert!(is_merging(&bench));
+    bench.each(PEERS, |peer| peer.ignores = |_| false);
+    bench.run();
+    assert!(!is_merging(&bench) && !bench.member.votes());
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(40)), Copied), ballot(30)));
+}
+
+#[test]
+fn after_a_switch_no_top_is_lowered() {
+    let mut bench = Bench::with(4, quick());
+    bench.seal(PEERS, 50);
+    bench.peer(1).hold(&put(40), Accepted);
+    enter(&mut bench, 2, Phase::Closing);
+    assert_eq!(bench.top(), (rank(&put(40)), Copied));
+    bench.each(PEERS, |peer| peer.hold(&put(5), Final));
+    enter(&mut bench, 3, Phase::Switched { staying: Vec::new() });
+    assert!(bench.member.passes.has_merged());
+    assert_eq!(bench.top().0, rank(&put(40)));
+}
