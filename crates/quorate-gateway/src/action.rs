@@ -79,7 +79,8 @@ impl Action {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
     }
 
-    /// Which earlier writes it ends, if it writes.
+    /// Which earlier writes it ends, if it writes. One that changes a part of its key ends none, since
+    /// their effects would have outlasted it.
     pub(crate) fn reach(&self) -> Option<Reach> {
         match self {
             Self::Settle => Some(Reach::All),
@@ -88,8 +89,6 @@ impl Action {
                 (true, Some(_)) => Reach::Overdue,
                 (false, _) => Reach::GivenUp,
             }),
-            // Most of these replace a part of the key.
-            Self::Apply(KeyAction::Invoke(_)) => Some(Reach::GivenUp),
             _ => None,
         }
     }

@@ -43,7 +43,7 @@ async fn a_transaction_in_which_a_collection_overflows_applies_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_member_that_was_given_up_is_not_added_after_its_removal() {
-    for removal in ["SREM k a", "HDEL k a"] {
+    for removal in ["SETTLE k|SREM k a", "DEL k"] {
         let gateway = Gateway::new();
         gateway.script([Fate::Overtaken(1000)]);
         let mut closed = gateway.send_and_close("SADD k a").await;

@@ -134,3 +134,20 @@ async fn a_comparison_that_fails_ends_no_write() {
         gateway.connect().ask("DEL k").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_a_part_of_a_key_ends_no_other() {
+    for (earlier, later) in [
+        ("RPUSH k a", "RPUSH k b"),
+        ("SADD k a", "SADD k b"),
+        ("HSET k a 1", "HSET k b 1"),
+        ("HSET k a 1", "MULTI|HSET k b 1|EXEC"),
+        ("INCR k", "INCR k"),
+    ] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::Overtaken(100)]);
+        let mut closed = gateway.send_and_close(earlier).await;
+        gateway.connect().ask(later).await;
+        assert!(closed.replies().await.starts_with(':'), "{earlier} after {later}");
+    }
+}
