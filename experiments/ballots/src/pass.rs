@@ -10,6 +10,9 @@ impl Replica {
     /// Voters pull nothing from a merging peer, so its requests bring what only it may know.
     pub fn take_fence(&mut self, peer: &Disk, cx: &Context) {
         learn(&mut self.disk.known, &peer.known);
+        if cx.is(AsBuilt) {
+            return;
+        }
         self.disk.ceiling = self.disk.ceiling.max(peer.ceiling);
         self.learn_horizon(peer.horizon, cx);
     }
@@ -42,7 +45,7 @@ impl Replica {
         if cx.is(DiscardOnDenials) {
             self.discard_if_denied(cx);
         }
-        if self.status == Status::Voting {
+        if self.status == Status::Voting || cx.is(AsBuilt) {
             self.catch_up(cx);
         }
         let mut targets =
@@ -93,7 +96,7 @@ impl Replica {
             return false;
         }
         if cx.ballot(self.disk.top) < target && !self.is_unchanged(sealed, cx) {
-            let is_good = |&id: &Id| sealed.is_current(id, cx) && is_decided(sealed, id, cx);
+            let is_good = |&id: &Id| sealed.is_current(id, cx) && self.is_decided(sealed, id, cx);
             let Some(id) = self.options(sealed, cx).into_iter().find(is_good) else { return false };
             self.hold(id, Claim::Final, cx);
         }
@@ -131,7 +134,7 @@ impl Replica {
         let has_switched = self.status == Status::Ready;
         let target = if has_switched && !cx.is(SealsOutliveSwitch) { Ballot::ZERO } else { target };
         for id in self.options(sealed, cx) {
-            let is_decided = is_decided(sealed, id, cx);
+            let is_decided = self.is_decided(sealed, id, cx);
             let watermark = self.watermark_with(id, is_decided, target, cx);
             let counts = |it: &Answer| {
                 it.endorsed <= watermark || has_switched || cx.is(MergeIgnoresEndorsements)
@@ -154,8 +157,9 @@ impl Replica {
         let agreed =
             self.options(sealed, cx).into_iter().find(|&id| sealed.agreeing(id, cx) >= all);
         let Some(id) = agreed.filter(|_| endorsed <= target) else { return false };
-        let is_decided =
-            sealed.claiming(id, Claim::Accepted) >= all || sealed.claiming(id, Claim::Final) > cx.f;
+        let is_decided = sealed.claiming(id, Claim::Accepted) >= all
+            || sealed.claiming(id, Claim::Final) > cx.f
+            || self.knows_final(id, cx);
         let watermark = self.watermark_with(id, is_decided, target, cx);
         // No writer can decide the key until a quorum votes, so only a disk that is known to be lost waits for one.
         if watermark < endorsed && (self.disk.is_lost || cx.is(EveryMergeWaits)) {
@@ -167,6 +171,14 @@ impl Replica {
         true
     }
 
+    fn knows_final(&self, id: Id, cx: &Context) -> bool {
+        cx.is(AsBuilt) && !cx.is_overridden && (id, Claim::Final) == (self.disk.top, self.claim(cx))
+    }
+
+    fn is_decided(&self, sealed: &Tally, id: Id, cx: &Context) -> bool {
+        is_decided(sealed, id, cx) || self.knows_final(id, cx)
+    }
+
     fn watermark_with(&self, id: Id, is_decided: bool, target: Ballot, cx: &Context) -> Ballot {
         self.disk.watermark.max(if is_decided { target } else { target.min(cx.ballot(id)) })
     }
@@ -175,7 +187,9 @@ impl Replica {
         let is_skipped =
             cx.is(MergeSkipsUndecided) || cx.is(OldDiskKeepsAccept) && id == self.disk.top;
         let may_copy = cx.ballot(id) >= watermark || cx.is(MergeCopiesBelowWatermark);
-        if is_decided || may_copy && !is_skipped {
+        let stays =
+            cx.is(AsBuilt) && self.status == Status::Ready && cx.rank(id) < cx.rank(self.disk.top);
+        if (is_decided || may_copy && !is_skipped) && !stays {
             self.hold(id, if is_decided { Claim::Final } else { Claim::Copied }, cx);
         } else if self.disk.claim == Claim::Accepted && !cx.is(OldDiskKeepsAccept) {
             self.disk.claim = Claim::Copied;

@@ -9,7 +9,7 @@ use crate::replica::{Replica, Request, Status};
 use crate::rng::Rng;
 use crate::signed::{Ballot, Endorsement, Horizon, Signed};
 use crate::tally::{Answer, Move};
-use crate::variant::Variant::{self, HorizonMixesIncarnations, VoteCoversBatch};
+use crate::variant::Variant::{self, AsBuilt, HorizonMixesIncarnations, VoteCoversBatch};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {
@@ -141,7 +141,8 @@ impl World {
             }
             Asker::Replica(at)
                 if self.replicas[to].status == Status::Voting
-                    || self.replicas[at].status == Status::Merging
+                    || (self.replicas[at].status == Status::Merging
+                        || self.replicas[at].status == Status::Voting && self.cx.is(AsBuilt))
                         && self.replicas[to].status == Status::Merging =>
             {
                 if self.replicas[at].status == Status::Merging {

@@ -73,11 +73,11 @@ impl Report {
     }
 }
 
-fn check(seeds: u64) -> bool {
-    let report = Report::of(0..seeds, None);
+fn check(seeds: u64, variant: Option<Mutation>) -> bool {
+    let report = Report::of(0..seeds, variant);
     println!("{seeds} runs: {:?}", report.totals);
     report.print_failures();
-    let scripted = scripts::run(None);
+    let scripted = scripts::run(variant);
     println!("Scripts: {scripted:?}");
     report.failing_seeds.is_empty() && scripted.is_ok()
 }
@@ -99,7 +99,8 @@ fn main() -> ExitCode {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let seeds = arguments.get(1).map_or(Ok(20_000), |it| it.parse());
     let has_passed = match (arguments.first().map(String::as_str), seeds) {
-        (Some("check"), Ok(seeds)) => check(seeds),
+        (Some("check"), Ok(seeds)) => check(seeds, None),
+        (Some("as-built"), Ok(seeds)) => check(seeds, Some(Mutation::NoOpeningReceipts)),
         (Some("mutants"), Ok(seeds)) => {
             UNSOUND.iter().filter(|&&it| !is_caught(it, seeds)).count() == 0
         }
@@ -108,7 +109,7 @@ fn main() -> ExitCode {
             true
         }
         _ => {
-            eprintln!("usage: passes check [SEEDS] | mutants [SEEDS] | costs");
+            eprintln!("usage: passes check [SEEDS] | as-built [SEEDS] | mutants [SEEDS] | costs");
             false
         }
     };

@@ -85,7 +85,7 @@ fn is_fit(request: &Request) -> bool {
 
 /// Receipts and reports are never held back, since other members' writes wait for them to become final.
 fn is_paced(request: &Request) -> bool {
-    !matches!(request, Request::Pull { wants_entries: false, .. })
+    !matches!(request, Request::Pull { again, list, wants_entries: false } if again.is_empty() && list.is_empty())
 }
 
 impl Feeder {

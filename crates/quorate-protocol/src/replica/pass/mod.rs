@@ -267,6 +267,7 @@ impl Passes {
     /// Follows a map that is on disk. A replica outside the group merges again.
     pub fn regroup(&mut self, group: Group) {
         self.view.regroup(group);
+        self.namespaces.for_each(Pass::forget_comparison);
         self.start_over();
     }
 
@@ -296,6 +297,7 @@ impl Passes {
     /// Says whether any member votes by an override or a salvage that the operator has yet to end.
     pub fn set_overridden(&mut self, is_overridden: bool) {
         if std::mem::replace(&mut self.view.is_overridden, is_overridden) != is_overridden {
+            self.namespaces.for_each(Pass::forget_comparison);
             self.start_over();
         }
     }

@@ -9,6 +9,8 @@ use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
 use quorate_protocol::replica::pass::{self, Phase};
 
+use rand::RngExt;
+
 use super::{Disk, Group, Member};
 use crate::samples::{NAMESPACE, batch, next_map, scope};
 
@@ -99,11 +101,14 @@ impl Group {
     /// A member learns the map of an epoch. A newcomer that has merged since the switch joins the next group.
     pub fn learn_map(&mut self, change: &Move, node: usize, epoch: u64) {
         let (old, new) = (scope(&change.maps[0]), scope(&change.maps[2]));
+        let voters = self.members.iter().filter(|it| it.group.scope == new && it.votes()).count();
+        // A late one may merge from the next group instead, as a lost disk does.
+        let is_late = voters + self.liars.len() >= self.map.quorum() && self.rng.random_bool(0.2);
         let member = self.member_mut(node);
         let is_in = |scope: &quorate_protocol::formats::horizon::Scope| {
             scope.members.iter().any(|it| it.0.0 as usize == node)
         };
-        let has_merged = member.group.epoch == 3 && member.passes.has_merged();
+        let has_merged = member.group.epoch == 3 && (is_late || member.passes.has_merged());
         let staying =
             old.members.iter().filter(|it| new.members.contains(it)).map(|it| it.0).collect();
         let (scope, phase) = match epoch {

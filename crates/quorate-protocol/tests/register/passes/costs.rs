@@ -2,6 +2,7 @@
 
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::votes::{BatchVotes, Bitmap, acceptance};
 use quorate_protocol::record::{Id, Key};
 use quorate_protocol::replica::acceptor::CheckedBatch;
 use quorate_protocol::replica::pass::Settings;
@@ -22,7 +23,7 @@ fn group(liars: Option<Manner>) -> Group {
 
 /// Sends batches of this size to the members from `first` on. Returns the bytes of their writes with their proofs.
 fn load(group: &mut Group, first: usize, size: usize) -> usize {
-    let keys: usize = std::env::var("QUORATE_KEYS").map_or(8192, |keys| keys.parse().unwrap());
+    let keys: usize = std::env::var("QUORATE_KEYS").map_or(4096, |keys| keys.parse().unwrap());
     let mut bytes = 0;
     for number in 0..keys / size {
         let (now, rng) = (group.now, &mut group.rng);
@@ -33,7 +34,7 @@ fn load(group: &mut Group, first: usize, size: usize) -> usize {
             .map(|it| 16 + encode(&Held::Batched(batch.clone(), it).signed()).len())
             .sum::<usize>();
         group.signed.add(1, &batch);
-        let ceiling = (number % 256 == 0).then(|| ceiling(NAMESPACE, ballot(now + SECOND), now));
+        let ceiling = (number % 128 == 0).then(|| ceiling(NAMESPACE, ballot(now + SECOND), now));
         for node in first..group.members.len() {
             let requests = ceiling
                 .clone()
@@ -43,19 +44,38 @@ fn load(group: &mut Group, first: usize, size: usize) -> usize {
             requests.for_each(|request| group.member_mut(node).handle(now, u64::MAX, request));
             group.poll_member(node);
         }
-        group.run_for(MILLISECOND);
+        group.run_for(2 * MILLISECOND);
+        forward_liars_votes(group, first, &batch);
     }
     group.run_for(13 * SECOND);
     bytes
 }
 
-fn catch_up(liars: Option<Manner>, is_lost: bool) -> f64 {
+fn forward_liars_votes(group: &mut Group, first: usize, batch: &CheckedBatch) {
+    let (root, all, now) = (batch.root(), Bitmap::all(batch.writes().len()), group.now);
+    let vote = |node| (all, vote_by(&server(node), node, 1, &[1; 10], acceptance(&root)));
+    let hiding = group.liars.iter().filter(|liar| liar.peer.manner == Manner::Hiding);
+    let votes = BatchVotes { root, epoch: 1, votes: hiding.map(|liar| vote(liar.node)).collect() };
+    for node in first..group.members.len() {
+        group.member_mut(node).handle(now, u64::MAX, Request::Votes(votes.clone()));
+        group.poll_member(node);
+    }
+}
+
+fn catch_up(liars: Option<Manner>, is_lost: bool, has_horizon: bool) -> f64 {
     let mut group = group(liars);
     group.cut_off(0);
     let bytes = load(&mut group, 1, 16);
+    if has_horizon {
+        let first = group.hurry();
+        assert!(
+            group.run_until(60 * SECOND, |group| group.member(1).bounds().horizon.ballot >= first)
+        );
+    }
     group.peer_bytes.insert(0, 0);
     let (began, wall) = (group.now, std::time::Instant::now());
     group.heal();
+    group.announce();
     if is_lost {
         group.lose_disk(0);
     }
@@ -70,7 +90,7 @@ fn catch_up(liars: Option<Manner>, is_lost: bool) -> f64 {
     );
     let (ratio, keys) = (group.peer_bytes[&0] as f64 / bytes as f64, own.tops().count());
     println!(
-        "{liars:?}, lost {is_lost}: {ratio:.2} times {} B for each of {keys} keys, in {} virtual ms and {:?}",
+        "{liars:?}, lost {is_lost}, horizon {has_horizon}: {ratio:.2} times {} B for each of {keys} keys, in {} virtual ms and {:?}",
         bytes / keys,
         (group.now - began) / MILLISECOND,
         wall.elapsed(),
@@ -80,11 +100,17 @@ fn catch_up(liars: Option<Manner>, is_lost: bool) -> f64 {
 
 #[test]
 fn catching_up_takes_at_most_1_9_times_the_bytes() {
-    for (liars, is_lost) in
-        [None, Some(Manner::Flattering)].into_iter().flat_map(|it| [(it, false), (it, true)])
+    for (liars, is_lost) in [None, Some(Manner::Flattering), Some(Manner::Hiding)]
+        .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
     {
-        assert!(catch_up(liars, is_lost) <= 1.9);
+        assert!(catch_up(liars, is_lost, is_lost) <= 1.9);
     }
+}
+
+#[test]
+fn a_comparison_takes_one_more_lookup_of_each_key() {
+    assert!(catch_up(None, false, true) <= 1.9);
 }
 
 #[test]

@@ -127,6 +127,24 @@ fn a_namespace_without_a_writer_holds_up_no_other() {
 }
 
 #[test]
+fn a_merge_ends_while_writers_keep_changing_a_key() {
+    let mut group = group(Manner::Hiding, Settings::default());
+    for tick in 1..3000 {
+        (0..3).for_each(|client| {
+            _ = group.call(client, 1 + (tick % 2) as u8 * (tick % 200) as u8, Call::Exchange(tick))
+        });
+        group.run_for(MILLISECOND);
+        if tick == 500 {
+            group.lose_disk(2);
+        }
+        if tick > 500 && group.member(2).merge.is_none() {
+            return;
+        }
+    }
+    panic!("{:?}", group.member(2).progress(group.now, NAMESPACE));
+}
+
+#[test]
 fn dead_keys_stay_while_a_member_is_silent() {
     let mut group = group(Manner::Hiding, quick());
     group.cut_off(2);

@@ -256,6 +256,18 @@ fn a_session_that_sheds_a_hint_counts_for_nothing() {
 }
 
 #[test]
+fn a_listing_waits_for_lookups_rather_than_begin_again() {
+    let mut bench = Bench::with(0, Settings { hints: 1, ..quick() });
+    bench.seal(PEERS, 20);
+    bench.each(PEERS, |peer| peer.ends_listings = false);
+    bench.each([2, 3], |peer| peer.ignores = is_lookup);
+    bench.peer(1).hold(&put(10), Final);
+    bench.run();
+    let is_listing = |it: &&Request| matches!(it, Request::Pull { wants_entries: true, .. });
+    assert!(bench.peer(1).requests.iter().filter(is_listing).count() < 10);
+}
+
+#[test]
 fn a_voter_takes_no_undecided_write() {
     let mut bench = Bench::new();
     bench.peer(1).hold(&put(10), Final);

@@ -1,0 +1,286 @@
+//! How a namespace's watermark rises and its merge ends, and what holds them back.
+
+use super::Pass;
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Horizon;
+use crate::formats::pass::Stance;
+use crate::incarnation::Condition;
+use crate::record::Id;
+use crate::replica::acceptor::Notice;
+use crate::replica::pass::api::{Cause, Output, Progress};
+use crate::replica::pass::endorser::claims;
+use crate::replica::pass::pace::DISK_WAIT;
+use crate::replica::pass::source::Source;
+use crate::replica::pass::view::{Context, View};
+use crate::rules::pass::{Basis, Cover, merged_from_everyone, merged_voters, target};
+use crate::storage::Damaged;
+use crate::time::{Micros, Now};
+
+/// How many of the lowest overdue tops are looked up at a time.
+const OVERDUE: usize = 4096;
+
+impl Pass {
+    /// Does what is due. The watermark moves at most once in a `tick`. Returns when to poll again.
+    pub(in crate::replica::pass) fn poll(
+        &mut self,
+        now: Now,
+        cx: Context,
+        tick: Micros,
+        out: &mut Vec<Output>,
+    ) -> Result<Micros, Damaged> {
+        let (namespace, mut notices) = (self.books.namespace(), Vec::new());
+        let mut wake = self.next_tick;
+        self.books.acceptor.poll(cx.now, &mut notices);
+        if self.next_tick <= cx.now {
+            self.next_tick = cx.now + tick;
+            let late = self.receipts.review(cx.now, cx.view).into_iter();
+            notices.extend(late.map(|(writer, root)| Notice::WantVotes(writer, root)));
+            self.advance(cx);
+            self.endorse(now, cx.view, out);
+            wake = self.receipts.next_wake(cx.view).min(self.endorser.next_wake(cx.now, cx.view));
+            if cx.view.is_overridden {
+                wake = wake.min(cx.now + cx.view.settings.comparison_pause);
+            }
+            wake = wake.max(self.next_tick);
+        }
+        out.extend(notices.into_iter().map(|notice| Output::Notice(namespace, notice)));
+        Ok(wake.min(self.scan(cx)?).min(self.books.acceptor.next_wake()))
+    }
+
+    /// Feeds a comparison's next keys to the agenda, once that has room. Returns when it has more.
+    fn scan(&mut self, cx: Context) -> Result<Micros, Damaged> {
+        let has_room = !self.agenda.has_fresh() && self.unchecked.len() < cx.view.settings.hints;
+        if !has_room || !self.comparison.can_scan(&self.books) {
+            return Ok(Micros::MAX);
+        }
+        if let std::task::Poll::Ready(ids) = self.comparison.scan(cx, &self.books)? {
+            for id in ids {
+                if !self.is_recent(cx, id) {
+                    self.doubt(id);
+                }
+            }
+        }
+        Ok(cx.now + DISK_WAIT)
+    }
+
+    /// The ballot up to which a peer may have dropped keys without the replica's holding older writes of them.
+    fn checked(&self, view: &View) -> Option<Ballot> {
+        let through = self.comparison.through();
+        if self.is_thorough(view) {
+            through
+        } else {
+            through.max(Some(self.books.latest().watermark))
+        }
+    }
+
+    fn covers(&self, view: &View) -> Vec<Cover> {
+        let (checked, ceiling) = (self.checked(view), self.books.acceptor.staged_ceiling());
+        let counts = |it: &Stance| self.can_count(it) && Some(it.bounds.horizon.ballot) <= checked;
+        let cover = |(member, Source { session, .. }): (usize, &Source)| {
+            if view.allowances.declared.contains(&member) {
+                return Some(Cover::declared(member));
+            }
+            if view.me() != Some(member) {
+                return session
+                    .listed()
+                    .filter(|it| counts(it))
+                    .and(session.cover(member, ceiling));
+            }
+            let Stance { condition, bounds, .. } = self.stance(view);
+            let (endorsed, allows) = (bounds.endorsed, bounds.minimum);
+            Some(Cover { member, condition, endorsed, allows, is_merged: true })
+        };
+        self.sources.iter().enumerate().filter_map(cover).collect()
+    }
+
+    /// Whether it may take the word of members that don't vote, of whom these are all.
+    pub(in crate::replica::pass) fn may_ask_everyone(
+        &self,
+        view: &View,
+        members: impl Iterator<Item = (usize, Condition)>,
+    ) -> bool {
+        self.books.is_merging() && view.allowances.admit(view.faults(), members)
+    }
+
+    fn advance(&mut self, cx: Context) {
+        let (view, faults) = (cx.view, cx.view.faults());
+        (0..view.size()).for_each(|member| self.take_evidence(cx, member));
+        self.follow_horizons(view);
+        match self.books.is_merging() {
+            true => self.books.acceptor.raise_minimum(Ballot::MAX),
+            // What it accepts is at or above its minimum.
+            false => self.comparison.note(self.books.acceptor.unlisted_bound()),
+        }
+        let covers = self.covers(view);
+        let has_everyone =
+            self.may_ask_everyone(view, covers.iter().map(|it| (it.member, it.condition)));
+        let by_everyone = || target(faults, Basis::Everyone, &covers).filter(|_| has_everyone);
+        let goal = target(faults, Basis::Voters, &covers).or_else(by_everyone);
+        let deadline = cx.now + view.settings.lateness;
+        let has_risen = self
+            .books
+            .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
+        if has_risen || self.books.latest().watermark >= self.books.acceptor.minimum() {
+            self.moved_at = cx.now;
+        }
+        if self.books.is_merging() {
+            self.end_merge(view, &covers, has_everyone);
+        }
+        let is_idle = goal.is_some() && self.agenda.len() == 0 && !self.comparison.is_scanning();
+        let starts_again = self.has_forgotten_keys && is_idle;
+        if starts_again {
+            self.has_forgotten_keys = false;
+            let retry_at = cx.now + view.settings.lateness;
+            self.sources.iter_mut().for_each(|source| source.session.unlist(retry_at));
+        }
+        if starts_again || self.must_compare(cx, goal.unwrap_or_default()) {
+            self.comparison.begin(&self.books);
+            if !self.books.is_merging() {
+                self.comparison.note(self.books.acceptor.unlisted_bound());
+            }
+        }
+        for (_, id) in Vec::from_iter(self.books.acceptor.overdue().take(OVERDUE)) {
+            self.agenda.add(id, None);
+        }
+    }
+
+    /// The highest watermark that its own state allows, whatever its peers' sessions do.
+    fn own_limit(&self, view: &View) -> Ballot {
+        if view.has_switched() || self.has_forgotten_keys {
+            return Ballot::ZERO;
+        }
+        let checked = self.checked(view).unwrap_or_default();
+        self.unchecked.allows().min(if self.is_thorough(view) { checked } else { Ballot::MAX })
+    }
+
+    /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.
+    fn follow_horizons(&mut self, view: &View) {
+        let shown = |part: fn(Horizon) -> Horizon| {
+            let stances = (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
+            let valid = stances.filter(|(_, it)| it.restored == self.books.latest().restored);
+            let parts = valid.map(|(member, it)| (member, part(it.bounds.horizon)));
+            view.faults()
+                .reached_by_honest(parts.map(|(member, it)| (member, (it.ballot, it.clock))))
+        };
+        let ballot = shown(|it| Horizon { clock: 0, ..it }).unwrap_or_default().0;
+        let clock = shown(|it| Horizon { ballot: Ballot::ZERO, ..it }).unwrap_or_default().1;
+        self.books.raise_horizon(Horizon { ballot, clock });
+    }
+
+    fn must_compare(&self, cx: Context, goal: Ballot) -> bool {
+        let Some(checked) = self.checked(cx.view) else { return !self.comparison.is_scanning() };
+        let mut listed = self.sources.iter().filter_map(|source| source.session.listed());
+        let has_missed_drops =
+            listed.any(|it| self.can_count(it) && it.bounds.horizon.ballot > checked);
+        let is_overdue = self.is_thorough(cx.view)
+            && (self.books.latest().watermark >= checked && goal > checked)
+            && self.comparison.ended_at() + cx.view.settings.comparison_pause <= cx.now;
+        !self.comparison.is_scanning() && (has_missed_drops || is_overdue)
+    }
+
+    fn end_merge(&mut self, view: &View, covers: &[Cover], has_everyone: bool) {
+        let (faults, own) = (view.faults(), self.books.latest());
+        // Endorsements stop before a move's last merge, which is the one that must reach them.
+        let must_reach = !view.has_switched() && (view.me().is_some() || view.may_end_merges());
+        let watermark = if must_reach { own.watermark } else { Ballot::MAX };
+        let is_lost = own.condition == Condition::Lost && !view.allowances.is_salvage;
+        let endorsed = if faults.is_quorum(merged_voters(covers, watermark)) {
+            Some(Ballot::ZERO)
+        } else {
+            let endorsed = merged_from_everyone(faults, covers, watermark, is_lost);
+            endorsed.filter(|_| has_everyone).map(|it| if must_reach { it } else { own.endorsed })
+        };
+        let (endorsed, earlier) =
+            (endorsed.filter(|_| !self.unchecked.block_merge()), own.endorsed);
+        self.has_merged = endorsed.is_some();
+        if let Some(endorsed) = endorsed.filter(|_| view.may_end_merges()) {
+            self.books.acceptor.disown_accepts();
+            self.books.end_merge(endorsed);
+        } else if view.is_vouched_for && self.may_vouch(view) && self.is_fenced(view) {
+            self.books.end_merge(earlier);
+        }
+        if !self.books.is_merging() {
+            self.comparison.note(self.books.acceptor.unlisted_bound());
+        }
+    }
+
+    pub(in crate::replica::pass) fn may_vouch(&self, view: &View) -> bool {
+        self.books.latest().condition != Condition::Lost && view.may_end_merges()
+    }
+
+    /// Whether 2f peers that have their disks know its incarnation, so that any later merge hears of it.
+    fn is_fenced(&self, view: &View) -> bool {
+        let knows = |at: &usize| {
+            self.session(*at).stance().is_some_and(|it| it.condition != Condition::Lost)
+        };
+        let declared = view.allowances.declared.iter().copied();
+        view.faults().is_quorum((0..view.size()).filter(knows).chain(view.me()).chain(declared))
+    }
+
+    fn endorse(&mut self, now: Now, view: &View, out: &mut Vec<Output>) {
+        if self.votes(view) {
+            self.endorser.endorse(now, view, &mut self.books, &self.sources);
+            let is_due = self.endorser.wants_clock(now, view, &self.books);
+            out.extend(is_due.then_some(Output::WantClock(self.books.namespace())));
+        }
+        self.endorser.certify(view, &mut self.books, &self.sources);
+    }
+
+    pub(in crate::replica::pass) fn progress(&self, cx: Context) -> Progress {
+        Progress {
+            is_merging: self.books.durable().condition != Condition::Voting,
+            watermark: self.books.durable().watermark,
+            moved_at: self.moved_at,
+            cause: self.cause(cx),
+            unsettled_keys: self.agenda.len(),
+        }
+    }
+
+    fn cause(&self, cx: Context) -> Option<Cause> {
+        let (view, watermark) = (cx.view, self.books.latest().watermark);
+        let nodes =
+            |members: &mut dyn Iterator<Item = usize>| members.map(|it| view.node_of(it)).collect();
+        if !self.books.is_merging() && watermark >= self.books.acceptor.minimum() {
+            let claims = claims(view, &self.books, &self.sources).into_iter();
+            let behind: Vec<_> = nodes(&mut claims.filter(|it| it.1 < watermark).map(|it| it.0));
+            let is_unclaimed = (!behind.is_empty()).then_some(Cause::Unclaimed(behind));
+            return if view.may_endorse() { is_unclaimed } else { Some(Cause::Suspended) };
+        }
+        let stance = |at| {
+            if view.me() == Some(at) {
+                Some(self.stance(view))
+            } else {
+                self.session(at).stance().copied()
+            }
+        };
+        let conditions = || (0..view.size()).filter_map(|at| Some((at, stance(at)?.condition)));
+        let covers = self.covers(view);
+        let counts = |at: &usize| {
+            let is_ahead = |it: &Cover| {
+                if self.books.is_merging() { it.is_merged } else { it.allows > watermark }
+            };
+            covers
+                .iter()
+                .any(|it| it.member == *at && it.condition == Condition::Voting && is_ahead(it))
+        };
+        Some(if cx.host.is_full() {
+            Cause::Full
+        } else if self.books.is_merging() && !view.allowances.admit(view.faults(), conditions()) {
+            Cause::Lost(nodes(
+                &mut conditions().filter(|it| it.1 == Condition::Lost).map(|it| it.0),
+            ))
+        } else if let Some(id) = self.agenda.offered() {
+            Cause::Undecided(id)
+        } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {
+            Cause::Comparing
+        } else {
+            Cause::Following(nodes(
+                &mut (0..view.size()).filter(|at| view.me() != Some(*at) && !counts(at)),
+            ))
+        })
+    }
+
+    pub(in crate::replica::pass) fn note_offer(&mut self, id: Id) {
+        self.agenda.note_offer(id);
+    }
+}

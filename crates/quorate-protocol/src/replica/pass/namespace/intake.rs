@@ -1,0 +1,226 @@
+//! What peers show of a namespace: reports, receipts and listed tops.
+
+use super::Pass;
+use crate::crypto::Digest;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::batch::Held;
+use crate::formats::bounds::State;
+use crate::formats::pass::{Evidence, Report};
+use crate::formats::votes::Bitmap;
+use crate::record::Id;
+use crate::replica::acceptor::{Acceptance, CheckedBatch};
+use crate::replica::pass::hints::Hint;
+use crate::replica::pass::receipts::Named;
+use crate::replica::pass::source::Source;
+use crate::replica::pass::view::Context;
+use crate::time::Micros;
+
+impl Pass {
+    /// Takes in a report whose signatures hold.
+    pub(in crate::replica::pass) fn hear(
+        &mut self,
+        cx: Context,
+        member: usize,
+        report: Report,
+        is_in_page: bool,
+    ) {
+        let Report { stance, evidence: Evidence { ceiling, certificates, endorsement }, .. } =
+            report;
+        let source = &mut self.sources[member];
+        source.session.hear(stance, is_in_page);
+        if stance.restored == self.books.latest().restored {
+            source.claim = source.claim.max(stance.bounds.watermark);
+        }
+        source.endorsement = endorsement.or(source.endorsement.take());
+        source.evidence.ceiling = ceiling.or(source.evidence.ceiling.take());
+        for (waiting, new) in source.evidence.certificates.iter_mut().zip(certificates) {
+            *waiting = new.or(waiting.take());
+        }
+        self.take_evidence(cx, member);
+    }
+
+    pub(super) fn take_evidence(&mut self, cx: Context, member: usize) {
+        let (evidence, namespace) = (&mut self.sources[member].evidence, self.books.namespace());
+        if let Some(ceiling) = evidence
+            .ceiling
+            .take_if(|it| cx.host.may_sign(&namespace, &it.body.signer, it.body.era))
+        {
+            self.books.raise_ceiling(cx.now, ceiling);
+        }
+        for certificate in &mut evidence.certificates {
+            certificate.take_if(|it| self.books.learn_certificate(it));
+        }
+    }
+
+    /// Keeps a batch that a peer has given. Returns `false` if its signer may not write.
+    pub(in crate::replica::pass) fn learn_batch(
+        &mut self,
+        cx: Context,
+        batch: &CheckedBatch,
+    ) -> bool {
+        let (writer, mut ballots) =
+            (batch.writer(), batch.writes().iter().map(|it| it.rank().ballot));
+        let is_admitted =
+            ballots.all(|it| cx.host.may_sign(&writer.namespace, &writer.key, it.era));
+        if is_admitted {
+            self.books.acceptor.accept(cx.now, None, batch, Bitmap::EMPTY);
+        }
+        is_admitted
+    }
+
+    /// Counts a peer's receipt, and accepts what it can of the writes that it missed. Returns `false` if it
+    /// lacks the batch.
+    pub(in crate::replica::pass) fn count_receipt(
+        &mut self,
+        cx: Context,
+        member: usize,
+        (root, accepted): (Digest, Bitmap),
+        most_hints: usize,
+    ) -> bool {
+        let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
+        missed.retain(|&(_, id, rank)| self.lacks(cx, id, &Hint::of_receipt(rank)));
+        let may_accept = !missed.is_empty()
+            && self.votes(cx.view)
+            && cx.host.is_within_quota(&self.books.namespace())
+            && !cx.host.is_full();
+        if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned() {
+            let wanted = missed.iter().map(|(index, ..)| *index).collect();
+            let accepted = self.books.acceptor.accept(cx.now, None, &batch, wanted);
+            missed.retain(|(index, ..)| !accepted.contains(*index));
+        }
+        // A listing shows all that the peer accepts before it ends.
+        if self.session(member).is_following() {
+            for (_, id, rank) in missed {
+                let due = cx.now + cx.view.settings.lateness;
+                self.hint(cx, member, (id, Hint::of_receipt(rank)), Some(due), most_hints);
+            }
+        }
+        true
+    }
+
+    /// Counts a receipt or a forwarded vote, and makes final what 2f+1 have accepted. Returns the writes that
+    /// the member has accepted and the replica has not, unless it lacks the batch.
+    pub(in crate::replica::pass) fn count(
+        &mut self,
+        cx: Context,
+        member: usize,
+        root: Digest,
+        accepted: Bitmap,
+    ) -> Option<Vec<Named>> {
+        if !self.receipts.knows(&root) {
+            self.receipts.learn(cx.now, cx.view, self.books.acceptor.batch(&root)?);
+        }
+        let news = self.receipts.count(cx.view, &root, member, accepted);
+        // A restore may have erased the accepts that stand behind a receipt.
+        let restored = self.books.latest().restored;
+        for chosen in news.chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
+            if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
+                self.catch_up(cx, root, chosen);
+            }
+        }
+        Some(news.missed)
+    }
+
+    /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top.
+    fn catch_up(&mut self, cx: Context, root: Digest, (index, id, rank): Named) {
+        let is_higher = match self.books.acceptor.latest_top(&id) {
+            Some(own) => own.rank < rank,
+            None => self.books.top(cx.host.store(), id).rank.ballot < rank.ballot,
+        };
+        let is_due =
+            is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id) && !cx.host.is_full();
+        let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
+            return;
+        };
+        if self.books.install(id, Some(Held::Batched(batch, index)), State::Final) {
+            self.comparison.note(rank.ballot);
+            self.dismiss_held(cx, id);
+        }
+    }
+
+    /// Takes in a top that a listing names, or that a lookup shows while the listing lasts.
+    pub(in crate::replica::pass) fn listed(
+        &mut self,
+        cx: Context,
+        member: usize,
+        top: (Id, Rank),
+        most_hints: usize,
+    ) {
+        let (id, hint) = (top.0, Hint::of_listing(top.1));
+        if self.session(member).is_listing() && !top.1.is_absent() && self.lacks(cx, id, &hint) {
+            self.hint(cx, member, (id, hint), None, most_hints);
+        }
+    }
+
+    fn hint(
+        &mut self,
+        cx: Context,
+        member: usize,
+        new: (Id, Hint),
+        at: Option<Micros>,
+        most: usize,
+    ) {
+        let session = &mut self.sources[member].session;
+        // A hint that no ceiling covers could never be dismissed.
+        let is_covered = new.1.is_below(self.books.acceptor.staged_ceiling());
+        let has_room = session.hints.len() < most || session.hints.get(&new.0).is_some();
+        if is_covered && has_room {
+            session.hints.add(new.0, new.1);
+            self.agenda.add(new.0, at);
+        } else {
+            session.spoil(cx.now + cx.view.settings.lateness);
+        }
+    }
+
+    pub(super) fn doubt(&mut self, id: Id) {
+        self.unchecked.add(id, Hint::of_listing(Rank { ballot: Ballot::MAX, ..Rank::ABSENT }));
+        self.agenda.add(id, None);
+    }
+
+    /// Its latest top, with its true ballot or a lower one.
+    pub(super) fn held(&self, cx: Context, id: Id) -> Rank {
+        self.books.acceptor.latest_top(&id).map(|top| top.rank).unwrap_or_else(|| {
+            let stored = cx.host.store().entry(&self.books.key(id));
+            stored.map_or(Rank::ABSENT, |it| Rank {
+                ballot: Ballot::ZERO,
+                fingerprint: it.fingerprint,
+            })
+        })
+    }
+
+    fn lacks(&self, cx: Context, id: Id, hint: &Hint) -> bool {
+        cx.view.keeps(&id)
+            && !hint.is_below(self.least_wanted(cx.view))
+            && !hint.is_covered_by(self.held(cx, id))
+    }
+
+    pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
+        if self.agenda.contains(&id) {
+            let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
+            for Source { session, .. } in &mut self.sources {
+                session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));
+            }
+        }
+    }
+
+    /// Returns the votes and receipts that are due. A replica that has stopped voting gives none.
+    pub(in crate::replica::pass) fn landed(&mut self, cx: Context) -> Vec<Acceptance> {
+        let mut acceptances = self.books.landed(cx.now);
+        let Some(me) = cx.view.me().filter(|_| self.votes(cx.view)) else { return Vec::new() };
+        for Acceptance { session, batch, accepted, .. } in &mut acceptances {
+            self.receipts.learn(cx.now, cx.view, batch);
+            session
+                .iter()
+                .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
+            self.count(cx, me, batch.root(), *accepted);
+            accepted.iter().for_each(|index| self.dismiss_held(cx, batch.writes()[index].key().id));
+        }
+        acceptances
+    }
+
+    pub(in crate::replica::pass) fn set_unreadable(&mut self, mut ids: Vec<Id>) {
+        ids.sort_unstable();
+        ids.iter().for_each(|id| self.agenda.add(*id, None));
+        self.unreadable = ids;
+    }
+}

@@ -1,0 +1,111 @@
+//! Which of a namespace's keys need a lookup, and what one settles.
+
+use super::Pass;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::State;
+use crate::record::{Fingerprint, Id};
+use crate::replica::pass::view::{Context, View};
+use crate::time::Micros;
+
+impl Pass {
+    pub(in crate::replica::pass) fn has_fresh_keys(&self) -> bool {
+        self.agenda.has_fresh()
+    }
+
+    /// When a lookup is due, if enough members could answer one.
+    pub(in crate::replica::pass) fn lookup_due(&self, view: &View) -> Option<Micros> {
+        // Once the group has switched, its members' tops only serve merges.
+        let is_of_use = self.books.is_merging() || !view.has_switched();
+        let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX && is_of_use)?;
+        let peers = (0..view.size()).filter(|member| self.would_ask(*member));
+        let members = peers.chain(view.me()).chain(view.allowances.declared.iter().copied());
+        view.faults().is_quorum(members).then_some(due)
+    }
+
+    /// The keys of the next lookup, and the most tries of any.
+    pub(in crate::replica::pass) fn take_keys(&mut self, cx: Context) -> (Vec<Id>, u32) {
+        let (mut ids, tries) = self.agenda.take(cx.now, cx.view.settings.page);
+        ids.retain(|id| {
+            self.is_unsettled(cx, *id) || {
+                self.agenda.done(id);
+                false
+            }
+        });
+        (ids, tries)
+    }
+
+    /// Dismisses what needs no lookup, and returns whether the key still needs one.
+    fn is_unsettled(&mut self, cx: Context, id: Id) -> bool {
+        self.dismiss_held(cx, id);
+        if self.unchecked.get(&id).is_some() && self.is_recent(cx, id) {
+            self.unchecked.dismiss(&id, |_| true);
+        }
+        let (acceptor, minimum) = (&self.books.acceptor, self.books.acceptor.unlisted_bound());
+        acceptor
+            .latest_top(&id)
+            .is_some_and(|it| it.state != State::Final && it.rank.ballot < minimum)
+            || self.is_unreadable(&id)
+            || self.unchecked.get(&id).is_some()
+            || self.sources.iter().any(|source| source.session.hints.get(&id).is_some())
+    }
+
+    /// Whether the key's top is too new to need comparing.
+    pub(super) fn is_recent(&mut self, cx: Context, id: Id) -> bool {
+        let may_skip = |state| state == State::Final || self.votes(cx.view);
+        let top = self.books.acceptor.latest_top(&id).filter(|top| may_skip(top.state));
+        let ballot = top.map(|top| top.rank.ballot).filter(|ballot| *ballot >= self.floor());
+        ballot.inspect(|ballot| self.comparison.note(*ballot)).is_some()
+    }
+
+    pub(in crate::replica::pass) fn is_unreadable(&self, id: &Id) -> bool {
+        self.unreadable.binary_search(id).is_ok()
+    }
+
+    /// The top that its peers most likely hold.
+    pub(in crate::replica::pass) fn expected(&self, cx: Context, id: Id) -> Fingerprint {
+        let hints = self.sources.iter().filter_map(|source| source.session.hints.get(&id));
+        hints.map(|hint| hint.latest).max().unwrap_or_else(|| self.held(cx, id)).fingerprint
+    }
+
+    /// Notes that the key's top is at or above `current`, and that no higher write can be chosen below `through`.
+    pub(in crate::replica::pass) fn settle(
+        &mut self,
+        view: &View,
+        id: Id,
+        current: Rank,
+        through: Ballot,
+    ) {
+        self.comparison.note(through.max(current.ballot));
+        self.unchecked.dismiss(&id, |_| true);
+        // After a switch, hints hold back only the merge.
+        let through = if view.has_switched() { Ballot::MAX } else { through };
+        let was_vain = self.books.acceptor.staged_tops(&id) == 0;
+        self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, was_vain));
+    }
+
+    /// Notes that a merge need not wait for the key, though the watermark must.
+    ///
+    /// There may be more such keys than hints have room for, and no writer can decide them until merges end.
+    /// So it forgets some, and later goes through everything again.
+    pub(in crate::replica::pass) fn excuse(&mut self, view: &View, id: Id) {
+        let is_crowded = self.agenda.len() > view.settings.hints / 2;
+        self.has_forgotten_keys |= is_crowded;
+        for hints in
+            self.sources.iter_mut().map(|it| &mut it.session.hints).chain([&mut self.unchecked])
+        {
+            hints.dismiss(&id, |_| is_crowded);
+            hints.looked_up(id, Ballot::ZERO);
+        }
+    }
+
+    /// The key's lookup is over.
+    pub(in crate::replica::pass) fn release(&mut self, cx: Context, id: Id) {
+        if self.books.acceptor.staged_tops(&id) > 0 {
+            self.unreadable.retain(|other| *other != id);
+        }
+        match self.is_unsettled(cx, id) {
+            true => self.agenda.retry(cx.now, &cx.view.settings, id),
+            false => self.agenda.done(&id),
+        }
+    }
+}

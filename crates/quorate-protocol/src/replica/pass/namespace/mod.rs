@@ -1,0 +1,203 @@
+//! The pass of one namespace. It takes in what peers show, and raises the watermark as far as that allows.
+
+mod advance;
+mod intake;
+mod keys;
+
+use super::agenda::Agenda;
+use super::api::Stored;
+use super::books::Books;
+use super::comparison::Comparison;
+use super::endorser::Endorser;
+use super::hints::Hints;
+use super::receipts::Receipts;
+use super::source::{Session, Source};
+use super::view::{Context, View};
+use crate::crypto::Signature;
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Horizon;
+use crate::formats::pass::{Evidence, Report, Stance};
+use crate::incarnation::Condition;
+use crate::record::{Id, Namespace};
+use crate::time::Micros;
+
+/// What tells one report from another.
+type Shown = (Stance, [Option<Signature>; 2], [Option<Horizon>; 2]);
+
+pub(super) struct Pass {
+    books: Books,
+    receipts: Receipts,
+    /// By member.
+    sources: Vec<Source>,
+    /// Its own keys that a comparison or a merge has yet to look up.
+    unchecked: Hints,
+    /// Those whose tops it can't read, in order.
+    unreadable: Vec<Id>,
+    agenda: Agenda,
+    comparison: Comparison,
+    endorser: Endorser,
+    /// Whether its merge could end, were the replica allowed to end one.
+    has_merged: bool,
+    /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
+    has_forgotten_keys: bool,
+    moved_at: Micros,
+
+    next_tick: Micros,
+    last_shown: Option<Shown>,
+}
+
+impl Pass {
+    pub(super) fn new(cx: Context, namespace: Namespace, stored: Stored) -> Self {
+        let (seed, is_empty) = (cx.view.seed, cx.host.store().is_empty(&namespace));
+        let mut pass = Self {
+            books: Books::new(cx.view, namespace, stored),
+            receipts: Receipts::new(seed),
+            sources: Vec::new(),
+            unchecked: Hints::new(seed),
+            unreadable: Vec::new(),
+            agenda: Agenda::new(seed),
+            comparison: Comparison::default(),
+            endorser: Endorser::default(),
+            has_merged: false,
+            has_forgotten_keys: false,
+            moved_at: cx.now,
+            next_tick: 0,
+            last_shown: None,
+        };
+        pass.start_over(cx.view);
+        if is_empty {
+            pass.comparison = Comparison::of_nothing();
+        }
+        pass
+    }
+
+    pub(super) fn books(&self) -> &Books {
+        &self.books
+    }
+
+    pub(super) fn books_mut(&mut self) -> &mut Books {
+        &mut self.books
+    }
+
+    pub(super) fn receipts(&self) -> &Receipts {
+        &self.receipts
+    }
+
+    pub(super) fn session(&self, member: usize) -> &Session {
+        &self.sources[member].session
+    }
+
+    pub(super) fn session_mut(&mut self, member: usize) -> &mut Session {
+        &mut self.sources[member].session
+    }
+
+    pub(super) fn has_merged(&self) -> bool {
+        self.has_merged || !self.books.is_merging()
+    }
+
+    /// Forgets all that peers have said, for a new group, incarnation or override. No lookup may be under way.
+    pub(super) fn start_over(&mut self, view: &View) {
+        self.sources = (0..view.size()).map(|_| Source::new(view.seed)).collect();
+        (self.receipts, self.agenda) = (Receipts::new(view.seed), Agenda::new(view.seed));
+        if self.unchecked.len() > 0 || self.has_forgotten_keys || self.comparison.is_scanning() {
+            self.forget_comparison();
+        }
+        self.unchecked = Hints::new(view.seed);
+        (self.has_merged, self.has_forgotten_keys) = (false, false);
+        if view.me().is_none() {
+            self.books.begin_merge(Condition::Lost);
+        }
+        if self.books.is_merging() {
+            // What a lookup does not decide becomes a copy when the merge ends.
+            self.books.acceptor.raise_minimum(Ballot::MAX);
+            for (_, id) in Vec::from_iter(self.books.acceptor.overdue()) {
+                self.doubt(id);
+            }
+        }
+    }
+
+    /// What a comparison has found holds for one group, and only until an override.
+    pub(super) fn forget_comparison(&mut self) {
+        self.comparison = Comparison::default();
+    }
+
+    /// A member has a new incarnation, so nothing that it has said counts.
+    pub(super) fn supersede(&mut self, view: &View, member: usize) {
+        self.sources[member] = Source::new(view.seed);
+        self.receipts.forget(member);
+        self.sources.iter_mut().for_each(|source| source.session.unfence());
+    }
+
+    pub(super) fn hurry(&mut self, now: Micros, view: &View, first: Ballot) {
+        self.books.acceptor.raise_minimum(first);
+        self.endorser.hurry(now, view, first);
+    }
+
+    pub(super) fn votes(&self, view: &View) -> bool {
+        let is_merged =
+            !self.books.is_merging() && self.books.durable().condition == Condition::Voting;
+        is_merged && view.me().is_some() && !view.has_switched()
+    }
+
+    pub(super) fn stance(&self, view: &View) -> Stance {
+        let durable = self.books.durable();
+        let condition = if view.me().is_some() { durable.condition } else { Condition::Lost };
+        Stance { condition, bounds: self.books.bounds(), restored: durable.restored }
+    }
+
+    pub(super) fn report(&self, view: &View) -> Report {
+        let evidence = Evidence {
+            ceiling: self.books.latest().signed_ceiling.clone(),
+            certificates: self.books.certificates().clone(),
+            endorsement: self.endorser.own().cloned(),
+        };
+        Report { namespace: self.books.namespace(), stance: self.stance(view), evidence }
+    }
+
+    /// Whether its report has changed since the last call.
+    pub(super) fn has_new_report(&mut self, view: &View) -> bool {
+        let ceiling = self.books.latest().signed_ceiling.as_ref().map(|it| it.signature);
+        let horizons = self.books.certificates().each_ref().map(|it| Some(it.as_ref()?.horizon()));
+        let shown =
+            (self.stance(view), [ceiling, self.endorser.own().map(|it| it.signature)], horizons);
+        self.last_shown.replace(shown) != Some(shown)
+    }
+
+    /// Whether a member that says this of itself can count. One that has dropped keys does only once the
+    /// replica has its horizon, or the replica would show them as absent under none.
+    pub(super) fn can_count(&self, stance: &Stance) -> bool {
+        let own = self.books.latest();
+        stance.restored == own.restored && stance.bounds.horizon.ballot <= own.horizon.ballot
+    }
+
+    /// Whether its watermark vouches for no key, so that it lists and compares them all.
+    fn is_thorough(&self, view: &View) -> bool {
+        self.books.latest().is_suspect() || view.is_overridden
+    }
+
+    /// Writes below this are of no interest.
+    pub(super) fn least_wanted(&self, view: &View) -> Ballot {
+        if self.is_thorough(view) { Ballot::ZERO } else { self.books.latest().watermark }
+    }
+
+    /// Whatever it stores must be current through this.
+    pub(super) fn floor(&self) -> Ballot {
+        let ledger = self.books.latest();
+        ledger.watermark.max(ledger.horizon.ballot).max(ledger.suspect_below)
+    }
+
+    pub(super) fn listing_due(&self, view: &View, member: usize) -> Option<Micros> {
+        self.session(member).listing_due(self.books.is_merging(), view.settings.hints)
+    }
+
+    /// Whether the member's answers could count in a lookup.
+    pub(super) fn would_ask(&self, member: usize) -> bool {
+        let is_of_use = |it: &Stance| self.books.is_merging() || it.condition == Condition::Voting;
+        self.session(member).stance().is_some_and(is_of_use)
+    }
+
+    pub(super) fn backlog(&self) -> usize {
+        let hints: usize = self.sources.iter().map(|it| it.session.hints.len()).sum();
+        hints + self.unchecked.len() + self.agenda.len() + self.receipts.len()
+    }
+}
