@@ -35,7 +35,10 @@ fn export() -> Vec<u8> {
     let line = |(earlier, data): (u64, Data)| {
         let (name, content) = (vec![0x7e + earlier as u8], data.encode().unwrap());
         let deadline = earlier.checked_sub(2);
-        lines::export_entry(earlier, Entry { name, kind: content.kind, value: content.bytes, deadline })
+        lines::export_entry(
+            earlier,
+            Entry { name, kind: content.kind, value: content.bytes, deadline },
+        )
     };
     (0..).zip(values).flat_map(line).chain(lines::export_end(5).bytes()).collect()
 }
@@ -47,8 +50,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let (mut decoder, mut input, mut line) = (lines::Decoder::default(), &files[0][..], Vec::new());
     while lines::read(&mut input, &mut line).unwrap() {
         if let Ok(Some(entry)) = decoder.decode(&line) {
-            let again =
-                lines::encode(entry.clone());
+            let again = lines::encode(entry.clone());
             assert_eq!(decoder.decode(&again).unwrap(), Some(entry));
         }
     }

@@ -42,9 +42,12 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8], Vec<(u8, Vec<Word>)>)| {
         let before = cells.clone().map(Cell::into_value);
         let reply = command.effect.run(&mut cells, &places);
         for (place, (before, cell)) in before.into_iter().zip(cells.clone()).enumerate() {
-            let may_write = (0..places.len()).any(|it| places[it] == place && command.effect.writes(it));
+            let may_write =
+                (0..places.len()).any(|it| places[it] == place && command.effect.writes(it));
             let (is_written, after) = (cell.is_written, cell.into_value());
-            assert!(after == before || may_write && is_written && !matches!(reply, Reply::Error(_)));
+            assert!(
+                after == before || may_write && is_written && !matches!(reply, Reply::Error(_))
+            );
             assert!(!was_sound || after.as_ref().is_none_or(is_sound));
         }
     }

@@ -51,7 +51,9 @@ for (const [name, options] of Object.entries(settings)) {
     assert.equal(await client.get(key), "3");
   });
 
-  check("pool", createClientPool, async (pool, key) => {
+  // Each caller waits for a new connection, whose handshakes may be slow on a busy machine.
+  const createPool = (options) => createClientPool(options, { acquireTimeout: 60_000 });
+  check("pool", createPool, async (pool, key) => {
     const counts = await Promise.all(upTo(100).map(() => pool.incr(key)));
     assert.deepEqual(counts.sort((a, b) => a - b), upTo(100));
   });

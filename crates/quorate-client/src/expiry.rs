@@ -68,7 +68,7 @@ impl Client {
                 let same = (deletes || old.content.is_some()).then(|| old.encode());
                 Ok(change_content(&own_name, found, &set)?.or(same))
             });
-            (update, Finish::update(name, Some(veto)))
+            (update, Finish::update_content(name, veto))
         });
         Ok(updated.await?.previous.is_some())
     }

@@ -162,11 +162,10 @@ impl Collector for Readings {
         let help = "On how many tested keys the replica lags, by the cause that it claims";
         let mut family =
             out.encode_descriptor("replica_behind", help, None, ConstGauge::<f64>::TYPE)?;
-        for (node, (keys, cause)) in
-            behind.iter().filter_map(|(id, it)| Some((map.nodes.get(id)?, it)))
-        {
-            let labels = [("replica", node.name.as_str()), ("cause", cause.label())];
-            gauge(*keys as u64).encode(family.encode_family(&labels)?)?;
+        for (id, node) in &map.nodes {
+            let (keys, cause) = behind.get(id).map_or((0, ""), |(keys, it)| (*keys, it.label()));
+            let labels = [("replica", node.name.as_str()), ("cause", cause)];
+            gauge(keys as u64).encode(family.encode_family(&labels)?)?;
         }
         let counts = |count: fn(Reputation) -> u64| {
             replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))

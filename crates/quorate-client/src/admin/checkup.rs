@@ -166,10 +166,23 @@ impl Exam<'_> {
 
     /// Blames a replica that differs from its peers on so many `keys`, unless there is a cause for that.
     fn blame_unless_behind(&mut self, node: NodeId, keys: usize, fault: Fault) {
+        // A cause may have ended or arisen since the checkup began, so either report will do.
+        let cause = self.excuse(node).or_else(|| {
+            let report = |_, request| Request::Status { request };
+            if let (Reply::Status { status, .. }, _) =
+                self.round([node].into(), report).remove(&node)?
+            {
+                self.found.statuses.insert(node, Ok(*status));
+            }
+            self.excuse(node)
+        });
+        self.blame(node, cause.map_or(fault, |cause| Fault::Behind { keys, cause }));
+    }
+
+    fn excuse(&self, node: NodeId) -> Option<Excuse> {
         let (all, is_rotating) =
             (&self.found.statuses, matches!(self.signers.latest, Some((_, false))));
-        let cause = all[&node].as_ref().ok().and_then(|own| Excuse::of(own, all, is_rotating));
-        self.blame(node, cause.map_or(fault, |cause| Fault::Behind { keys, cause }));
+        Excuse::of(all[&node].as_ref().ok()?, all, is_rotating)
     }
 
     fn blame_dissents(&mut self, dissents: BTreeMap<NodeId, usize>) {

@@ -1,6 +1,6 @@
 //! How the checkup of `status` and of a gateway tells a laggard from a liar.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -82,6 +82,40 @@ impl Meddler for Full {
 fn an_honest_server_whose_disk_is_full_is_behind() {
     let (mut cluster, writer) = with_a_laggard();
     cluster.servers[0].start(|replica| Meddled(replica, Full));
+    assert_behind(&cluster, &writer, Excuse::DiskFull);
+}
+
+/// A full disk, which its server notices only once a checkup has read a key several times. It counts each
+/// session's reads.
+#[derive(Default)]
+struct FullLater(BTreeMap<SessionId, usize>);
+
+impl Meddler for FullLater {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if let Event::Request(session, Request::Read { .. }) = &event {
+            *self.0.entry(*session).or_default() += 1;
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        Full.poll(replica, now, outputs);
+        for output in outputs {
+            if let Output::Reply(session, Reply::Status { status, .. }) = output
+                && self.0.get(session) < Some(&6)
+            {
+                (status.disk_full, status.lacks_room, status.standing.behind) = Default::default();
+                status.counters.commits = now.steady;
+                status.feeds.clear();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cause_that_arises_during_a_checkup_counts() {
+    let (mut cluster, writer) = with_a_laggard();
+    cluster.servers[0].start(|replica| Meddled(replica, FullLater::default()));
     assert_behind(&cluster, &writer, Excuse::DiskFull);
 }
 
