@@ -1,6 +1,7 @@
 """Sends random pipelines to the gateway and to Valkey, and compares the replies' bytes.
 
 Every command that the gateway lists as a read or a write must have been compared without an error.
+It empties both servers.
 
 Usage: differential.py GATEWAY_SOCKET VALKEY_SOCKET [SEED]
 """
@@ -168,10 +169,12 @@ def compare(chance: random.Random, paths: list[str], is_named: bool, untried: se
                 Reply(b"+OK\r\n", [])
             ]
     compared = 0
-    for _ in range(PIPELINES if is_named else UNNAMED_PIPELINES):
+    for number in range(PIPELINES if is_named else UNNAMED_PIPELINES):
         # HELLO's own reply names the server, so it is left out of the comparison.
         hello = [b"HELLO", chance.choice([b"2", b"3"])]
         pipeline = commands(chance, chance.choice([1, 3, 10, 100]))
+        if number % 100 == 99:
+            pipeline += families.listings(chance)
         if not is_named:
             # A caller with no name that writes in lower case has one timeout for a whole pipeline.
             pipeline = [[name.upper(), *arguments] for name, *arguments in pipeline]
@@ -189,6 +192,9 @@ def main(gateway_path: str, valkey_path: str, seed: str = "0") -> None:
     chance, paths = random.Random(seed), [gateway_path, valkey_path]
     # In its other encoding, Valkey treats a negative offset otherwise, and ZSCAN pads scores.
     Server(valkey_path).ask([[b"CONFIG", b"SET", b"zset-max-listpack-value", b"1000"]])
+    for path in paths:
+        # Each try deletes as many keys as it has time for.
+        assert any(Server(path).ask([[b"FLUSHALL"]])[0].head == b"+OK\r\n" for _ in range(20))
     [table] = Server(gateway_path).ask([[b"COMMAND"]])
     on_keys = (entry.items[0].head.split()[1] for entry in table.items if entry.items[2].items)
     untried = {name.upper() for name in on_keys} - NOT_COMPARED

@@ -121,8 +121,16 @@ COPY $any $any DB 0 {REPLACE}
 FORMS += [form for form in FORMS if form.startswith(b"+")] * 3
 
 # Redis gives these in no fixed order, and these at random.
-UNORDERED = b"HKEYS HVALS HGETALL HSCAN SMEMBERS SSCAN SINTER SUNION SDIFF ZSCAN".split()
+UNORDERED = b"HKEYS HVALS HGETALL HSCAN SMEMBERS SSCAN SINTER SUNION SDIFF ZSCAN SCAN KEYS".split()
 RANDOM = b"HRANDFIELD SRANDMEMBER SPOP ZRANDMEMBER".split()
+
+
+def listings(chance: random.Random) -> list[list[bytes]]:
+    """Commands on the whole namespace. The first makes Valkey drop its expired keys."""
+    pattern, kind = chance.choice([b"*", b"?1", b"[^hl]*"]), chance.choice([b"zset", b"HASH", b"x"])
+    scan = [b"SCAN", b"0", b"COUNT", b"1000"]
+    filtered = [[*scan, b"MATCH", pattern], [*scan, b"TYPE", kind], [b"KEYS", pattern]]
+    return [scan, *filtered, [b"DBSIZE"], [chance.choice([b"FLUSHDB", b"FLUSHALL"])], [b"DBSIZE"]]
 
 
 def commands(chance: random.Random) -> list[list[bytes]]:

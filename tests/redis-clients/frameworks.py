@@ -135,7 +135,7 @@ class Scripts(unittest.TestCase):
     def test_laravel_raises_each_refusal(self) -> None:
         for database, call, cause in [
             ("0", "$redis->eval('redis.call(\"XLEN\", 1)', 0)", "NOTAPPLIED Unknown command"),
-            ("0", "$cache->flush()", "unknown command 'FLUSHDB'"),
+            ("0", "$redis->xlen('stream')", "unknown command 'XLEN'"),
             ("0", FAILED_MULTI + '$cache->put("a", 1, 60)', "until DISCARD"),
             ("1", '$limiter->tooManyAttempts("login", 5)', "only database 0"),
         ]:

@@ -123,11 +123,16 @@ pub(crate) fn random(cell: &Cell, kind: Kind, arguments: &Invocation) -> Outcome
     })
 }
 
+/// The cursor of `SCAN` and its kin.
+pub fn cursor(word: &[u8]) -> Result<u64, Reply> {
+    let cursor = str::from_utf8(word).ok().and_then(|text| text.parse().ok());
+    cursor.ok_or_else(|| Reply::error("invalid cursor"))
+}
+
 /// `HSCAN`, `SSCAN` and `ZSCAN`. The whole record has been read, so one call gives every entry, as it
 /// does for a small collection in Redis.
 pub(crate) fn scan(cell: &Cell, kind: Kind, arguments: &[Bytes]) -> Outcome {
-    let cursor = str::from_utf8(&arguments[1]).ok().and_then(|text| text.parse::<u64>().ok());
-    cursor.ok_or_else(|| Reply::error("invalid cursor"))?;
+    cursor(&arguments[1])?;
     let (mut pattern, mut has_pairs) = (None, kind != Kind::Set);
     let collection = cell.collection(kind)?;
     let mut options = arguments[2..].iter().filter(|_| !collection.is_empty());

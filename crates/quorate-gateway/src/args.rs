@@ -30,6 +30,9 @@ pub struct Args {
     /// Serve /metrics, /livez and /readyz over HTTP at this IP:PORT
     #[arg(long, value_name = "ADDRESS", value_parser = listen_address)]
     pub metrics: Option<SocketAddr>,
+    /// Let FLUSHDB and FLUSHALL delete every key of the namespace
+    #[arg(long)]
+    pub allow_flush: bool,
     /// Spread connections over this many threads [default: one for each 256 connections, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::action::convert;
 use crate::budget::Reservation;
 use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::reading::Reading;
 use crate::resp::Reply;
@@ -38,6 +39,7 @@ pub(crate) enum Call {
     /// The first is that command's, and the others are those of its riders.
     Mend(Vec<Mend>),
     Resolve(TransactionId),
+    List(Box<Listing>),
 }
 
 impl Call {
@@ -47,17 +49,19 @@ impl Call {
             Self::Transact(transaction) => transaction.keys().cloned().collect(),
             Self::Watch(keys) => keys.iter().map(|(key, _)| key.clone()).collect(),
             Self::Mend(mends) => mends[0].keys.clone(),
-            Self::Resolve(_) => Vec::new(),
+            Self::Resolve(_) | Self::List(_) => Vec::new(),
         }
     }
 
     pub(crate) fn may_write(&self) -> bool {
         matches!(self, Self::Transact(transaction) if transaction.may_write())
+            || matches!(self, Self::List(listing) if listing.may_write())
     }
 
     /// Whether it should run as a barrier, since it may well use other keys.
     pub(crate) fn is_likely_to_stray(&self) -> bool {
         matches!(self, Self::Transact(it) if it.scripts().any(scripts::Eval::is_likely_to_stray))
+            || matches!(self, Self::List(_))
     }
 
     /// The memory that it holds beyond its own request.
@@ -120,6 +124,7 @@ impl Call {
                 let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
+            Self::List(listing) => Some(listing.run(untimed, deadline, Box::new(fits)).await?),
             Self::Resolve(id) => {
                 Some(Reply::Integer(by(latest, client().resolve(id)).await??.into()))
             }

@@ -26,6 +26,8 @@ pub(crate) enum Handler {
     Remedy(Action),
     /// Runs a script.
     Script(Form),
+    /// Goes through the whole namespace.
+    List,
     /// May begin a call.
     Session(fn(&mut Session, &[Bytes]) -> Result<Call, Reply>),
     /// Concerns the connection alone.
@@ -61,6 +63,11 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("eval_ro", -3, script(false, true)),
         command("evalsha_ro", -3, script(true, true)),
         command("script", -2, Local(Session::script)),
+        command("scan", -2, Handler::List),
+        command("keys", 2, Handler::List),
+        command("dbsize", 1, Handler::List),
+        command("flushdb", -1, Handler::List),
+        command("flushall", -1, Handler::List),
         command("watch", -2, Handler::Session(Session::watch)),
         command("unwatch", 1, Local(Session::unwatch)),
         command("quorate.resolve", 2, Handler::Session(session::resolve)),
@@ -79,7 +86,7 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("discard", 1, Local(Session::discard)),
         command("command", -1, Local(|_, arguments| crate::describe::command(arguments))),
         command("config", -2, Local(|_, arguments| crate::describe::config(arguments))),
-        command("info", -1, Local(|_, arguments| crate::describe::info(arguments))),
+        command("info", -1, Local(|session, arguments| crate::info::info(session, arguments))),
     ];
     SPECS.iter().map(|spec| command(spec.name, spec.arity, Data(spec))).chain(own).collect()
 });

@@ -23,6 +23,7 @@ use crate::library::Library;
 use crate::limits::{
     ALLOWANCE, ANONYMOUS_BYTES, DEADLOCK, MAX_FENCES, PATIENCE, PATIENCE_WHILE_SCARCE,
 };
+use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, Sender};
 use crate::output::Output;
@@ -54,7 +55,8 @@ pub(crate) struct Shared<S> {
     pub(crate) arrivals: Arc<Arrivals>,
     pub(crate) scripts: Arc<Scripts>,
     pub(crate) strangers: Strangers,
-    pub(crate) metrics: Metrics,
+    pub(crate) listings: Arc<Listings>,
+    pub(crate) metrics: Arc<Metrics>,
     /// Once cancelled, connections answer the commands that they have taken, and close.
     pub(crate) stopping: CancellationToken,
 }
@@ -97,6 +99,8 @@ pub(crate) async fn serve<S: Store>(
         stall: Stall::default(),
     };
     connection.session.arrivals = Arc::downgrade(&shared.arrivals);
+    connection.session.listings = Arc::downgrade(&shared.listings);
+    connection.session.metrics = Arc::downgrade(&shared.metrics);
     let (mut stopping, mut is_stopping) = (pin!(sender.stopping.cancelled()), false);
     // The runtime's own fairness would cut a burst of results short, and its write in pieces.
     tokio::task::unconstrained(std::future::poll_fn(|cx| {

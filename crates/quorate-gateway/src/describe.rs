@@ -1,10 +1,9 @@
-//! What the gateway says about itself: COMMAND, CONFIG GET and INFO.
+//! What the gateway says about itself: COMMAND and CONFIG GET.
 
 use bytes::Bytes;
-use quorate_commands::Keys;
+use quorate_commands::{Keys, Pattern};
 use quorate_protocol::record::MAX_VALUE;
 pub(crate) use quorate_scripts::REDIS_VERSION;
-use wildmatch::WildMatch;
 
 use crate::command::{self, COMMANDS, Command, Handler, is};
 use crate::limits::MAX_CONNECTIONS;
@@ -34,8 +33,8 @@ pub(crate) fn command(arguments: &[Bytes]) -> Reply {
 }
 
 /// Redis's patterns ignore case here.
-fn pattern(word: &[u8]) -> WildMatch {
-    WildMatch::new(&String::from_utf8_lossy(word).to_ascii_lowercase())
+fn pattern(word: &[u8]) -> Result<Pattern, Reply> {
+    Pattern::new(&word.to_ascii_lowercase())
 }
 
 fn list(filter: &[Bytes]) -> Reply {
@@ -48,7 +47,14 @@ fn list(filter: &[Bytes]) -> Reply {
         _ => return Reply::syntax_error(),
     };
     let names = COMMANDS.iter().map(|command| command.name);
-    Reply::Array(names.filter(|name| pattern.matches(name)).map(Reply::text).collect())
+    pattern.map_or_else(
+        |error| error,
+        |it| {
+            Reply::Array(
+                names.filter(|name| it.matches(name.as_bytes())).map(Reply::text).collect(),
+            )
+        },
+    )
 }
 
 fn keys(words: &[Bytes]) -> Reply {
@@ -59,7 +65,7 @@ fn keys(words: &[Bytes]) -> Reply {
         return Reply::error("Invalid command specified");
     };
     let keys = match command.handler {
-        Handler::Local(_) | Handler::Session(_) if command.name != "watch" => {
+        Handler::Local(_) | Handler::Session(_) | Handler::List if command.name != "watch" => {
             return Reply::error("The command has no key arguments");
         }
         _ if !command.accepts(words.len()) => {
@@ -89,6 +95,7 @@ fn entry(command: &Command) -> Reply {
             (keys, Some(spec.is_read()))
         }
         Handler::Script(form) => ([0, 0, 0], form.is_read_only.then_some(true)),
+        Handler::List => ([0, 0, 0], Some(!command.name.starts_with("flush"))),
         Handler::Remedy(_) => ([1, 1, 1], Some(false)),
         Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
         Handler::Session(_) | Handler::Local(_) => ([0, 0, 0], None),
@@ -114,7 +121,6 @@ pub(crate) fn config(arguments: &[Bytes]) -> Reply {
     if asked.is_empty() {
         return Reply::wrong_arity("config|get");
     }
-    let patterns: Vec<WildMatch> = asked.iter().map(|word| pattern(word)).collect();
     // The settings under which Redis comes nearest to what the store does.
     let settings = [
         ("appendfsync", "always".to_owned()),
@@ -128,7 +134,8 @@ pub(crate) fn config(arguments: &[Bytes]) -> Reply {
         ("timeout", "0".to_owned()),
     ];
     let show = |(name, value): (&'static str, String)| {
-        let word = &asked[patterns.iter().position(|pattern| pattern.matches(name))?];
+        let word =
+            asked.iter().find(|word| pattern(word).is_ok_and(|it| it.matches(name.as_bytes())))?;
         // A name that is spelled out comes back as it was spelled.
         let name = if is(word, name) {
             Reply::Bulk(Bytes::copy_from_slice(word))
@@ -138,27 +145,4 @@ pub(crate) fn config(arguments: &[Bytes]) -> Reply {
         Some((name, Reply::Bulk(value.into())))
     };
     Reply::Map(settings.into_iter().filter_map(show).collect())
-}
-
-pub(crate) fn info(arguments: &[Bytes]) -> Reply {
-    let server = format!(
-        "redis_version:{REDIS_VERSION}\r\nserver_name:quorate\r\nquorate_version:{}\r\n\
-         redis_mode:standalone\r\nprocess_id:{}",
-        env!("CARGO_PKG_VERSION"),
-        std::process::id(),
-    );
-    let sections = [
-        ("Server", server.as_str()),
-        ("Persistence", "loading:0"),
-        ("Replication", "role:master"),
-        ("Cluster", "cluster_enabled:0"),
-    ];
-    let asked = |name: &str| arguments.iter().any(|word| is(word, name));
-    let all = arguments.is_empty() || ["default", "all", "everything"].into_iter().any(asked);
-    let shown: Vec<String> = sections
-        .into_iter()
-        .filter(|(name, _)| all || asked(name))
-        .map(|(name, fields)| format!("# {name}\r\n{fields}\r\n"))
-        .collect();
-    Reply::Verbatim(shown.join("\r\n"))
 }

@@ -1,6 +1,7 @@
 //! What the connections count. No label comes from a request.
 
-use std::time::Duration;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -13,16 +14,21 @@ use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::Failure;
 
+const ERRORS: [&str; 3] = ["refused", "not_applied", "outcome_unknown"];
+
 type Label = [(&'static str, &'static str); 1];
 
 pub(crate) struct Metrics {
-    /// By place in [`COMMANDS`], for the commands that touch keys.
-    latencies: Vec<Option<Histogram>>,
-    /// The same, for all commands.
+    /// By place in [`COMMANDS`].
     commands: Vec<Counter>,
+    /// The same. Each has twenty series, so it appears only once its command has been used.
+    latencies: Vec<OnceLock<Histogram>>,
+    family: Family<Label, Histogram>,
     errors: Family<Label, Counter>,
     pub(crate) connections: Gauge,
+    pub(crate) accepted_connections: Counter,
     pub(crate) refused_connections: Counter,
+    pub(crate) started: Instant,
 }
 
 impl Metrics {
@@ -32,23 +38,20 @@ impl Metrics {
             Histogram::new(exponential_buckets(0.000_25, 2.0, 17))
         });
         let metrics = Self {
-            latencies: COMMANDS
-                .iter()
-                .map(|command| {
-                    (!matches!(command.handler, Handler::Local(_)))
-                        .then(|| latencies.get_or_create_owned(&[("command", command.name)]))
-                })
-                .collect(),
+            latencies: COMMANDS.iter().map(|_| OnceLock::new()).collect(),
+            family: latencies.clone(),
             commands: COMMANDS
                 .iter()
                 .map(|command| commands.get_or_create_owned(&[("command", command.name)]))
                 .collect(),
             errors: Family::default(),
             connections: Gauge::default(),
+            accepted_connections: Counter::default(),
             refused_connections: Counter::default(),
+            started: Instant::now(),
         };
         // An alert on a rate needs the series to exist before its first error.
-        for kind in ["refused", "not_applied", "outcome_unknown"] {
+        for kind in ERRORS {
             metrics.errors.get_or_create_owned(&[("kind", kind)]);
         }
         registry.register("commands", "Commands answered", commands);
@@ -61,11 +64,21 @@ impl Metrics {
         metrics
     }
 
+    pub(crate) fn commands(&self) -> u64 {
+        self.commands.iter().map(Counter::get).sum()
+    }
+
+    pub(crate) fn errors(&self) -> u64 {
+        ERRORS.iter().map(|kind| self.errors.get_or_create(&[("kind", kind)]).get()).sum()
+    }
+
     pub(crate) fn record(&self, command: Option<usize>, outcome: &Outcome, latency: Duration) {
         if let Some(command) = command {
             self.commands[command].inc();
-            if let Some(latencies) = &self.latencies[command] {
-                latencies.observe(latency.as_secs_f64());
+            if !matches!(COMMANDS[command].handler, Handler::Local(_)) {
+                let create =
+                    || self.family.get_or_create_owned(&[("command", COMMANDS[command].name)]);
+                self.latencies[command].get_or_init(create).observe(latency.as_secs_f64());
             }
         }
         let kind = match outcome {

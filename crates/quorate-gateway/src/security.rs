@@ -195,6 +195,7 @@ mod tests {
             tls_cert: None,
             tls_key: None,
             metrics: None,
+            allow_flush: false,
             threads: None,
             peers: Vec::new(),
             peer_listen: None,

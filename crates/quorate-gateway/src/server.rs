@@ -29,6 +29,7 @@ use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Lease, Origin, Settings};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
+use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::probe::{Probe, Readings};
@@ -104,7 +105,8 @@ async fn serve(
         scripts: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),
-        metrics: Metrics::new(&mut registry),
+        listings: Listings::new(args.allow_flush).into(),
+        metrics: Metrics::new(&mut registry).into(),
         stopping,
     });
     let readings = Readings { clients: clients.clone(), budget: shared.budget.clone() };
@@ -228,6 +230,7 @@ async fn accept(
             }
             async move {
                 shared.metrics.connections.inc();
+                shared.metrics.accepted_connections.inc();
                 if let Some(Err(error)) = talk.await {
                     tracing::debug!(connection = id, %error, "connection failed");
                 }

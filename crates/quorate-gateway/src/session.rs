@@ -13,6 +13,8 @@ use crate::command::{self, COMMANDS, Command, Gather, Handler, Work, check_keys,
 use crate::describe::{REDIS_VERSION, unknown_subcommand};
 use crate::guesses::{Guess, Source};
 use crate::library::{Library, UNSUPPORTED};
+use crate::listing::Listings;
+use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::scripts::{Scripts, split_keys};
@@ -20,6 +22,7 @@ use crate::security::Password;
 use crate::transaction::Transaction;
 
 const MAX_CLIENT_NAME: usize = 1024;
+const NO_FLUSH: &str = "this would delete every key, which only a gateway with --allow-flush does";
 
 pub(crate) struct Session {
     id: i64,
@@ -28,6 +31,8 @@ pub(crate) struct Session {
     scripts: Arc<Scripts>,
     /// The gateway's connections.
     pub(crate) arrivals: Weak<Arrivals>,
+    pub(crate) listings: Weak<Listings>,
+    pub(crate) metrics: Weak<Metrics>,
     name: Option<Bytes>,
     /// The keys under WATCH, and the commands since MULTI.
     transaction: Transaction,
@@ -72,6 +77,8 @@ impl Session {
             password,
             scripts,
             arrivals: Weak::new(),
+            listings: Weak::new(),
+            metrics: Weak::new(),
             name: None,
             transaction: Transaction::default(),
             in_transaction: false,
@@ -188,6 +195,13 @@ impl Session {
             Handler::Session(begin) => begin(self, arguments).map(Work::Call),
             Handler::Script(form) => Transaction::of_script(self.scripts.parse(*form, arguments)?)
                 .map(|it| Work::Call(Call::Transact(it.into()))),
+            Handler::List => {
+                let listing = self.listings.upgrade().map(|it| it.parse(command.name, arguments));
+                let refusal = || self.library.unsupported(self.protocol, NO_FLUSH);
+                Ok(Work::Call(Call::List(
+                    listing.transpose()?.flatten().ok_or_else(refusal)?.into(),
+                )))
+            }
             Handler::Remedy(action) => each(arguments, action.clone(), Gather::Only),
             Handler::Data(spec) => {
                 let command = spec.parse(arguments, rand::random())?;
@@ -250,7 +264,7 @@ impl Session {
                 }
             }
             // A remedy would not have its effect on earlier writes of unknown outcome.
-            Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) => {
+            Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) | Handler::List => {
                 return Err(not_allowed());
             }
             Handler::Data(spec) => {
@@ -419,6 +433,8 @@ impl Session {
         *self = Self {
             library: self.library,
             arrivals: self.arrivals.clone(),
+            listings: self.listings.clone(),
+            metrics: self.metrics.clone(),
             ..Self::new(self.id, self.source, self.password.take(), self.scripts.clone())
         };
         Reply::status("RESET")

@@ -47,6 +47,7 @@ use crate::connection::{self, Accepted, Shared};
 use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
+use crate::listing::Listings;
 use crate::mend;
 use crate::metrics::Metrics;
 use crate::order::{Arrivals, Sender};
@@ -293,7 +294,8 @@ impl Gateway {
             scripts: Arc::default(),
             strangers: Default::default(),
             budget: Budget::new(SHARED_BYTES),
-            metrics: Metrics::new(&mut Default::default()),
+            listings: Listings::new(false).into(),
+            metrics: Metrics::new(&mut Default::default()).into(),
             stopping: Default::default(),
         };
         configure(&mut shared);

@@ -12,6 +12,7 @@ mod fixture;
 mod known_faults;
 mod liar_metrics;
 mod lifetimes;
+mod listing;
 mod privacy;
 mod recovery;
 mod resources;

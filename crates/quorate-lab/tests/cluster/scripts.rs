@@ -22,7 +22,7 @@ pub fn eval(source: &str, keys: &[&str]) -> Cmd {
 }
 
 /// A cluster whose gateway has so long a timeout that a busy machine fails no command.
-fn patient() -> (Fixture, SocketAddr) {
+pub fn patient() -> (Fixture, SocketAddr) {
     let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
     let (config, gateway) = (cluster.manifest().client_config, Rig::gateway_name(0));
     let settings = fs::read_to_string(&config).unwrap();
@@ -38,7 +38,7 @@ fn get(connection: &mut Connection, key: &str) -> Option<String> {
     cmd("GET").arg(key).query(connection).unwrap()
 }
 
-fn error(connection: &mut Connection, command: &Cmd) -> String {
+pub fn error(connection: &mut Connection, command: &Cmd) -> String {
     let error = command.exec(connection).unwrap_err();
     format!("{} {}", error.code().unwrap(), error.detail().unwrap())
 }

@@ -233,7 +233,8 @@ impl<H: Hooks> Cluster<H> {
         let config = text(&self.site.client_config());
         for (index, &port) in self.site.settings.gateway_ports.iter().enumerate() {
             let (name, address) = (gateway_name(index), ports::address(port));
-            let command = [&self.quorate, "--config", &config, "gateway", "--listen"];
+            let command =
+                [&self.quorate, "--config", &config, "gateway", "--allow-flush", "--listen"];
             let mut command: Vec<String> = command.map(String::from).into();
             command.push(address.to_string());
             if let Some(threads) = args.gateway_threads {

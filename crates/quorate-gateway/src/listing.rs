@@ -1,0 +1,231 @@
+//! The commands on the whole namespace: SCAN, KEYS, DBSIZE and FLUSHDB.
+//!
+//! Servers know keys only by keyed hashes, so each of these reads every key.
+
+mod cursors;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use quorate_client::{Client, Entry, Scan, ScanPosition};
+use quorate_commands::Pattern;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use self::cursors::Cursors;
+use crate::call::Fits;
+use crate::command::is;
+use crate::lanes::NO_ROOM;
+use crate::resp::{Reply, integer};
+use crate::steps::Outcome;
+use crate::store::Failure;
+
+/// Each scan has threads and sessions of its own.
+const MOST_RUNNING: usize = 4;
+/// How many ids a scan keeps in memory.
+const MAX_IDS: usize = 250_000;
+/// How many keys a `SCAN` looks at, whatever its `COUNT`. Few calls then need a cursor at all.
+const PAGE: (usize, usize) = (1000, 10_000);
+const DELETES_AT_ONCE: usize = 1024;
+const KINDS: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
+
+const BUSY: &str = "other listings took the whole timeout";
+const TOO_MANY: &str = "the namespace can't be read within the timeout; use SCAN";
+const UNKNOWN_CURSOR: &str =
+    "invalid cursor: it is from another gateway or an earlier run, or is too old; begin again at 0";
+
+/// What a gateway's listings share.
+pub(crate) struct Listings {
+    may_flush: bool,
+    running: Semaphore,
+    cursors: Arc<Cursors>,
+}
+
+pub(crate) struct Listing {
+    shared: Arc<Listings>,
+    purpose: Purpose,
+}
+
+enum Purpose {
+    Page { cursor: u64, count: usize, filter: Filter },
+    Keys(Filter),
+    Count,
+    Flush,
+}
+
+#[derive(Default)]
+struct Filter {
+    pattern: Option<Pattern>,
+    kind: Option<&'static str>,
+}
+
+impl Filter {
+    fn admit(&self, Entry { name, kind, .. }: Entry) -> Option<Reply> {
+        let is_wanted = self.kind.is_none_or(|wanted| wanted == kind.name())
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&name));
+        is_wanted.then(|| Reply::Bulk(name.into()))
+    }
+}
+
+impl Listings {
+    pub(crate) fn new(may_flush: bool) -> Self {
+        Self { may_flush, running: Semaphore::new(MOST_RUNNING), cursors: Arc::default() }
+    }
+
+    /// `name` is that of one of this module's commands. Returns `None` if the gateway does not allow it.
+    pub(crate) fn parse(
+        self: Arc<Self>,
+        name: &str,
+        arguments: &[Bytes],
+    ) -> Result<Option<Listing>, Reply> {
+        let purpose = match (name, arguments) {
+            ("scan", [cursor, options @ ..]) => page(cursor, options)?,
+            ("keys", [pattern]) => {
+                Purpose::Keys(Filter { pattern: Some(Pattern::new(pattern)?), kind: None })
+            }
+            ("dbsize", _) => Purpose::Count,
+            _ if !self.may_flush => return Ok(None),
+            (_, []) => Purpose::Flush,
+            (_, [mode]) if is(mode, "sync") || is(mode, "async") => Purpose::Flush,
+            _ => return Err(Reply::syntax_error()),
+        };
+        Ok(Some(Listing { shared: self, purpose }))
+    }
+}
+
+fn page(cursor: &[u8], options: &[Bytes]) -> Result<Purpose, Reply> {
+    let (cursor, mut count, mut filter) = (quorate_commands::cursor(cursor)?, 0, Filter::default());
+    for option in options.chunks(2) {
+        match option {
+            [word, pattern] if is(word, "match") => filter.pattern = Some(Pattern::new(pattern)?),
+            [word, number] if is(word, "count") => {
+                match integer(number).ok_or_else(Reply::not_an_integer)? {
+                    number @ 1.. => count = number as usize,
+                    _ => return Err(Reply::syntax_error()),
+                }
+            }
+            [word, name] if is(word, "type") => {
+                let unknown =
+                    || Reply::error(format_args!("unknown type name {}", crate::resp::quote(name)));
+                filter.kind =
+                    Some(KINDS.into_iter().find(|kind| is(name, kind)).ok_or_else(unknown)?);
+            }
+            _ => return Err(Reply::syntax_error()),
+        }
+    }
+    Ok(Purpose::Page { cursor, count: count.clamp(PAGE.0, PAGE.1), filter })
+}
+
+fn open(client: &Client, position: ScanPosition) -> Scan {
+    client.scan_from(position).max_ids(MAX_IDS)
+}
+
+/// The scan's next entry. It fails if that has not come by `stop`.
+async fn next(scan: &mut Scan, stop: Instant) -> Result<Option<Entry>, Failure> {
+    // Entries that are ready would otherwise be taken for ever, and leave no turn for other connections.
+    tokio::task::consume_budget().await;
+    match timeout_at(stop, scan.next()).await {
+        Ok(entry) if Instant::now() < stop => Ok(entry.transpose()?),
+        _ => Err(Failure::not_applied(TOO_MANY)),
+    }
+}
+
+impl Listing {
+    pub(crate) fn may_write(&self) -> bool {
+        matches!(self.purpose, Purpose::Flush)
+    }
+
+    pub(crate) async fn run(self, client: &Client, deadline: Instant, mut fits: Fits) -> Outcome {
+        let stop = deadline - (deadline - Instant::now()) / 4;
+        let turn = timeout_at(stop, self.shared.running.acquire()).await;
+        let _turn = turn.map_err(|_| Failure::not_applied(BUSY))?;
+        let whole = || open(client, ScanPosition::default());
+        match self.purpose {
+            Purpose::Page { cursor, count, filter } => {
+                let reply =
+                    scan(&self.shared.cursors, client, (cursor, count), &filter, stop).await?;
+                Some(reply)
+                    .filter(|it| fits(it.size()))
+                    .ok_or_else(|| Failure::not_applied(NO_ROOM))
+            }
+            Purpose::Keys(filter) => {
+                let (mut scan, mut names, mut bytes) = (whole(), Vec::new(), 0);
+                while let Some(entry) = next(&mut scan, deadline).await? {
+                    let Some(name) = filter.admit(entry) else { continue };
+                    bytes += size_of::<Reply>() + name.size();
+                    names.push(
+                        fits(bytes).then_some(name).ok_or_else(|| Failure::not_applied(NO_ROOM))?,
+                    );
+                }
+                Ok(Reply::Array(names))
+            }
+            Purpose::Count => {
+                let (mut scan, mut count) = (whole(), 0);
+                while next(&mut scan, deadline).await?.is_some() {
+                    count += 1;
+                }
+                Ok(Reply::Integer(count))
+            }
+            Purpose::Flush => flush(client, whole(), (stop, deadline)).await,
+        }
+    }
+}
+
+/// The keys that have come by `stop`, and a cursor for the rest.
+async fn scan(
+    cursors: &Arc<Cursors>,
+    client: &Client,
+    (cursor, count): (u64, usize),
+    filter: &Filter,
+    stop: Instant,
+) -> Outcome {
+    let Some((position, idle)) = cursors.resume(cursor) else {
+        return Ok(Reply::error(UNKNOWN_CURSOR));
+    };
+    let (mut scan, mut names) = (idle.unwrap_or_else(|| open(client, position)), Vec::new());
+    let mut is_finished = false;
+    for _ in 0..count {
+        tokio::task::consume_budget().await;
+        let Ok(entry) = timeout_at(stop, scan.next()).await else { break };
+        // After an error the cursor is still good, and its page can be asked for again.
+        let entry = entry.transpose()?;
+        is_finished = entry.is_none();
+        names.extend(entry.and_then(|entry| filter.admit(entry)));
+        if is_finished || Instant::now() >= stop {
+            break;
+        }
+    }
+    let next = if is_finished { 0 } else { cursors.suspend(scan, cursor) };
+    Ok(Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(names)]))
+}
+
+/// Deletes the keys that have come by `stop`, and waits for those deletes until `deadline`.
+async fn flush(client: &Client, mut scan: Scan, (stop, deadline): (Instant, Instant)) -> Outcome {
+    let (mut deletes, mut has_begun) = (FuturesUnordered::new(), false);
+    let begin_all = async {
+        while let Some(Entry { name, .. }) = next(&mut scan, stop).await? {
+            if deletes.len() == DELETES_AT_ONCE {
+                deletes.next().await.transpose()?;
+            }
+            deletes.push(client.with_timeout(deadline - Instant::now()).delete(name));
+            has_begun = true;
+        }
+        Ok::<_, Failure>(())
+    };
+    let mut result = begin_all.await;
+    while let Some(delete) = deletes.next().await {
+        result = result.and(delete.map(drop).map_err(Failure::from));
+    }
+    match result {
+        Ok(()) => Ok(Reply::OK),
+        Err(failure) if !has_begun => Err(failure),
+        Err(Failure { cause, .. }) => {
+            let cause = cause.trim_end_matches("; use SCAN");
+            Ok(Reply::Error(format!(
+                "UNKNOWN only some keys may have been deleted, so send it again: {cause}"
+            )))
+        }
+    }
+}

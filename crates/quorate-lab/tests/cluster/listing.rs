@@ -1,0 +1,73 @@
+//! SCAN, KEYS, DBSIZE, FLUSHDB and INFO, through a real gateway.
+
+use std::collections::BTreeSet;
+
+use redis::{Connection, InfoDict, cmd, pipe};
+
+use crate::scripts::{connect, error, patient};
+
+const KEYS: usize = 3500;
+
+fn fill(connection: &mut Connection) -> BTreeSet<String> {
+    let names = BTreeSet::from_iter((0..KEYS).map(|n| format!("key:{n}")));
+    cmd("MSET").arg(Vec::from_iter(names.iter().map(|name| (name, 1)))).exec(connection).unwrap();
+    names
+}
+
+fn page(connection: &mut Connection, cursor: u64) -> (u64, Vec<String>) {
+    cmd("SCAN").arg(cursor).query(connection).unwrap()
+}
+
+#[test]
+fn a_scan_gives_each_key_once_however_its_cursors_are_used() {
+    let (_cluster, address) = patient();
+    let names = fill(&mut connect(address).unwrap());
+    for is_disturbed in [false, true] {
+        let (mut cursor, mut found, mut pages) = (0, Vec::new(), 0);
+        while cursor != 0 || pages == 0 {
+            let mut connection = connect(address).unwrap();
+            if is_disturbed {
+                // A reply is lost, and other callers' abandoned scans push this one out.
+                page(&mut connection, cursor);
+                (0..5).for_each(|_| _ = page(&mut connection, 0));
+            }
+            let (next, keys) = page(&mut connection, cursor);
+            assert!(next < 1 << 53);
+            (cursor, pages) = (next, pages + 1);
+            found.extend(keys);
+        }
+        assert!(pages >= 4 && found.len() == KEYS && BTreeSet::from_iter(found) == names);
+    }
+    assert!(
+        error(&mut connect(address).unwrap(), cmd("SCAN").arg(12345)).contains("invalid cursor")
+    );
+}
+
+#[test]
+fn a_listing_keeps_its_place_in_a_pipeline() {
+    let (cluster, address) = patient();
+    let mut connection = connect(address).unwrap();
+    fill(&mut connection);
+    let mut all = pipe();
+    all.sadd("set", 1).ignore().del("key:0").ignore().cmd("DBSIZE").keys("?e[t]*");
+    all.cmd("FLUSHDB").ignore().set("later", 1).ignore().keys("*").exists("key:1");
+    let expected = (KEYS, ["set".to_owned()], ["later".to_owned()], false);
+    assert_eq!(all.query(&mut connection), Ok(expected));
+    assert_eq!(cluster.client().get("key:1").wait(), Ok(None));
+}
+
+#[test]
+fn info_counts_what_the_gateway_has_done() {
+    let (_cluster, address) = patient();
+    let mut connection = connect(address).unwrap();
+    let mut read = || {
+        let info: InfoDict = cmd("INFO").query(&mut connection).unwrap();
+        assert!(info.get::<u64>("used_memory").unwrap() > 1 << 20 && !info.contains_key(&"db0"));
+        assert!(info.get::<u64>("connected_clients").unwrap() >= 1);
+        ["total_connections_received", "total_commands_processed", "total_error_replies"]
+            .map(|field| info.get::<u64>(field).unwrap())
+    };
+    let before = read();
+    error(&mut connect(address).unwrap(), &cmd("GET"));
+    assert!(read().iter().zip(before).all(|(now, before)| *now > before));
+}
