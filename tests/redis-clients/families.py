@@ -139,8 +139,9 @@ def commands(chance: random.Random) -> list[list[bytes]]:
     chosen = re.sub(rb" \{(.*?)\}", lambda part: chance.choice([b"", b" " + part[1]]), form)
     words = [chance.choice(word.split(b"|")) for word in chosen.split()]
     words = [chance.choice(WORDS.get(word, [word])) for word in words]
-    # Ranges of names are defined only among equal scores, and Valkey has more databases.
-    if chance.random() < 0.15 and not form.startswith(b"ZADD lex") and b"DB" not in form:
+    # Ranges of names are defined only among equal scores, and Valkey has more databases
+    # and later deadlines.
+    if chance.random() < 0.15 and not form.startswith(b"ZADD lex") and not re.search(rb"DB|EXAT", form):
         place, junk = chance.randint(2, len(words)), chance.choice(JUNK)
         words[place : place + chance.randrange(2)] = [junk] * chance.randrange(2)
     if words[0] == b"MEMORY" and len(words) > 2:

@@ -421,7 +421,7 @@ impl Client {
         self.submit_until(id, (operation, bytes), deadlines, finish)
     }
 
-    fn submit_until<T>(
+    pub(crate) fn submit_until<T>(
         &self,
         id: Id,
         (operation, bytes): (Operation, usize),

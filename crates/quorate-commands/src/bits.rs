@@ -120,7 +120,7 @@ fn combine(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     let sources = (1..cells.len()).map(string).collect::<Result<Vec<_>, Reply>>()?;
     let length = sources.iter().map(|source| source.len()).max().unwrap_or(0);
     if length * sources.len() > MAX_COMBINED {
-        return Err(Reply::error(format_args!("a command may combine {MAX_COMBINED} bytes")));
+        return Err(Reply::past_limit(format_args!("a command may combine {MAX_COMBINED} bytes")));
     }
     let mut result = vec![first; length];
     for source in sources {

@@ -25,8 +25,8 @@ pub struct Cell {
     /// held already, such as a delete of an absent key. Otherwise an earlier write of unknown outcome
     /// could undo it later. Errors, failed conditions and pops of nothing don't count.
     pub is_written: bool,
-    /// Whether a write has failed because the value would have been too long. Redis has no such limit,
-    /// so a transaction or script in which that happens should apply nothing.
+    /// Whether a command has failed for a limit that Redis lacks, such as that on a value's length. A
+    /// transaction or script in which that happens should apply nothing.
     pub has_overflowed: bool,
     /// Whether a command has failed because it needed another kind.
     is_mistaken: std::cell::Cell<bool>,
@@ -168,12 +168,12 @@ impl Cell {
         collection.compact();
         self.held = Held::of(collection);
         self.deadline = self.deadline.filter(|_| self.held.is_some());
-        result.map_err(|TooLarge| self.overflow())
+        result.map_err(|TooLarge| Reply::too_large())
     }
 
     /// Stores a new collection with no deadline, whatever it holds. Replies with its length.
     pub(crate) fn replace(&mut self, new: Result<Collection, TooLarge>) -> Result<Reply, Reply> {
-        let new = new.map_err(|TooLarge| self.overflow())?;
+        let new = new.map_err(|TooLarge| Reply::too_large())?;
         let length = Reply::count(new.len());
         (self.held, self.deadline, self.is_written) = (Held::of(new.into()), None, true);
         Ok(length)
@@ -190,11 +190,6 @@ impl Cell {
 
     pub(crate) fn delete(&mut self) {
         (self.held, self.deadline, self.is_written) = (None, None, true);
-    }
-
-    fn overflow(&mut self) -> Reply {
-        self.has_overflowed = true;
-        Reply::too_large()
     }
 }
 

@@ -238,6 +238,7 @@ impl Invocation {
             Handler::Joint(function) => function(&mut Cells { all, places }, self),
             Handler::Action(_) | Handler::Each(..) => unreachable!("these parse into actions"),
         };
+        all[places[0]].has_overflowed |= outcome.as_ref().is_err_and(Reply::is_past_limit);
         outcome.unwrap_or_else(|error| error)
     }
 }

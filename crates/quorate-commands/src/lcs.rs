@@ -32,7 +32,9 @@ pub(crate) fn lcs(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     if wants_length && wants_runs {
         return Err(Reply::error("If you want both the length and indexes, please just use IDX."));
     } else if first.len() * second.len() > MAX_PRODUCT {
-        return Err(Reply::error(format_args!("the product of the lengths may be {MAX_PRODUCT}")));
+        return Err(Reply::past_limit(format_args!(
+            "the product of the lengths may be {MAX_PRODUCT}"
+        )));
     }
     let pairs = common(first, second);
     if wants_length {

@@ -64,7 +64,7 @@ pub(crate) fn bounded<T>(
         Some(item)
     };
     let too_large =
-        || Reply::error(format_args!("the reply would be longer than {MAX_REPLY} bytes"));
+        || Reply::past_limit(format_args!("the reply would be longer than {MAX_REPLY} bytes"));
     items.map(admit).collect::<Option<_>>().ok_or_else(too_large)
 }
 
@@ -173,7 +173,9 @@ pub(crate) fn sources<'a>(
     let open = |position| cells[position].collection(kind_of(&cells[position]));
     let sources = (first..cells.len()).map(open).collect::<Result<Vec<_>, _>>()?;
     if sources.iter().map(|source| source.len()).sum::<usize>() > MAX_COMBINED {
-        return Err(Reply::error(format_args!("a command may combine {MAX_COMBINED} members")));
+        return Err(Reply::past_limit(format_args!(
+            "a command may combine {MAX_COMBINED} members"
+        )));
     }
     Ok(sources)
 }

@@ -19,7 +19,7 @@ impl Pattern {
     /// A pattern is no longer than a key, since matching takes up to its length times the text's.
     pub fn new(mut text: &[u8]) -> Result<Self, Reply> {
         if text.len() > MAX_NAME {
-            return Err(Reply::error(format_args!("a pattern may have {MAX_NAME} bytes")));
+            return Err(Reply::past_limit(format_args!("a pattern may have {MAX_NAME} bytes")));
         }
         let mut tokens = Vec::new();
         while let Some(&byte) = text.split_off_first() {

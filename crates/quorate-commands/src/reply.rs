@@ -7,6 +7,7 @@ use quorate_protocol::record::MAX_VALUE;
 
 /// phpredis reads no more of an error to `EXEC`, and takes the rest for the next reply.
 const MAX_ERROR: usize = 250;
+const PAST_LIMIT: &str = "NOTAPPLIED ";
 
 /// The version of RESP that a connection has chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,11 +78,21 @@ impl Reply {
         )
     }
 
-    /// The error for a change that a collection has no room for. Its code is not `ERR`, for which
-    /// phpredis would only return `false`.
+    /// The error for a limit that Redis lacks. Its code is not `ERR`, for which phpredis would only
+    /// return `false`.
+    pub(crate) fn past_limit(message: impl Display) -> Self {
+        Self::Error(format!("{PAST_LIMIT}{message}"))
+    }
+
+    pub(crate) fn is_past_limit(&self) -> bool {
+        matches!(self, Self::Error(text) if text.starts_with(PAST_LIMIT))
+            || *self == crate::too_distant()
+    }
+
+    /// The error for a change that a collection has no room for.
     pub fn too_large() -> Self {
-        Self::Error(format!(
-            "NOTAPPLIED the collection would be longer than {MAX_VALUE} bytes; use several keys"
+        Self::past_limit(format_args!(
+            "the collection would be longer than {MAX_VALUE} bytes; use several keys"
         ))
     }
 

@@ -174,17 +174,21 @@ fn a_short_request_gets_no_boundless_work() {
     let members = String::from_iter((0..10_000).map(|member| format!(" {member}")));
     let mut keys =
         Keys::with(&[&format!("HSET h a {}", "x".repeat(1 << 19)), &format!("SADD s{members}")]);
+    keys.run("SETRANGE long 500000 x");
     for (line, error) in [
         ("SRANDMEMBER s -9223372036854775807".into(), "the reply would be longer"),
         ("HRANDFIELD h -100 WITHVALUES".into(), "the reply would be longer"),
         (format!("HMGET h{}", " a".repeat(100_000)), "the reply would be longer"),
         (format!("SUNION{}", " s".repeat(30_000)), "may combine"),
+        (format!("BITOP OR t{}", " long".repeat(200)), "may combine"),
+        ("LCS long long".into(), "the product"),
         (format!("SSCAN s 0 MATCH {}", "*".repeat(1025)), "a pattern may have"),
     ] {
         assert!(
             matches!(keys.run(&line), Reply::Error(text) if text.contains(error)),
             "{line:.40}"
         );
+        assert!(keys.has_overflowed, "{line:.40} would fail alone in a transaction");
     }
     let pattern = Pattern::new(&[b"a*".repeat(500), b"b".into()].concat()).unwrap();
     assert!(!pattern.matches(&[b'a'; 2000]));

@@ -2,12 +2,16 @@
 //!
 //! The client's thread merges waiting updates anyway, but hands each the whole value as bytes. Here they
 //! share one [`Cell`], so a collection is decoded and encoded once for all of them.
+//!
+//! Commands gather in a *group* while an earlier group of their key is running. A group takes no members
+//! once it has been submitted, since its update may then have read the key before they were called.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Wake, Waker};
 
-use futures_util::future::{self, BoxFuture, Shared};
-use futures_util::{FutureExt, TryFutureExt};
+use futures_channel::oneshot;
+use futures_util::{FutureExt, future};
 use quorate_commands::{Cell, Value, convert};
 use quorate_protocol::client::Cause;
 use quorate_protocol::composite::Budget;
@@ -16,60 +20,114 @@ use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::client::{catch_panic, check_limits, vetoable};
 use crate::pending::{Finish, Name};
-use crate::{Client, Content, Error, Reason, Running};
+use crate::{Client, Content, Error, Pending, Reason, Running};
 
 /// The client's thread runs a group's functions without a break.
 const MOST_MEMBERS: usize = 1024;
 
 type Function = Box<dyn FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send>;
+/// Where a member's result goes, and its share of the client's budget.
+type Caller = (oneshot::Sender<Result<Option<Value>, Error>>, Box<dyn Send>);
+/// When a call's timeout ends, and the longer one of an update that advances in a line.
+type Deadlines = [Micros; 2];
 
 pub(crate) struct Combiner {
-    /// The latest group of each key, while somebody waits for it.
-    groups: Mutex<HashMap<Name, Weak<Group>>>,
+    /// The keys that have a leading group.
+    lines: Mutex<HashMap<Name, Line>>,
     budget: Budget,
 }
 
-struct Group {
-    /// Taken when the update first runs them. Nobody can join after that.
-    functions: Arc<Mutex<Option<Vec<Function>>>>,
-    /// When its two timeouts end.
-    deadlines: [Micros; 2],
-    found: Shared<BoxFuture<'static, Result<Option<Value>, Error>>>,
+struct Line {
+    /// Those of the leading group.
+    deadlines: Deadlines,
+    /// It is submitted when that one ends, and then leads.
+    next: Option<Group>,
 }
+
+struct Group {
+    functions: Vec<Function>,
+    callers: Vec<Caller>,
+    /// Those of its first member.
+    deadlines: Deadlines,
+    timeout: Micros,
+}
+
+/// A group that has been submitted. It is its own waker, so that the next one starts even if no
+/// caller polls.
+struct Flight {
+    client: Client,
+    name: Name,
+    is_leading: bool,
+    running: Mutex<Option<Submitted>>,
+}
+
+type Submitted = (Pending<Option<Content>>, Vec<Caller>);
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("never poisoned")
 }
 
+/// Whether a call with the deadlines `own` can wait for one with `other`.
+fn outlasts(own: Deadlines, other: Deadlines) -> bool {
+    own.into_iter().zip(other).all(|(own, other)| other <= own + MILLISECOND)
+}
+
 impl Combiner {
     pub(crate) fn new(budget: Budget) -> Self {
-        Self { groups: Mutex::default(), budget }
+        Self { lines: Mutex::default(), budget }
+    }
+
+    /// Takes a group of one. Returns a group that must start now, and whether it leads.
+    fn add(&self, name: &[u8], new: Group) -> Option<(Group, bool)> {
+        let mut lines = lock(&self.lines);
+        let Some(line) = lines.get_mut(name) else {
+            lines.insert(Name::from_slice(name), Line { deadlines: new.deadlines, next: None });
+            return Some((new, true));
+        };
+        match &mut line.next {
+            Some(next) if next.suits(&new) => {
+                next.functions.extend(new.functions);
+                next.callers.extend(new.callers);
+                None
+            }
+            _ if !outlasts(new.deadlines, line.deadlines) => Some((new, false)),
+            next => next.replace(new).map(|earlier| (earlier, false)),
+        }
+    }
+
+    /// Ends a key's leading group, and returns the one that leads now.
+    fn advance(&self, name: &[u8], has_succeeded: bool) -> Option<Group> {
+        let mut lines = lock(&self.lines);
+        let line = lines.get_mut(name).expect("it has a leading group");
+        let Some(mut next) = line.next.take() else {
+            lines.remove(name);
+            return None;
+        };
+        if has_succeeded {
+            // It has advanced in a line.
+            next.deadlines[0] = next.deadlines[1].min(Now::read().steady + next.timeout);
+        }
+        line.deadlines = next.deadlines;
+        Some(next)
     }
 }
 
 impl Group {
-    /// Gives the function back if the group has run, or would end much before or after its `timeouts`.
-    fn join(&self, function: Function, now: Micros, timeouts: [Micros; 2]) -> Result<(), Function> {
-        let is_timely = timeouts.into_iter().zip(self.deadlines).all(|(timeout, deadline)| {
-            (now + timeout - timeout / 8..=now + timeout + MILLISECOND).contains(&deadline)
-        });
-        let has_room = |all: &&mut Vec<_>| is_timely && all.len() < MOST_MEMBERS;
-        match lock(&self.functions).as_mut().filter(has_room) {
-            Some(functions) if self.found.peek().is_none() => functions.push(function),
-            _ => return Err(function),
-        }
-        Ok(())
+    /// Whether `new` can join, and lose no more than an eighth of its time.
+    fn suits(&self, new: &Self) -> bool {
+        self.functions.len() < MOST_MEMBERS
+            && outlasts(new.deadlines, self.deadlines)
+            && outlasts(self.deadlines.map(|it| it + new.timeout / 8), new.deadlines)
     }
 
-    fn start(client: &Client, name: &[u8], first: Function, deadlines: [Micros; 2]) -> Self {
-        let functions = Arc::new(Mutex::new(Some(vec![first])));
-        let (own_name, open, mut closed) = (Name::from_slice(name), functions.clone(), Vec::new());
+    fn submit(self, client: Client, name: Name, is_leading: bool) {
+        let (Self { mut functions, callers, deadlines: [first, last], .. }, own) =
+            (self, name.clone());
         let (update, veto) = vetoable(move |found| {
-            closed.extend(lock(&open).take().into_iter().flatten());
-            let old = Envelope::of(Space::User, &own_name, found)?;
+            let old = Envelope::of(Space::User, &own, found)?;
             let mut cell = Cell::new(old.content.map(|content| convert(content.owned())), None);
             let mut annotation = old.annotation.to_vec();
-            let writes = closed.iter_mut().map(|function| function(&mut cell, &mut annotation));
+            let writes = functions.iter_mut().map(|function| function(&mut cell, &mut annotation));
             if !catch_panic(|| writes.fold(false, std::ops::BitOr::bitor))? {
                 return Ok(None);
             } else if annotation.len() > MAX_ANNOTATION {
@@ -79,11 +137,32 @@ impl Group {
             let new = Envelope { content: value.as_ref().map(Content::borrowed), ..old };
             Ok(Some(new.annotated(&annotation).encode()))
         });
-        let pending = client.submit(client.id(name), update, 0, Finish::previous(name, Some(veto)));
-        let found = pending.map_ok(|found| found.map(convert)).boxed().shared();
-        // An update that is refused at once must take no members.
-        _ = found.clone().now_or_never();
-        Self { functions, deadlines, found }
+        let finish = Finish::previous(&name, Some(veto));
+        let pending = client.submit_until(client.id(&name), (update, 0), first..=last, finish);
+        Arc::new(Flight { client, name, is_leading, running: Some((pending, callers)).into() })
+            .wake();
+    }
+}
+
+impl Wake for Flight {
+    fn wake(self: Arc<Self>) {
+        let (waker, mut running) = (Waker::from(self.clone()), lock(&self.running));
+        let Some((pending, _)) = &mut *running else { return };
+        let Poll::Ready(found) = pending.poll_unpin(&mut Context::from_waker(&waker)) else {
+            return;
+        };
+        let ended = running.take();
+        drop(running);
+        let found = found.map(|found| found.map(convert));
+        for (sender, loan) in ended.into_iter().flat_map(|(_, callers)| callers) {
+            drop(loan);
+            _ = sender.send(found.clone());
+        }
+        if self.is_leading
+            && let Some(next) = self.client.combiner().advance(&self.name, found.is_ok())
+        {
+            next.submit(self.client.clone(), self.name.clone(), true);
+        }
     }
 }
 
@@ -100,30 +179,25 @@ impl Client {
         bytes: usize,
         function: impl FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static,
     ) -> Running<Option<Value>> {
-        let Combiner { groups, budget } = self.combiner();
-        let overloaded = Reason::Protocol(Cause::Overloaded);
-        let loan = match check_limits(name, [])
-            .and_then(|own| budget(name, own + bytes).ok_or(overloaded))
-        {
+        let (combiner, overloaded) = (self.combiner(), Reason::Protocol(Cause::Overloaded));
+        let charge = |own| (combiner.budget)(name, own + bytes).ok_or(overloaded);
+        let loan = match check_limits(name, []).and_then(charge) {
             Ok(loan) => loan,
             Err(reason) => return Running::new(future::err(Error::NotApplied(reason))),
         };
-        let mut groups = lock(groups);
-        let (now, timeouts) = (Now::read().steady, self.timeouts());
-        let joined = match groups.get(name).and_then(Weak::upgrade) {
-            Some(group) => group.join(Box::new(function), now, timeouts).map(|()| group),
-            None => Err(Box::new(function) as Function),
+        let ((sender, result), timeouts, now) =
+            (oneshot::channel(), self.timeouts(), Now::read().steady);
+        let alone = Group {
+            functions: vec![Box::new(function)],
+            callers: vec![(sender, loan)],
+            deadlines: timeouts.map(|timeout| now + timeout),
+            timeout: timeouts[0],
         };
-        let group = joined.unwrap_or_else(|function| {
-            if groups.len() == groups.capacity() {
-                groups.retain(|_, group| group.strong_count() > 0);
-                let live = groups.len();
-                groups.reserve(live);
-            }
-            let group = Arc::new(Group::start(self, name, function, timeouts.map(|it| now + it)));
-            groups.insert(Name::from_slice(name), Arc::downgrade(&group));
-            group
-        });
-        Running::new(group.found.clone().inspect(move |_| drop((group, loan))))
+        if let Some((group, is_leading)) = combiner.add(name, alone) {
+            group.submit(self.clone(), Name::from_slice(name), is_leading);
+        }
+        Running::new(
+            result.map(|result| result.unwrap_or(Err(Error::OutcomeUnknown(Reason::Stopped)))),
+        )
     }
 }

@@ -4,7 +4,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use quorate_client::collections::{Command, Execute, Hash, List, Reply, Set, SortedSet};
+use quorate_client::collections::{Command, Data, Execute, Hash, List, Reply, Set, SortedSet};
 use quorate_client::{Change, Client, Content, Error, Kind, MAX_VALUE, Reason, Transaction};
 
 use crate::support::TestCluster;
@@ -175,7 +175,7 @@ async fn rival_commands_each_take_effect_once_and_get_their_own_results() {
 }
 
 #[test]
-fn commands_that_wait_for_one_key_share_one_cell() {
+fn waiting_commands_share_one_cell_but_join_no_update_that_has_begun() {
     let cluster = TestCluster::start(1);
     let client = cluster.client().with_timeout(Duration::from_secs(3600));
     let ((entered, has_entered), (release, released)) = (channel(), channel::<()>());
@@ -185,15 +185,20 @@ fn commands_that_wait_for_one_key_share_one_cell() {
     });
     has_entered.recv().unwrap();
 
-    let push = client.execute(List::new("k").push_back(["a"]));
-    let same = client.update_cell(b"k", 0, |cell, _| {
+    // The first has been submitted, so it takes no members, and the rest gather behind it.
+    let first = client.execute(List::new("k").push_back(["a"]));
+    drop(client.execute(List::new("k").push_back(["b"])));
+    let third = client.update_cell(b"k", 0, |cell, _| {
+        assert_eq!(cell.show(), Reply::Array(["a", "b"].map(Reply::text).into()));
+        false
+    });
+    // A command with less time waits for none of them.
+    let hurried = client.with_timeout(Duration::from_secs(600)).update_cell(b"k", 0, |cell, _| {
         assert_eq!(cell.show(), Reply::Array(vec![Reply::text("a")]));
         false
     });
-    // A command with less time must not wait as long as those.
-    let hurried = client.with_timeout(Duration::from_secs(600)).update_cell(b"k", 0, |_, _| false);
     drop(release);
-    assert_eq!((push.wait(), same.wait()), (Ok(1), Ok(None)));
-    assert!(hurried.wait().unwrap().is_some() && blocker.wait().is_ok());
-    assert!(client.update_cell(b"k", 0, |_, _| false).wait().unwrap().is_some());
+    let found = third.wait().unwrap().expect("it ran in a later update than the first");
+    assert_eq!(Data::decode(found.kind, found.bytes.into()), Some(Data::List(vec!["a".into()])));
+    assert!(first.wait() == Ok(1) && hurried.wait().is_ok() && blocker.wait().is_ok());
 }

@@ -64,3 +64,12 @@ async fn a_family_that_is_left_out_is_named() {
         assert!(reply.contains(&format!("unknown command '{command}'")) && reply.contains(family));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_flushes_only_if_it_is_allowed_to() {
+    let gateway = Gateway::new();
+    for command in ["FLUSHDB", "FLUSHALL ASYNC"] {
+        assert!(gateway.connect().ask(command).await.contains("--allow-flush"));
+    }
+    assert!(gateway.started().is_empty());
+}

@@ -16,7 +16,7 @@ async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
     ] {
         let mut peer = gateway.connect();
         peer.ask(hello).await;
-        for name in ["KEYS", "keys"] {
+        for name in ["SORT", "sort"] {
             assert_eq!(peer.ask(name).await, format!("{code} unknown command '{name}'|"));
         }
         peer.ask("SELECT 1").await;
