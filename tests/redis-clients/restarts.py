@@ -19,17 +19,6 @@ import redis
 ROOT = Path(__file__).resolve().parents[2]
 MANIFEST = json.loads(Path(os.environ["MANIFEST"]).read_text())
 
-# Alice has just enough, and an earlier try pays after the transfer's first read.
-EARLIER_TRY = """
-store.set("alice", 25)
-send, payments = redis.client.Pipeline.immediate_execute_command, [0]
-def send_and_pay(pipe, name, *arguments, **options):
-    reply = send(pipe, name, *arguments, **options)
-    if name != "WATCH" and payments:
-        store.mset({order: "paid", "alice": payments.pop(), "bob": 25})
-    return reply
-redis.client.Pipeline.immediate_execute_command = send_and_pay
-"""
 # Each watches and reads a balance, waits for a line, and writes back 25 less.
 REDIS_PY = """
 import redis
@@ -141,19 +130,26 @@ class Restarts(unittest.TestCase):
         port = int(MANIFEST["gateways"][0]["address"].split(":")[1])
         self.other = self.enterContext(redis.Redis("127.0.0.1", port))
 
-    def test_the_readmes_transfer_pays_once_though_its_reply_is_lost(self) -> None:
+    def transfer_and_lose_the_reply(self, balance: int) -> None:
+        """redis-py sends the script again, and must be told that the order is paid."""
         program = (ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
-        program = program.replace("port=6380", f'host="127.0.0.1", port={self.gateway.port}')
-        self.gateway.fatal_reply = b"\r\n:75\r\n"
+        for old, new in [
+            ("port=6380", f'host="127.0.0.1", port={self.gateway.port}'),
+            ('"alice": 100', f'"alice": {balance}'),
+            ("store.eval(", 'assert b"paid" == store.eval('),
+        ]:
+            self.assertIn(old, program)
+            program = program.replace(old, new)
+        self.gateway.fatal_reply = b"\r\npaid\r\n"
         subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
         self.assertIsNone(self.gateway.fatal_reply)
+
+    def test_the_readmes_transfer_pays_once_though_its_reply_is_lost(self) -> None:
+        self.transfer_and_lose_the_reply(100)
         self.assertEqual(self.other.mget("alice", "bob"), [b"75", b"25"])
 
     def test_the_readmes_transfer_declines_no_order_that_it_has_paid(self) -> None:
-        program = (ROOT / "README.md").read_text().split("```python\n")[1].split("```")[0]
-        program = program.replace("port=6380", f'host="127.0.0.1", port={self.gateway.port}')
-        program = program.replace("store.transaction(", EARLIER_TRY + "store.transaction(")
-        subprocess.run([sys.executable, "-c", program], check=True, timeout=60)
+        self.transfer_and_lose_the_reply(25)
         self.assertEqual(self.other.mget("alice", "bob"), [b"0", b"25"])
 
     def test_no_library_commits_without_its_watch(self) -> None:

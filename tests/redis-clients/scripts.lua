@@ -40,6 +40,7 @@ return {redis.call("PING"), redis.call("ping", 1), redis.call("ECHO", "x"), redi
 -- Numbers as text
 local all = {} for i, n in ipairs({0.1, 1/3, 1e15, 1e17, 2^53, 2^62, 2^63, 1e21, -1e-7, 123456.789e3, 1/0, 0}) do all[i] = redis.call("ECHO", n) end return all
 local all = {} for i, n in ipairs({0.1 + 0.2, 1/3, 99999999999999, 1e14, 1e15, 2^53, 1e100, 1e-5, -1/0, 5}) do all[i] = {tostring(n), n .. "", "" .. n, n .. n, table.concat({n, n}, n), string.format("%s %5.2f %%s %q", n, n, n), string.len(n), string.sub(n, -3)} end return all
+local fee = tonumber(ARGV[1]) - 10 redis.call("SET", KEYS[2], 1) return {redis.call("ECHO", -fee), redis.call("INCRBY", KEYS[2], -fee)}
 local zero = 0 return {tostring(-zero), -zero .. "", 1 .. 2, 1 + 2 .. 3 + 4, "a" .. "b" == "ab", 2 .. 3 < "3", -2 .. 2 ^ 2}
 return {tonumber("0x10"), tonumber(" 1e2 "), tonumber("ff", 16), tonumber("1 1") == nil, tonumber("") == nil, "10" + 1, ARGV[1] * 2}
 return {-7 % 3, 7 % -3, math.fmod(-7, 3), math.floor(-0.5), math.ceil(1.2), math.max(1, "5"), tostring(5.5 % 2), math.pow(2, 10), tostring(math.log(8, 2))}
@@ -50,6 +51,7 @@ local a = "x" for i = 1, 3 do a = a .. i .. (function() return i .. "." end)() e
 return {"\x41", "\u0041", "\z  a", "\65\n\-", '\\x', [[..]], [==[]]..]==]} -- ..
 return {("x"):rep(3), ("Ab"):upper(), ("abc"):byte(-1), ("abc"):reverse(), #("a\0b"), string.char(0, 255)}
 return {{("a.b"):find(".", 1, true)}, {("k=v"):match("(%w+)=(%w+)")}, {("abc"):gsub("%w", "%0%0", 2)}, {("ab"):gsub("", "-")}, {("a b"):gsub("%a", {a = 1})}}
+return {(("a b"):gsub("%s", "%-%%%0")), (("a"):gsub("a", 0.1 + 0.2)), ("abc"):sub(2, 2^53), ("abc"):sub(-2^40), ("abc"):byte(3, 2^40), ("abc"):find("c", -2^40), ("abc"):sub("2")}
 local all = {} for word in ("a,b,,c"):gmatch("[^,]*") do all[#all + 1] = word end return all
 local t = {3, 1, 2} table.sort(t) table.insert(t, 4) table.insert(t, 1, 0) table.remove(t, 2) return {t, table.getn(t), table.maxn(t), unpack(t, 2, 3)}
 local t = {"b", "a", "C"} table.sort(t, function(a, b) return a > b end) return {t, table.concat(t, ",", 2), table.concat({}), select("#", nil, nil), select(-1, 1, 2)}
@@ -81,4 +83,5 @@ return {bit.tobit(2^32 + 1), bit.tobit(2^31), bit.tobit(-1), bit.tobit(1.5), bit
 return {bit.band(-1, 0xff, 0x0f), bit.bor(1, 2^31), bit.bxor(5, 3, 1), bit.lshift(1, 31), bit.lshift(1, 33), bit.rshift(-1, 28), bit.arshift(-256, 4), bit.rol(2^31, 1), bit.ror(1, 1), bit.rshift(8, -31)}
 return {bit.tohex(255), bit.tohex(-1, -4), bit.tohex(0x1234, 2), bit.tohex(1, 20), bit.tohex(1, 0)}
 return {struct.pack(">HhBb", 258, -2, 255, -1), struct.pack("<i2I4lL", -2, 3, -4, 5), struct.pack("dLc0", 1.5, 3, "abc"), struct.pack("sxc2f", "a", "bcd", 0.5), struct.size("bi2dc3")}
+return struct.pack("I4>Hb<LB", -1, 65537, 200, -2, 1.9)
 return {{struct.unpack("dLc0", struct.pack("dLc0", 2, 3, "abc"))}, {struct.unpack(">Hs x c", "\1\2ab\0\0z")}, {struct.unpack("b", "\1\255", 2)}}

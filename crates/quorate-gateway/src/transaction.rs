@@ -61,6 +61,11 @@ enum Command {
     Answered(Reply),
 }
 
+/// Whether a command may replace the whole of the keys that it writes.
+pub(crate) fn replaces(effect: &Effect) -> bool {
+    matches!(effect, Effect::Each(KeyAction::Write { .. }, _) | Effect::Joint(_))
+}
+
 impl Transaction {
     /// One command that needs all of its keys at one instant.
     pub(crate) fn bare(keys: &[Bytes], effect: Effect) -> Result<Self, Reply> {
@@ -147,18 +152,22 @@ impl Transaction {
         for name in eval.keys() {
             let place = self.place(name, eval.is_likely_to_write());
             self.keys[place].may_write |= eval.may_write();
-            self.keys[place].may_replace |= eval.may_write();
         }
         let bytes = eval.size();
         self.push(Command::Script(eval), bytes);
     }
 
     fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {
-        if matches!(effect, Effect::Each(KeyAction::Write { .. }, _) | Effect::Joint(_)) {
+        if replaces(effect) {
             for (position, key) in keys.iter().enumerate() {
                 self.keys[self.places[key]].may_replace |= effect.writes(position);
             }
         }
+    }
+
+    /// Whether a command other than a script may replace the key at this place.
+    pub(crate) fn may_replace(&self, place: usize) -> bool {
+        self.keys.get(place).is_some_and(|key| key.may_replace)
     }
 
     /// Whether it may write a key, and which earlier writes that ends.

@@ -31,7 +31,7 @@ pub enum Stop {
     Memory,
     /// It passed [`Limits::search`].
     Search,
-    /// It used `load`, `loadstring`, `redis.acl_check_cmd`, `__concat` or `struct`'s alignment. In Redis
+    /// It used something that only Redis's interpreter has, such as `loadstring` or tail calls. There
     /// it would have gone on, so its calls so far may be half of its work.
     Unsupported,
     /// Its [`Host`](crate::Host) stopped it, and knows why.

@@ -59,18 +59,39 @@ function joiner.__concat(left, right)
 end
 
 local strings = pick(string, "char")
-for name, call in pick(string, "byte len lower rep reverse sub upper") do
+for name, call in pick(string, "len lower rep reverse upper") do
     strings[name] = function(subject, ...)
         return call(text(subject), ...)
     end
 end
+
+-- Luau's positions have 32 bits.
+local function position(at)
+    return if type(at) == "number" then math.clamp(at, 1 - 2 ^ 31, 2 ^ 31 - 2) else at
+end
+
+for name, call in pick(string, "byte sub") do
+    strings[name] = function(subject, first, last)
+        return call(text(subject), position(first), position(last))
+    end
+end
+
+-- In a replacement, Lua 5.1 takes any character after a percent sign for itself.
+local function unescape(character)
+    return if string.find(character, "[%d%%]") then nil else character
+end
+
+local function replacement(value)
+    return if type(value) == "string" then (gsub(value, "%%(.)", unescape)) else text(value)
+end
+
 for name, call in pick(string, "find gmatch gsub match") do
-    strings[name] = function(subject, pattern, ...)
+    strings[name] = function(subject, pattern, third, ...)
         subject, pattern = text(subject), text(pattern)
         if type(subject) == "string" and type(pattern) == "string" and #subject * #pattern > 4096 then
             native.search(#subject * #pattern)
         end
-        return call(subject, pattern, ...)
+        return call(subject, pattern, if call == gsub then replacement(third) else position(third), ...)
     end
 end
 strings.gfind = strings.gmatch
@@ -109,6 +130,9 @@ end
 local function caught(failure)
     if failure == "not enough memory" then
         native.out_of_memory()
+    elseif type(failure) == "string" and string.sub(failure, -14) == "stack overflow" then
+        -- Lua 5.1 has tail calls, and may have gone on.
+        native.unsupported()
     end
     return failure
 end
@@ -298,6 +322,11 @@ function struct.pack(layout, ...)
             size = tonumber(size) or 1
             value = strings.sub(value, 1, if size == 0 then -1 else size)
             table.insert(parts, if #value >= size then value else error("string too short", 0))
+        elseif string.find("bBhHlLTiI", code, 1, true) then
+            -- A number that does not fit loses its high bits.
+            local bytes, whole = string.packsize(option), math.modf(value)
+            whole = if bytes < 8 then whole % 256 ^ bytes else whole
+            table.insert(parts, string.pack(`{string.sub(option, 1, 1)}{if whole < 0 then "i" else "I"}{bytes}`, whole))
         else
             table.insert(parts, string.pack(option, if code == "s" then text(value) else value))
         end
@@ -305,22 +334,22 @@ function struct.pack(layout, ...)
     return table.concat(parts)
 end
 
-function struct.unpack(layout, packed, position)
+function struct.unpack(layout, packed, at)
     local values = {}
-    position = position or 1
+    at = at or 1
     for code, size, option in fields(layout) do
         if code == "c" then
             option = "c" .. (if size == "0" then table.remove(values) else tonumber(size) or 1)
         end
-        local value, after = string.unpack(option, packed, position)
+        local value, after = string.unpack(option, packed, at)
         if code == "x" then
-            position = value
+            at = value
         else
             table.insert(values, value)
-            position = after
+            at = after
         end
     end
-    table.insert(values, position)
+    table.insert(values, at)
     return unpack(values)
 end
 
@@ -345,6 +374,7 @@ end
 
 local cjson = raising(native.cjson)
 cjson.null = native.null
+cjson.new, cjson.decode_invalid_numbers = native.unsupported, native.unsupported
 
 local globals = pick(_G, "assert error gcinfo getmetatable ipairs next pairs rawequal rawget rawset select tonumber type unpack")
 for name, value in {
@@ -383,7 +413,7 @@ end
 local absent = {}
 
 function absent.__index(_, name)
-    if name == "load" or name == "loadstring" then
+    if name == "arg" or name == "load" or name == "loadstring" then
         native.unsupported()
     end
     error(`Script attempted to access nonexistent global variable '{name}'`, 2)

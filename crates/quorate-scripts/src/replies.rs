@@ -22,7 +22,8 @@ pub(crate) fn words(
     for value in values {
         let word: Bytes = match (&value, number(&value)) {
             (Value::String(string), _) => Bytes::copy_from_slice(&string.as_bytes()),
-            (_, Some(number)) => format_double(number).to_string().into(),
+            // Adding zero takes the sign off a negative zero, which is no integer to a command.
+            (_, Some(number)) => format_double(number + 0.0).to_string().into(),
             _ => return Ok(Err(Reply::error("Command arguments must be strings or integers"))),
         };
         bytes += size_of::<Bytes>() + word.len();

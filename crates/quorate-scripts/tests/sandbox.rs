@@ -83,7 +83,16 @@ fn a_script_reaches_only_what_is_listed() {
 
 #[test]
 fn what_only_redis_has_stops_the_run() {
-    for body in ["loadstring('')", "setmetatable({}, {__concat = type})", "struct.pack('!4i', 1)"] {
+    for body in [
+        "local function g() return g() end g()",
+        "local function g() string.gsub('a', 'a', g) end g()",
+        "return arg.n",
+        "cjson.new()",
+        "cjson.encode_sparse_array(true, 1)",
+        "loadstring('')",
+        "setmetatable({}, {__concat = type})",
+        "struct.pack('!4i', 1)",
+    ] {
         assert_stops(body, ample, Stop::Unsupported);
     }
 }
@@ -189,12 +198,10 @@ fn a_script_cannot_catch_its_hosts_stop() {
 fn nesting_ends_in_an_error_and_not_at_the_end_of_the_stack() {
     let at_depth = |body: &str| {
         format!(
-            "local function g(n) if n == 0 then {body} end string.gsub('a', 'a', function() g(n - 1) end) end g(90)"
+            "local function g(n) if n == 0 then {body} end string.gsub('a', 'a', function() g(n - 1) end) end g(40)"
         )
     };
     for (source, cause) in [
-        ("local function f() return 1 + f() end f()".into(), "stack overflow"),
-        ("local function f() string.gsub('a', 'a', f) end f()".into(), "stack overflow"),
         (at_depth("local t = {} t[1] = t cjson.encode(t)"), "excessive nesting"),
         (at_depth("cjson.decode(string.rep('{\"a\":', 1e5))"), "too many nested"),
         (at_depth("cmsgpack.unpack(string.rep('\\145', 1e5))"), "too many nested"),

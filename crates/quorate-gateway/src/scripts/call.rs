@@ -117,9 +117,11 @@ fn cause_of(stop: Stop) -> String {
                 "the script searches a text whose length, times its pattern's, is over {MAX_SEARCH}"
             )
         }
-        Stop::Unsupported => "scripts have no load, loadstring, redis.acl_check_cmd, __concat or \
-                              aligned struct"
-            .into(),
+        Stop::Unsupported => {
+            "the script nests its calls too deeply, or uses loadstring or another \
+                              part of Redis's Lua that the gateway lacks"
+                .into()
+        }
         Stop::Host => unreachable!("a run that its host stops has a cause, or needs keys"),
     }
 }
@@ -191,9 +193,11 @@ impl Function {
         } else if !(self.fits)(reply.size()) {
             return Ran::Refused(NO_ROOM.into());
         }
-        for (place, value) in written {
+        for (place, (value, is_replaced)) in written {
             contents[place] = value.map(convert);
-            transaction.leave_cutoff(&mut annotations[place]);
+            if is_replaced {
+                transaction.leave_cutoff(&mut annotations[place]);
+            }
         }
         Ran::Done(reply, Default::default())
     }

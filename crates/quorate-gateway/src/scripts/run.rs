@@ -1,6 +1,6 @@
 //! One run of a transaction that has scripts, as a pure function of what its keys hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,7 +15,7 @@ use quorate_scripts::{Host, Limits, Stop};
 use super::Eval;
 use crate::resp::Reply;
 use crate::session;
-use crate::transaction::Transaction;
+use crate::transaction::{Transaction, replaces};
 
 /// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
@@ -34,8 +34,8 @@ pub(super) struct Scope {
 #[derive(Clone)]
 pub(super) enum Ran {
     /// This counts, if the keys still hold what the run was given. It has the new content of each
-    /// key that was written.
-    Done(Reply, BTreeMap<usize, Option<Value>>),
+    /// key that was written, and whether that was replaced whole.
+    Done(Reply, BTreeMap<usize, (Option<Value>, bool)>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
     NeedsKeys(Vec<Declared>, Option<Times>),
     /// It writes the keys at these places, which were only read.
@@ -59,6 +59,7 @@ impl Scope {
         let mut run = Run {
             places: names.zip(0..).collect(),
             used: BTreeMap::new(),
+            replaced: BTreeSet::new(),
             given: self.keys.len(),
             declared: self.declared,
             times,
@@ -80,8 +81,15 @@ impl Scope {
             (_, None) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Some(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
             (_, Some(Ok(reply))) if !has_missed => {
+                let is_replaced =
+                    |place| run.replaced.contains(&place) || self.transaction.may_replace(place);
                 let written = cells.into_iter().enumerate().filter(|(_, cell)| cell.is_written);
-                Ran::Done(reply, written.map(|(place, cell)| (place, cell.into_value())).collect())
+                Ran::Done(
+                    reply,
+                    written
+                        .map(|(place, cell)| (place, (cell.into_value(), is_replaced(place))))
+                        .collect(),
+                )
             }
             _ => {
                 let times = times.filter(|_| run.has_told_time);
@@ -108,6 +116,8 @@ struct Run {
     places: HashMap<Bytes, usize>,
     /// The undeclared keys that it has used, by their places.
     used: BTreeMap<usize, Bytes>,
+    /// The places of the keys that a script has replaced whole.
+    replaced: BTreeSet<usize>,
     given: usize,
     declared: usize,
     times: Option<Times>,
@@ -214,6 +224,10 @@ impl Commands<'_> {
         match self.run.room.checked_sub(size(self.cells).saturating_sub(before)) {
             Some(room) => self.run.room = room,
             None => return self.run.end(Ran::Stopped(Stop::Memory)),
+        }
+        if replaces(&command.effect) {
+            let written = places.iter().enumerate().filter(|(at, _)| command.effect.writes(*at));
+            self.run.replaced.extend(written.map(|(_, place)| place));
         }
         Some(reply)
     }

@@ -8,7 +8,7 @@ use mlua::{Error, Function, Lua, LuaString, Result, Table, Value};
 
 use super::decode::{Builder, MAX_DEPTH};
 use super::{add, as_array, number};
-use crate::meter::Meter;
+use crate::meter::{Meter, Stop};
 
 /// A string of Lua's may hold any bytes, and one of `serde_json`'s only UTF-8. So a byte that is not
 /// ASCII passes through that library as the private character this far above it.
@@ -36,11 +36,11 @@ pub(crate) fn reset(settings: &Settings) {
 pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Result<Table> {
     let library = lua.create_table()?;
     for (at, (name, _, maximum)) in SETTINGS.into_iter().enumerate() {
-        let settings = settings.clone();
+        let (meter, settings) = (meter.clone(), settings.clone());
         add(lua, (&library, name), move |_, (choice, more): (Value, Value)| {
             let setting = &settings[at];
             setting.set(match (&choice, choice.as_usize(), maximum) {
-                _ if !more.is_nil() => return Err(Error::runtime("found too many arguments")),
+                _ if !more.is_nil() => return Err(meter.stop(Stop::Unsupported)),
                 (Value::Nil, ..) => setting.get(),
                 (&Value::Boolean(is_on), _, 1) => is_on.into(),
                 (_, Some(chosen @ 1..), 2..) => chosen.min(maximum),
