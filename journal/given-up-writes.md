@@ -16,7 +16,7 @@ A transaction checks each key that it may write, so scripts and collections need
 
 | Choice | Why |
 |---|---|
-| Only replacements leave a cutoff | If every write did, two slowed loads of `INCR`s would refuse each other. The commands on one collection left one at first, so that `SREM` would end an earlier `SADD`. An independent tester, a model, then lost up to half of two stalled pipelines' `RPUSH`es, unseen. A refusal costs nothing only where the later command would have erased the effect anyway. `a_write_of_a_part_of_a_key_ends_no_other` failed before. A command on several keys, such as `LMOVE`, still leaves one on each, and can refuse a stalled `RPUSH` in that way |
+| Only replacements leave a cutoff | If every write did, two slowed loads of `INCR`s would refuse each other. The commands on one collection left one at first, so that `SREM` would end an earlier `SADD`. An independent tester, a model, then lost up to half of two stalled pipelines' `RPUSH`es, unseen. A refusal costs nothing only where the later command would have erased the effect anyway. `a_write_of_a_part_of_a_key_ends_no_other` failed before. Of the commands on several keys and those of scripts, only the ones that overwrite a key leave one there |
 | A cutoff has two times, for writes that were given up and for all | That is the manual's old table. A `SET` raises the second to a timeout ago, and a `SET` in a long pipeline does not raise it, so loads that share keys don't fail |
 | An overtaken `SET` is refused, and never answered OK as if it had come first | That would be a lost write whenever the other clock is ahead. A refusal is true whatever the clocks show |
 | A cutoff names its connection | After a pause a write counts as received when the pause began, and would be ended by its own connection's earlier `SET` |

@@ -20,6 +20,8 @@ Words = list[bytes]
 PIPELINES = 150
 # A script can't call these, and Valkey words that otherwise.
 SESSION = b"AUTH CLIENT COMMAND CONFIG DISCARD EXEC HELLO MULTI UNWATCH WATCH".split()
+SESSION += b"DBSIZE FLUSHALL FLUSHDB KEYS SCAN".split()
+UNSTABLE = [*families.RANDOM, *families.UNORDERED, b"MEMORY"]
 # Only the first leaves a reply in the shape that `results` can put in order.
 WRAPPERS = [
     b"return redis.call(unpack(ARGV))",
@@ -63,7 +65,7 @@ def scripted(chance: random.Random, words: Words) -> list[Words]:
     # Any word may be declared, and any key left out.
     keys = [word for word in words[1:] if chance.random() < 0.7]
     # A script of its own, since one that has always declared its keys may be refused if it stops.
-    source = chance.choice(WRAPPERS[: 1 if name in families.RANDOM + families.UNORDERED else None])
+    source = chance.choice(WRAPPERS[: 1 if name in UNSTABLE else None])
     source += b" -- %d" % chance.randrange(1 << 30)
     forms = [chance.choice(READ_ONLY)] * (chance.random() < 0.2) + [(b"EVAL", b"")]
     return [[form, shebang + source, b"%d" % len(keys), *keys, *words] for form, shebang in forms]

@@ -84,3 +84,17 @@ pub fn find(name: &[u8]) -> Option<&'static Spec> {
     static INDEX: LazyLock<Index> = LazyLock::new(|| Index::new(SPECS.iter().map(|it| it.name)));
     INDEX.find(name).map(|place| SPECS[place])
 }
+
+impl crate::Effect {
+    /// Whether it may replace the whole of the key at this position, whatever that held.
+    pub fn replaces(&self, position: usize) -> bool {
+        match self {
+            Self::Each(action, _) => matches!(action, Action::Write { .. }),
+            Self::Joint(invocation) => match invocation.spec.name {
+                "mset" | "msetnx" => true,
+                "rename" | "renamenx" | "copy" => position == 1,
+                name => position == 0 && (name == "bitop" || name.ends_with("store")),
+            },
+        }
+    }
+}

@@ -399,8 +399,9 @@ impl<S: Store> Lanes<S> {
             }
         }
         let method = if method == Method::Settle && writes { Method::Update } else { method };
-        let must_write =
-            self.unsettled.len() == MAX_UNSETTLED || self.unsettled.contains(&first.lane);
+        let is_unsettled = |step| self.unsettled.contains(&self.steps[step].lane);
+        let mut own = id..self.joins.get(&id).map_or(id + 1, |join| join.end);
+        let must_write = self.unsettled.len() == MAX_UNSETTLED || own.any(is_unsettled);
         let judge = || Judge { sender: self.sender.clone(), due };
         let mut batch = None;
         let mut make_batch = || {
@@ -430,6 +431,7 @@ impl<S: Store> Lanes<S> {
                         kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
                     }
                     transaction.order = Some((judge(), received));
+                    transaction.must_write = must_write;
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 }
                 Operation::Call(call, account.reservation())

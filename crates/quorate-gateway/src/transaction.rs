@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
-use quorate_commands::{Action as KeyAction, Effect};
+use quorate_commands::Effect;
 
 use crate::action::{Cell, convert};
 use crate::command::Gather;
@@ -38,6 +38,9 @@ pub(crate) struct Transaction {
     pub(crate) must_resolve: bool,
     /// Present once it has started.
     pub(crate) order: Option<(Judge, Received)>,
+    /// Whether its scripts must write their keys even if they change nothing, to end an earlier write of
+    /// unknown outcome.
+    pub(crate) must_write: bool,
     /// Present if it runs as a barrier, and so may use keys that it has not declared.
     pub(crate) taken: Option<Taken>,
 }
@@ -59,11 +62,6 @@ enum Command {
     Data(Vec<usize>, Effect),
     Script(Arc<Eval>),
     Answered(Reply),
-}
-
-/// Whether a command may replace the whole of the keys that it writes.
-pub(crate) fn replaces(effect: &Effect) -> bool {
-    matches!(effect, Effect::Each(KeyAction::Write { .. }, _) | Effect::Joint(_))
 }
 
 impl Transaction {
@@ -158,10 +156,8 @@ impl Transaction {
     }
 
     fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {
-        if replaces(effect) {
-            for (position, key) in keys.iter().enumerate() {
-                self.keys[self.places[key]].may_replace |= effect.writes(position);
-            }
+        for (position, key) in keys.iter().enumerate() {
+            self.keys[self.places[key]].may_replace |= effect.replaces(position);
         }
     }
 
@@ -198,12 +194,13 @@ impl Transaction {
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
     pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
-        let declare = |Key { name, is_locked, watched, .. }: &Key| {
+        let declare = |Key { name, may_write, is_locked, watched, .. }: &Key| {
+            let may_write = *is_locked || *may_write && self.must_write;
             let required = match watched {
                 Some(version) => Some(*version.get()?),
                 None => None,
             };
-            Some(Declared { name: name.to_vec(), may_write: *is_locked, required })
+            Some(Declared { name: name.to_vec(), may_write, required })
         };
         self.keys.iter().map(declare).collect()
     }
@@ -261,9 +258,10 @@ impl Transaction {
         let replies = replies.collect::<Option<Vec<_>>>()?;
         // Redis has no such limit, so a program that is right there expects no command to fail for it.
         Some(match cells.iter().any(|cell| cell.has_overflowed) {
-            true => {
-                Err(format!("the transaction would make a value longer than {MAX_VALUE} bytes"))
-            }
+            true => Err(format!(
+                "the transaction would make a value longer than {MAX_VALUE} bytes, or pass another \
+                     limit of one command"
+            )),
             false => Ok(if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)),
         })
     }

@@ -225,7 +225,7 @@ async fn update(
         let ran = ran.map(|ran| function.apply(ran, contents, annotations));
         let is_done = matches!(ran, Some(Ran::Done(..)));
         *lock(&own) = ran;
-        has_writes && is_done
+        is_done && (has_writes || function.transaction.must_write)
     });
     let ended = poll_fn(|cx| {
         let mut ended = Poll::Pending;

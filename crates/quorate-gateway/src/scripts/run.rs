@@ -15,7 +15,7 @@ use quorate_scripts::{Host, Limits, Stop};
 use super::Eval;
 use crate::resp::Reply;
 use crate::session;
-use crate::transaction::{Transaction, replaces};
+use crate::transaction::Transaction;
 
 /// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
@@ -225,10 +225,8 @@ impl Commands<'_> {
             Some(room) => self.run.room = room,
             None => return self.run.end(Ran::Stopped(Stop::Memory)),
         }
-        if replaces(&command.effect) {
-            let written = places.iter().enumerate().filter(|(at, _)| command.effect.writes(*at));
-            self.run.replaced.extend(written.map(|(_, place)| place));
-        }
+        let replaced = places.iter().enumerate().filter(|(at, _)| command.effect.replaces(*at));
+        self.run.replaced.extend(replaced.map(|(_, place)| place));
         Some(reply)
     }
 

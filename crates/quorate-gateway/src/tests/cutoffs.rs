@@ -143,6 +143,7 @@ async fn a_write_of_a_part_of_a_key_ends_no_other() {
         ("HSET k a 1", "HSET k b 1"),
         ("HSET k a 1", "MULTI|HSET k b 1|EXEC"),
         ("INCR k", "INCR k"),
+        ("RPUSH k a", "RPUSH j b|LMOVE j k LEFT LEFT"),
     ] {
         let gateway = Gateway::new();
         gateway.script([Fate::Overtaken(100)]);

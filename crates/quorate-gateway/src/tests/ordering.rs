@@ -173,3 +173,15 @@ async fn a_plain_set_is_an_overwrite_even_behind_an_update() {
     assert_eq!(gateway.connect().ask("DEL k|SET k 1|INCR k").await, ":0|+OK|:2|");
     assert_eq!(gateway.started(), ["update", "overwrite"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_script_that_may_use_any_key_runs_between_the_commands_around_it() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::After(100), Fate::Stalled]);
+    peer.send("INCR a\nEVAL return 0\nGET b\n").await;
+    for expected in [["update"], ["call"]] {
+        tokio::time::sleep(std::time::Duration::from_millis(70)).await;
+        assert_eq!(gateway.started(), expected);
+    }
+}

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use quorate_lab::cluster::Rig;
-use redis::{Cmd, Connection, cmd, pipe};
+use redis::{Cmd, Connection, Value, cmd, pipe};
 
 use crate::fixture::{Fixture, PATIENCE, names};
 use crate::scripts::{connect, eval};
@@ -162,4 +162,67 @@ fn scripts_and_collections_take_effect_exactly_once() {
     let unknown = calls.iter().filter(|(.., outcome)| *outcome == Outcome::Unknown).count();
     println!("{} calls, of which {unknown} had an unknown outcome", calls.len());
     assert!(unknown > 0 && cluster.lies().values().any(|lies| *lies > 0));
+}
+
+/// Sends a command for each of many new keys, and stalls the replicas meanwhile. Gives each key with the
+/// code of its error.
+fn stall_under_way(
+    cluster: &Fixture,
+    connection: &mut Connection,
+    command: impl Fn(&str) -> Cmd,
+) -> Vec<(String, Option<String>)> {
+    let batch: u64 = rand::random();
+    let keys = Vec::from_iter((0..200).map(|number| format!("{batch}.{number}")));
+    let replicas = names(&cluster.nodes());
+    for key in &keys {
+        connection.send_packed_command(&command(key).get_packed_command()).unwrap();
+        thread::sleep(Duration::from_micros(100));
+    }
+    replicas.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
+    let mut code = || match connection.recv_response().unwrap() {
+        Value::ServerError(error) => Some(error.code().to_owned()),
+        _ => None,
+    };
+    let codes = keys.into_iter().map(|key| (key, code())).collect();
+    replicas.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
+    codes
+}
+
+#[test]
+fn a_script_of_unknown_outcome_is_called_so_and_never_run_again() {
+    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
+    let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
+    let increment = |key: &str| eval("return redis.call('INCR', KEYS[1])", &[key]);
+    cluster.eventually("a script takes effect after its reply", |cluster| {
+        let (client, mut is_seen) = (cluster.client(), false);
+        _ = increment("first").exec(&mut connection);
+        for (key, code) in stall_under_way(cluster, &mut connection, increment) {
+            match (code.as_deref(), client.settle(&key).wait().unwrap().as_deref()) {
+                (None, Some(b"1")) | (Some("NOTAPPLIED" | "UNKNOWN"), None) => {}
+                (Some("UNKNOWN"), Some(b"1")) => is_seen = true,
+                other => panic!("{other:?}"),
+            }
+        }
+        is_seen
+    });
+}
+
+#[test]
+fn a_script_that_changes_nothing_still_ends_its_connections_unknown_write() {
+    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
+    let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
+    cluster.eventually("a script follows an unknown write", |cluster| {
+        let (client, mut is_seen) = (cluster.client(), false);
+        let codes = stall_under_way(cluster, &mut connection, |key| cmd("INCR").arg(key).clone());
+        for (key, _) in codes.iter().filter(|(_, code)| code.as_deref() == Some("UNKNOWN")) {
+            let version = || client.get_versioned(key).wait().unwrap().version;
+            _ = client.settle(key).wait().unwrap();
+            let before = version();
+            if eval("return redis.call('GET', KEYS[1])", &[key]).exec(&mut connection).is_ok() {
+                assert_ne!(version(), before);
+                is_seen = true;
+            }
+        }
+        is_seen
+    });
 }
