@@ -141,7 +141,11 @@ def commands(chance: random.Random) -> list[list[bytes]]:
     words = [chance.choice(WORDS.get(word, [word])) for word in words]
     # Ranges of names are defined only among equal scores, and Valkey has more databases
     # and later deadlines.
-    if chance.random() < 0.15 and not form.startswith(b"ZADD lex") and not re.search(rb"DB|EXAT", form):
+    if (
+        chance.random() < 0.15
+        and not form.startswith(b"ZADD lex")
+        and not re.search(rb"DB|EXAT", form)
+    ):
         place, junk = chance.randint(2, len(words)), chance.choice(JUNK)
         words[place : place + chance.randrange(2)] = [junk] * chance.randrange(2)
     if words[0] == b"MEMORY" and len(words) > 2:
