@@ -3,6 +3,7 @@
 mod held;
 pub mod writes;
 
+use std::borrow::Cow;
 use std::task::Poll;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,10 +12,12 @@ use smallvec::SmallVec;
 
 pub use held::Held;
 
+use self::writes::Update;
 use crate::envelope::padded;
+use crate::formats::write::Header;
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
-use crate::record::{Fingerprint, Height, Key, MAX_NAME, Namespace, Record, Version};
+use crate::record::{Fingerprint, Height, Key, MAX_NAME, Namespace, Proof, Record, Version};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -106,8 +109,8 @@ impl Space {
 /// Which of a namespace's records a store keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Retain {
-    /// Those of this generation and later ones. The others stay readable until the store gets round
-    /// to dropping them. A lower generation than before changes nothing.
+    /// Those of this generation and later ones, and every write that has a header. The others stay
+    /// readable until the store gets round to dropping them. A lower generation than before changes nothing.
     From(u32),
     /// None, from this commit on, until a [`Retain::From`] starts the namespace afresh.
     Nothing,
@@ -264,6 +267,8 @@ pub struct Commit {
     /// No key occurs twice.
     /// Records of one writer's batch are mostly adjacent.
     pub records: Vec<Held>,
+    /// Changes to tops, in order. They take effect after `records`.
+    pub updates: Vec<(Namespace, Update)>,
     /// Small named values, to set or to delete, in order. Few are live at once, but they change
     /// often, and one may be as long as a record.
     pub notes: Vec<(Vec<u8>, Option<Vec<u8>>)>,
@@ -282,13 +287,13 @@ impl Commit {
     }
 }
 
-/// A record that borrows its bytes, from a commit or from a block on disk.
+/// A write of either form that borrows its bytes, from a commit or from a block on disk.
 #[derive(Clone, Debug)]
 pub struct RecordRef<'a> {
     /// The record's key.
     pub key: Key,
-    /// The record's version.
-    pub version: Version,
+    /// Its header, which in a stored record holds only the version.
+    pub header: Cow<'a, Header>,
     /// The record's fingerprint.
     pub fingerprint: Fingerprint,
     /// The record's ciphertext.
@@ -307,9 +312,26 @@ impl<'a> RecordRef<'a> {
     /// Borrows `record`, which has this `fingerprint`.
     pub fn new(record: &'a Record, fingerprint: Fingerprint) -> Self {
         let Record { key, version, ciphertext, proof } = record;
+        Self::with_proof(
+            *key,
+            Cow::Owned(Header::of_record(*version)),
+            fingerprint,
+            ciphertext,
+            proof,
+        )
+    }
+
+    /// Borrows a write that has a proof of its own.
+    pub fn with_proof(
+        key: Key,
+        header: Cow<'a, Header>,
+        fingerprint: Fingerprint,
+        ciphertext: &'a [u8],
+        proof: &'a Proof,
+    ) -> Self {
         Self {
-            key: *key,
-            version: *version,
+            key,
+            header,
             fingerprint,
             ciphertext,
             signer: &proof.signer.0,

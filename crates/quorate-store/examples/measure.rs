@@ -16,14 +16,19 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use quorate_protocol::record::{Height, Key};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::record::{Height, Id, Key};
+use quorate_protocol::storage::writes::{Change, Dead, Update, WriteStore};
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_store::{Opened, Options, Reader, Writer};
+use quorate_protocol::time::SECOND;
+use quorate_store::{Opened, Options, Reader, Stats, Writer};
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::author::{Author, key};
+use crate::author::{Author, NAMESPACE, key};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -49,6 +54,9 @@ struct Arguments {
     /// Rounds of overwrites. Each writes half as many random keys as there are
     #[arg(long, default_value_t = 4)]
     rounds: u64,
+    /// Stores writes with headers, as updates. Each is accepted, and final one commit later. At the end, half are dropped
+    #[arg(long)]
+    updates: bool,
     /// Threads that sign records
     #[arg(long, default_value_t = 4)]
     signers: u64,
@@ -80,6 +88,47 @@ fn empty_the_page_cache(dir: &Path) {
     }
 }
 
+/// Accepts `writes`, and makes those that were `open` final.
+fn accept(writes: impl Iterator<Item = Held>, open: &mut Vec<(Id, Change)>) -> Update {
+    let mut keys = std::mem::take(open);
+    for write in writes {
+        open.push((write.key().id, Change::State(write.rank().fingerprint, State::Final)));
+        keys.push((write.key().id, Change::Top(Some(write), State::Accepted)));
+    }
+    Update { keys, dead: None }
+}
+
+/// Times the reads of tops, and then drops the even keys.
+fn drop_half(arguments: &Arguments, reader: &Reader, writer: &mut Writer) -> Result<()> {
+    let keys = Vec::from_iter((0..100_000).map(|_| key(rand::random_range(0..arguments.keys))));
+    let entry = time(&keys, |key| reader.entry(key).is_some())?;
+    let (start, open) = (Instant::now(), reader.open_tops()?.len());
+    println!("cpu ns: entry {entry}; {open} open tops in {:.1?}", start.elapsed());
+
+    let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
+    let dead = Some(Dead { below: Ballot::first_of(Era(2)), clock: SECOND });
+    let updates = vec![(NAMESPACE, Update { keys: Vec::new(), dead })];
+    writer.commit(&Commit { updates, ..Commit::default() }, || Ok(()))?;
+    let (left, bytes) = (arguments.keys / 2, reader.stats().disk_bytes);
+    while reader.stats().keys > left {
+        thread::sleep(Duration::from_millis(10));
+    }
+    let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
+    ensure!(
+        (0..arguments.keys).all(|n| reader.entry(&key(n)).is_some() == (n % 2 == 1)),
+        "a wrong drop"
+    );
+    thread::sleep(Duration::from_secs(5));
+    let Stats { disk_bytes, index_bytes, .. } = reader.stats();
+    println!(
+        "drop half: {wall:.2?}, cpu {used:.2?}; 5 s later the log has {} of {} MB, and the index {} B/key",
+        disk_bytes / 1_000_000,
+        bytes / 1_000_000,
+        index_bytes / left,
+    );
+    Ok(())
+}
+
 /// Commits `count` records. `pick` gives the key numbers of a commit, from its first and its size.
 fn write(
     label: &str,
@@ -90,16 +139,25 @@ fn write(
     let (claimed, signing) = (AtomicU64::new(0), AtomicU64::new(0));
     let (sender, commits) = mpsc::sync_channel(16);
     let sign = |sender: mpsc::SyncSender<Commit>| {
-        let mut author = Author::default();
+        let (mut author, mut open) = (Author::default(), Vec::new());
         while let first = claimed.fetch_add(arguments.commit, Relaxed)
             && first < count
         {
             let keys = pick(first, arguments.commit.min(count - first));
             let length = arguments.value + SEALING;
-            let batch = |keys: &[u64]| author.batch(keys.iter().map(|&key| (key, length)));
-            let records = keys.chunks(arguments.batch).flat_map(batch).collect();
             let notes = vec![(b"marker".to_vec(), Some(first.to_le_bytes().to_vec()))];
-            if sender.send(Commit { records, notes, ..Commit::default() }).is_err() {
+            let (mut commit, batches) =
+                (Commit { notes, ..Commit::default() }, keys.chunks(arguments.batch));
+            if arguments.updates {
+                let write =
+                    |&key: &u64| (key, author.header(first, (key % 2 == 0).then_some(1)), length);
+                let writes = batches.flat_map(|keys| author.writes(keys.iter().map(write)));
+                commit.updates = vec![(NAMESPACE, accept(writes, &mut open))];
+            } else {
+                let batch = |keys: &[u64]| author.batch(keys.iter().map(|&key| (key, length)));
+                commit.records = batches.flat_map(batch).collect();
+            }
+            if sender.send(commit).is_err() {
                 break;
             }
         }
@@ -234,6 +292,9 @@ fn main() -> Result<()> {
         })?;
     }
     read(&arguments, &reader)?;
+    if arguments.updates {
+        drop_half(&arguments, &reader, &mut writer)?;
+    }
 
     drop((reader, writer));
     let (all, mut two) = (sched_getaffinity(None)?, CpuSet::new());
@@ -244,7 +305,7 @@ fn main() -> Result<()> {
         let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
         let store = open()?;
         let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
-        ensure!(!store.damaged && store.reader.record(&key(keys - 1))?.is_some(), "data was lost");
+        ensure!(!store.damaged && store.reader.record(&key(1))?.is_some(), "data was lost");
         println!(
             "cold restart on {} cores: {wall:.2?}, cpu {used:.2?}, {}",
             cores.count(),

@@ -55,6 +55,7 @@ impl Directory {
         let files = Files(handle);
 
         let mut names = files.names().map_err(io)?;
+        let bitmaps = Vec::from_iter(names.extract_if(.., |name| name::BITMAPS.contains(&&**name)));
         names.retain(|name| !IGNORED.contains(&name.as_str()) && !name.ends_with(rescue::KEPT));
         names.sort();
         let mut segments = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
@@ -65,7 +66,7 @@ impl Directory {
         let format_file = identity::format_file(store);
         match formats.first() {
             // Earlier releases must refuse the store before any segment changes.
-            Some(old) if found.is_none() => files.rename(old, &format_file).map_err(io)?,
+            Some(&old) if *old != format_file => files.rename(old, &format_file).map_err(io)?,
             Some(_) => {}
             None if names.is_empty() => {
                 let draft = files.create(DRAFT).map_err(io)?;
@@ -81,7 +82,7 @@ impl Directory {
         }
         files.sync().map_err(io)?;
         if rescues {
-            rescue::run(&files, &format_file, &segments).map_err(io)?;
+            rescue::run(&files, &format_file, bitmaps, &segments).map_err(io)?;
         }
 
         let flag_file = files.open(&format_file).map_err(io)?;

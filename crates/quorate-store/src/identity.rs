@@ -7,7 +7,9 @@ use crate::OpenError;
 use crate::name::Name;
 
 const PREFIX: &str = "format-";
-const FORMAT: &str = "log-2";
+const FORMAT: &str = "log-3";
+/// Every file of this format is also one of the present format.
+const PREVIOUS_FORMAT: &str = "log-2";
 const OLD_FORMAT: &str = "log-1";
 
 /// A new store's identity: its owner, and then random bits.
@@ -20,7 +22,11 @@ pub fn is_format_file(name: &str) -> bool {
 }
 
 pub fn format_file(store: u64) -> String {
-    format!("{PREFIX}{FORMAT}-{store:016x}")
+    file_of(FORMAT, store)
+}
+
+fn file_of(format: &str, store: u64) -> String {
+    format!("{PREFIX}{format}-{store:016x}")
 }
 
 /// The identity in a format file's name. The old format has none.
@@ -28,7 +34,11 @@ fn parse(dir: &Path, file: &str) -> Result<Option<u64>, OpenError> {
     let store = file.rsplit('-').next().and_then(|last| u64::from_str_radix(last, 16).ok());
     match (&file[PREFIX.len()..], store) {
         (OLD_FORMAT, _) => Ok(None),
-        (_, Some(store)) if format_file(store) == file => Ok(Some(store)),
+        (_, Some(store))
+            if [FORMAT, PREVIOUS_FORMAT].iter().any(|it| file_of(it, store) == file) =>
+        {
+            Ok(Some(store))
+        }
         (found, _) => {
             Err(OpenError::Format { dir: dir.into(), found: found.into(), expected: FORMAT })
         }

@@ -10,13 +10,18 @@ mod log;
 mod name;
 mod rescue;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
+use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Space, Storage, Usage};
 
 use crate::directory::Directory;
@@ -57,7 +62,8 @@ pub struct Opened {
     /// Writes it.
     pub writer: Writer,
     /// Whether records or notes may have been lost. It stays set, over any number of opens, until
-    /// a commit succeeds, so the first commit must record the loss.
+    /// a commit succeeds, so the first commit must record the loss. While it is set, a dropped or erased
+    /// key may have an earlier write again, and a top that is missing from the open ones may not be final.
     pub damaged: bool,
 }
 
@@ -148,7 +154,7 @@ pub struct Stats {
 
 /// Opens the store in `dir`, or creates one if `dir` is empty or missing.
 ///
-/// A store of the format `log-1` is upgraded, and earlier releases then refuse it.
+/// A store of an earlier format is upgraded, and earlier releases then refuse it.
 /// Everything that the reader will show is durable by the time this returns.
 pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Opened, OpenError> {
     let directory = Arc::new(Directory::open(dir.as_ref(), options.owner, false)?);
@@ -292,6 +298,41 @@ impl Storage for Reader {
 
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
         self.watch(self.source.notes())
+    }
+}
+
+impl WriteStore for Reader {
+    fn entry(&self, key: &Key) -> Option<Entry> {
+        self.source.entry(key)
+    }
+
+    fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {
+        self.watch(self.source.try_write(key))
+    }
+
+    fn read_ahead(&self, keys: &[Key]) {
+        self.source.read_ahead(keys);
+    }
+
+    fn try_entries(
+        &self,
+        wanted: &BTreeMap<Namespace, Ballot>,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
+        self.watch(self.source.try_entries(wanted, from, limit.max(1)))
+    }
+
+    fn is_empty(&self, namespace: &Namespace) -> bool {
+        self.source.is_empty(namespace)
+    }
+
+    fn unreadable_tops(&self) -> Vec<Key> {
+        self.source.unreadable_tops()
+    }
+
+    fn open_tops(&self) -> Result<Vec<(Key, Rank, State)>, Damaged> {
+        self.watch(self.source.open_tops())
     }
 }
 

@@ -39,10 +39,15 @@ pub fn keep(files: &Files, name: &str) -> io::Result<()> {
 }
 
 /// Replaces each of the store's files that has a bad sector.
-pub fn run(files: &Files, format_file: &str, segments: &[Name]) -> io::Result<()> {
-    let segments = segments.iter().map(Name::to_string);
+pub fn run(
+    files: &Files,
+    format_file: &str,
+    bitmaps: Vec<String>,
+    segments: &[Name],
+) -> io::Result<()> {
+    let segments = Vec::from_iter(segments.iter().map(Name::to_string));
     // The format file comes first, since it must take the flag before the newest segment changes.
-    let names = Vec::from_iter([format_file.to_owned()].into_iter().chain(segments));
+    let names = [&[format_file.to_owned()], &bitmaps[..], &segments].concat();
     check_disk(files, &names)?;
     let mut surveyed = Vec::new();
     for name in &names {
@@ -57,7 +62,7 @@ pub fn run(files: &Files, format_file: &str, segments: &[Name]) -> io::Result<()
         tracing::warn!(file = name, pages = bad.len(), "the store is damaged: it has bad sectors");
         // Zeros in the newest segment could pass for a torn write. In a sealed one they fail a checksum,
         // and in the format file they are a raised flag.
-        let is_newest = Some(name) == names.last() && name != format_file;
+        let is_newest = Some(name) == segments.last();
         if is_newest {
             let flag = files.open(format_file)?;
             flag.write_all_at(FLAGGED, 0).and_then(|()| flag.sync_data())?;

@@ -1,11 +1,13 @@
 //! A writer's batch: writes for one group, under one signature.
 
+use std::borrow::Cow;
 use std::io::{Error, ErrorKind, Read};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::ballot::Form;
 use super::write::{HashedWrite, Header, Write};
@@ -14,6 +16,7 @@ use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Verified};
 use crate::merkle::Tree;
 use crate::record::{Id, Key, Proof, Record};
+use crate::storage::RecordRef;
 use crate::wire::MAX_FRAME;
 
 /// A batch as it is sent. The session's credential names its namespace and its signer.
@@ -203,5 +206,31 @@ impl Held {
             Self::Loose(checked) => checked.0.1.clone(),
         };
         SignedWrite { write: self.write(), proof }
+    }
+
+    /// The same, borrowed for a store to encode.
+    pub fn stored(&self) -> RecordRef<'_> {
+        let (key, header) = (*self.key(), Cow::Borrowed(self.header()));
+        let (fingerprint, ciphertext) = (self.rank().fingerprint, &self.ciphertext()[..]);
+        match self {
+            Self::Batched(batch, index) => {
+                let (signer, signature) = (&batch.writer.key.0, &batch.signature.0);
+                let mut siblings = SmallVec::new();
+                let sides = batch.tree.climb(*index, |sibling| siblings.push(&sibling.0));
+                RecordRef {
+                    key,
+                    header,
+                    fingerprint,
+                    ciphertext,
+                    signer,
+                    signature,
+                    sides,
+                    siblings,
+                }
+            }
+            Self::Loose(checked) => {
+                RecordRef::with_proof(key, header, fingerprint, ciphertext, &checked.0.1)
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! A checked record in memory, on its way to the disk or just landed there.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use smallvec::SmallVec;
 use super::RecordRef;
 use crate::batch::{BatchEntry, HashedBatch};
 use crate::crypto::Verified;
+use crate::formats::write::Header;
 use crate::record::{Fingerprint, Hashed, Key, Proof, Record, Stamp};
 
 /// A record whose signature has been checked. A clone shares its bytes.
@@ -87,7 +89,7 @@ impl Held {
         let mut siblings = SmallVec::new();
         RecordRef {
             key: entry.key(),
-            version: entry.item().version,
+            header: Cow::Owned(Header::of_record(entry.item().version)),
             fingerprint: entry.fingerprint(),
             ciphertext: &entry.item().ciphertext,
             signer: &writer.key.0,

@@ -72,7 +72,8 @@ pub trait WriteStore {
     fn unreadable_tops(&self) -> Vec<Key>;
 
     /// The tops that are not final, with their exact ballots. Read once, at start-up. A record that a
-    /// release before 0.4.0 stored is not among them.
+    /// release before 0.4.0 stored is among them only if an [`Update`] has since given it such a state.
+    /// If one is unreadable its ballot is unknown, so this fails as if more than a record were damaged.
     fn open_tops(&self) -> Result<Vec<(Key, Rank, State)>, Damaged>;
 }
 
@@ -106,9 +107,9 @@ impl Dead {
 pub struct Update {
     /// In order. A key may occur several times.
     pub keys: Vec<(Id, Change)>,
-    /// Drops the tops that it names, of those stored before this commit. The store may do that in the
-    /// background, but must begin at once and leave none out, or members disagree. It is given again
-    /// after each start.
+    /// Drops the tops that it names, of those stored before this commit, and perhaps later ones too. The
+    /// store may do that in the background, but must begin at once and leave none out, or members
+    /// disagree. It replaces the namespace's last one, and is given again after each start.
     ///
     /// **Once a read has shown a key as dropped or erased, no earlier write of it may return,** whatever
     /// is compacted and wherever the power is cut.

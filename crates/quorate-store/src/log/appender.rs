@@ -9,13 +9,16 @@ use quorate_protocol::storage::{Commit, Storage};
 use rustix::io::Errno;
 
 use super::budget::Pressure;
+use super::dropper::Orders;
 use super::frame::{Checkpoint, Frame, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
+use super::marks;
 use super::retention::Change;
 use super::room::{self, Claim, Room};
 use super::segment::Segment;
 use super::state::{self, State};
-use super::summary::{self, Entry};
+use super::summary::Entry;
+use super::updates::Plan;
 use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
@@ -64,6 +67,8 @@ pub struct Appender {
     /// A moving average of commits' lengths.
     pub commit_bytes: usize,
     pub room: Room,
+    /// Which tops are dead. It is kept here so that no top is dropped under an order that a commit has replaced.
+    pub orders: Orders,
     /// Segments that have left the log, until their files are durably gone.
     pub retired: Vec<Name>,
 }
@@ -91,7 +96,8 @@ impl Draft {
             store: Some(state.directory.store),
         };
         let notes = state.notes.lock().iter().map(|(k, v)| (k.clone(), Some(v.clone()))).collect();
-        let meta = Meta { checkpoint: Some(checkpoint), notes, ..Meta::default() };
+        let marks = state.marks.lock().checkpoint(&segments);
+        let meta = Meta { checkpoint: Some(checkpoint), notes, marks, ..Meta::default() };
         let mut frame = Frame::default();
         frame.begin(&meta);
         frame.place(name, 0, name.first);
@@ -127,12 +133,13 @@ impl Appender {
             draft.write(&state, false).and_then(|file| draft.install(&state, file))
         };
         let active = newest.map_or_else(start, Ok)?;
-        let notes =
+        let notes: u64 =
             state.notes.lock().iter().map(|(name, value)| state::note_bytes(name, value)).sum();
+        let marks = state.marks.lock().bytes();
         let capacity = state.directory.files.capacity().unwrap_or(0);
         let mut appender = Self {
             allocated: active.length(),
-            checkpoint_bytes: notes,
+            checkpoint_bytes: notes + marks,
             segment_bytes: 0,
             min_limit: options.min_segment_bytes,
             with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
@@ -145,6 +152,7 @@ impl Appender {
             salvaged: state.directory.is_flagged(),
             commit_bytes: 0,
             room: Room::new(state.directory.clone()),
+            orders: Orders::default(),
             retired,
             active,
             state,
@@ -310,21 +318,51 @@ impl Appender {
         if self.salvaged {
             self.unless_failed(|this| this.leave_damage_behind(claim))?;
         }
-        self.state.keep_files_of(&commit.discard).map_err(|error| self.refusal(error))?;
+        let Plan { writes, marks } = Plan::new(&self.state, commit);
+        let given_up = commit.discard.iter().chain(marks.erasures.iter().map(|it| &it.key));
+        self.state.keep_files_of(given_up).map_err(|error| self.refusal(error))?;
         let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
-        let meta = Meta { notes: (&commit.notes).into(), rules, ..Meta::default() };
+        let meta = Meta { notes: (&commit.notes).into(), rules, marks, ..Meta::default() };
         let mut frame = std::mem::take(&mut self.frame);
         frame.begin(&meta);
         commit.record_refs().for_each(|record| frame.push(&record));
+        writes.iter().for_each(|write| frame.push(&write.stored()));
         let appended = self.append(claim, &meta, &mut frame, on_durable);
         if frame.bytes.capacity() <= MAX_IDLE_BUFFER {
             self.frame = frame;
         }
         let bytes = appended?;
         self.state.discard(&commit.discard);
+        self.orders.note(&commit.updates);
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
         self.publish(false);
         Ok(())
+    }
+
+    /// Appends a frame that holds only `marks`. Like an essential commit, it leaves compaction its room.
+    pub fn append_marks(&mut self, marks: marks::Change) -> Result<(), CommitError> {
+        let (meta, mut frame) = (Meta { marks, ..Meta::default() }, Frame::default());
+        frame.begin(&meta);
+        self.append(Claim::Essential, &meta, &mut frame, &mut || Ok(()))?;
+        // The replica's marker counts only commits, so nothing else would notice the loss of this frame.
+        _ = self.mark();
+        self.publish(false);
+        Ok(())
+    }
+
+    /// Creates the file `name` with space for `bytes`, which may come from the part of the reserve for
+    /// essential commits.
+    pub fn create(&mut self, name: &str, bytes: u64) -> Result<File, CommitError> {
+        // A frame whose fate is unknown may name that file.
+        if self.failed {
+            return Err(CommitError::Poisoned);
+        }
+        let create = |_| {
+            let file = self.state.directory.files.create(name)?;
+            room::allocate(&file, 0, bytes).map(|()| file)
+        };
+        let created = self.room.spend(Claim::Essential, bytes, create);
+        created.map_err(|error| self.refusal(error))
     }
 
     /// Once every salvaged segment has a summary that skips its damage, the next open finds none.
@@ -336,7 +374,7 @@ impl Appender {
         let sealed = self.state.segments.read().sealed().to_vec();
         for segment in sealed.iter().filter(|segment| !segment.is_summarized()) {
             let summarize = |_| segment.summarize(|| self.state.feed_end());
-            let written = self.room.spend(claim, summary::size(segment.count()), summarize);
+            let written = self.room.spend(claim, segment.layout().bytes(), summarize);
             written.map_err(|error| self.refusal(error))?;
         }
         // The log may now end before its old mark.
@@ -384,8 +422,10 @@ impl Appender {
             if claim != Claim::Compaction {
                 this.state.namespaces.cover(&frame.summary.entries, &frame.heights);
             }
-            this.state.show(&this.active, &meta.rules, &frame.summary, start + length as u64);
-            let growth = state::apply(&mut this.state.notes.lock(), &meta.notes);
+            let marks = this.state.marks.lock().bytes();
+            this.state.show(&this.active, meta, &frame.summary, start + length as u64);
+            let mut growth = this.state.marks.lock().bytes() as i64 - marks as i64;
+            growth += state::apply(&mut this.state.notes.lock(), &meta.notes);
             this.checkpoint_bytes = this.checkpoint_bytes.saturating_add_signed(growth);
             this.room.cover(this.active.live_bytes(), this.checkpoint_bytes);
             Ok(length)

@@ -7,28 +7,33 @@
 //!
 //! A part is encoded before its place in the log is known, and [`place`] then ties it there.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 use quorate_protocol::crypto::{Digest, PublicKey, Signature};
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::write::{self, LONGEST_TRAIL, Write};
 use quorate_protocol::merkle::{MAX_DEPTH, Path};
-use quorate_protocol::record::{
-    Fingerprint, Id, Key, MAX_CIPHERTEXT, Namespace, Proof, Record, Version,
-};
+use quorate_protocol::record::{Fingerprint, Id, Key, MAX_CIPHERTEXT, Namespace, Proof};
 use quorate_protocol::storage::RecordRef;
 use smallvec::SmallVec;
 
 use super::index::Size;
-use super::log1;
+use super::{append, log1};
 use crate::name::Name;
 
 /// Only a block of one record is longer. Reading a record with its proof copies this much.
 const MAX_SHARED: usize = 4096;
 /// A part's checksum and its [`Header`].
 const PREFIX: usize = 8;
-/// A value's id, and its version up to the step.
+/// A value's id, and its ballot up to the step.
 const FIXED: usize = 36;
+/// The most that the rest of its header takes: a step, an origin, a discard time, a trail and flags.
+const LONGEST_REST: usize = 8 + 30 + 5 + (1 + LONGEST_TRAIL * size_of::<Fingerprint>()) + 1;
 /// The namespace, signer and signature.
 const SHARED: usize = 104;
 /// What the proofs take besides paths: a prefix, the shared fields, and the length of the values.
@@ -48,15 +53,17 @@ struct Header {
     length: usize,
     /// Which of its block's values it is, or [`Header::PROOFS`].
     index: u8,
-    /// How many bytes the version's step takes, or [`Header::VOID`].
+    /// How many bytes a [`Form::Record`]'s step takes, or [`Header::WRITE`] or [`Header::VOID`].
     step_bytes: u8,
 }
 
-const _: () = assert!(FIXED + 8 + MAX_CIPHERTEXT < 1 << 21);
+const _: () = assert!(FIXED + LONGEST_REST + MAX_CIPHERTEXT < 1 << 21);
 const _: () = assert!(MAX_SHARED / (PREFIX + FIXED) < Header::PROOFS as usize);
 
 impl Header {
     const PROOFS: u8 = 127;
+    /// The value is a [`Form::Write`]. The form is kept here since a writer can choose every bit of a ballot.
+    const WRITE: u8 = 9;
     /// The value was superseded before it was written, and is no record of the log.
     const VOID: u8 = 15;
 
@@ -111,17 +118,21 @@ pub fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Option<&'a [u8; N]> {
     bytes.split_off(..N)?.first_chunk()
 }
 
-/// How many bytes to read, to be sure of the value of a record of this size.
-pub fn value_extent(name: Name, size: Size) -> u64 {
-    let own = size.bytes() - Size::of(0).bytes() + (PREFIX + FIXED + size_of::<u64>()) as u64;
-    if name.is_log1() { extent(size) } else { own }
+/// The most that the value of a record of this size takes, if it has this form or a lower one.
+fn value_bytes(size: Size, form: Form) -> u64 {
+    let rest = if form == Form::Record { size_of::<u64>() } else { LONGEST_REST };
+    size.bytes() - Size::of(0).bytes() + (PREFIX + FIXED + rest) as u64
 }
 
-/// How many bytes to read, to be sure of a record of this size with its proof, in either format.
+/// How many bytes to read, to be sure of the value of such a record.
+pub fn value_extent(name: Name, size: Size, form: Form) -> u64 {
+    if name.is_log1() { extent(size) } else { value_bytes(size, form) }
+}
+
+/// How many bytes to read, to be sure of a record of this size with its proof, in any format.
 pub fn extent(size: Size) -> u64 {
-    let value = PREFIX + FIXED + size_of::<u64>();
     let proof = PROOFS_FRAMING + PATH_FRAMING + MAX_DEPTH * size_of::<Sibling>();
-    (size.bytes() - Size::of(0).bytes() + (value + proof) as u64).max(MAX_SHARED as u64)
+    (value_bytes(size, Form::Write) + proof as u64).max(MAX_SHARED as u64)
 }
 
 /// Appends records to a buffer, as blocks.
@@ -136,21 +147,35 @@ pub struct Encoder {
     proofs: Vec<u8>,
     /// Its last path, from the root downward.
     previous: SmallVec<[Sibling; MAX_DEPTH]>,
+    /// The last value's header, from the step on.
+    rest: Vec<u8>,
 }
 
 impl Encoder {
     /// Returns where the record's value starts.
     pub fn push(&mut self, out: &mut Vec<u8>, record: &RecordRef) -> u32 {
-        let RecordRef { key, version, ciphertext, signer, signature, siblings, .. } = record;
+        let RecordRef { key, header, ciphertext, signer, signature, siblings, .. } = record;
         // A batch's ciphertexts are adjacent, and have mostly left the processor's cache. So has `out`.
         for line in (AHEAD..AHEAD + (PREFIX + FIXED + ciphertext.len()).min(AHEAD)).step_by(LINE) {
             prefetch_index(ciphertext, line);
             prefetch_index(&*out, out.len() + line);
         }
-        let step_bytes = 8 - version.step.leading_zeros() as usize / 8;
+        let write::Header { ballot, inherited_origin, discard, trail, flags } = &**header;
+        self.rest.clear();
+        append(&mut self.rest, &ballot.step);
+        let step_bytes = match ballot.form {
+            Form::Record => {
+                self.rest.truncate(8 - ballot.step.leading_zeros() as usize / 8);
+                self.rest.len() as u8
+            }
+            Form::Write => {
+                append(&mut self.rest, &(inherited_origin, discard, trail, flags));
+                Header::WRITE
+            }
+        };
         let pairs = siblings.iter().rev().zip(&self.previous);
         let mut inherited = pairs.take_while(|(ours, theirs)| **ours == *theirs).count();
-        let added = (PREFIX + FIXED + step_bytes + ciphertext.len())
+        let added = (PREFIX + FIXED + self.rest.len() + ciphertext.len())
             + (PATH_FRAMING + (siblings.len() - inherited) * size_of::<Sibling>());
         let fits = self.values > 0
             && out.len() - self.start + PREFIX + self.proofs.len() + 2 + added <= MAX_SHARED
@@ -173,16 +198,15 @@ impl Encoder {
             self.previous.push(*sibling);
         }
 
-        let (start, mut front) = (out.len(), [0; PREFIX + FIXED + 8]);
+        let (start, mut front) = (out.len(), [0; PREFIX + FIXED]);
         front[8..24].copy_from_slice(&key.id.0);
-        front[24..28].copy_from_slice(&version.generation.to_le_bytes());
-        front[28..36].copy_from_slice(&version.counter.to_le_bytes());
-        front[36..44].copy_from_slice(&version.tag.to_le_bytes());
-        front[44..].copy_from_slice(&version.step.to_le_bytes());
+        front[24..28].copy_from_slice(&ballot.era.0.to_le_bytes());
+        front[28..36].copy_from_slice(&ballot.counter.to_le_bytes());
+        front[36..44].copy_from_slice(&ballot.writer.to_le_bytes());
         out.extend_from_slice(&front);
-        out.truncate(start + PREFIX + FIXED + step_bytes);
+        out.extend_from_slice(&self.rest);
         out.extend_from_slice(ciphertext);
-        seal(&mut out[start..], self.values, step_bytes as u8);
+        seal(&mut out[start..], self.values, step_bytes);
         self.parts.push(start as u32);
         self.values += 1;
         start as u32
@@ -203,14 +227,27 @@ impl Encoder {
 }
 
 #[inline]
-fn decode_value(header: Header, mut bytes: &[u8]) -> Option<(Id, Version, &[u8])> {
-    let (id, generation) = (Id(*take(&mut bytes)?), u32::from_le_bytes(*take(&mut bytes)?));
+fn decode_value(part: Header, mut bytes: &[u8]) -> Option<(Id, write::Header, &[u8])> {
+    let (id, era) = (Id(*take(&mut bytes)?), Era(u32::from_le_bytes(*take(&mut bytes)?)));
     let counter = u64::from_le_bytes(*take(&mut bytes)?);
-    let tag = u64::from_le_bytes(*take(&mut bytes)?);
-    (header.index != Header::PROOFS && header.step_bytes <= 8).then_some(())?;
-    let step = bytes.split_off(..usize::from(header.step_bytes))?;
-    let step = step.iter().rev().fold(0, |step, &byte| step << 8 | u64::from(byte));
-    Some((id, Version { generation, counter, tag, step }, bytes))
+    let writer = u64::from_le_bytes(*take(&mut bytes)?);
+    let ballot = |form, step| Ballot { era, form, counter, writer, step };
+    let header = match part.step_bytes {
+        _ if part.index == Header::PROOFS => return None,
+        length @ ..=8 => {
+            let step = bytes.split_off(..usize::from(length))?;
+            let step = step.iter().rev().fold(0, |step, &byte| step << 8 | u64::from(byte));
+            write::Header { ballot: ballot(Form::Record, step), ..write::Header::default() }
+        }
+        Header::WRITE => {
+            let (step, inherited_origin, discard, trail, flags) =
+                BorshDeserialize::deserialize(&mut bytes).ok()?;
+            let ballot = ballot(Form::Write, step);
+            write::Header { ballot, inherited_origin, discard, trail, flags }
+        }
+        _ => return None,
+    };
+    Some((id, header, bytes))
 }
 
 /// A block's proofs, as far as they have been decoded.
@@ -258,14 +295,16 @@ impl<'a> Reader<'a> {
         unseal(self.bytes.get(at..)?, self.name.seed(u64::from(self.base) + at as u64))
     }
 
-    /// The version and ciphertext of `key`, whose record is at `offset`.
-    pub fn value(&mut self, key: &Key, offset: u32) -> Option<(Version, &'a [u8])> {
+    /// The header and ciphertext of `key`, whose record is at `offset`.
+    pub fn value(&mut self, key: &Key, offset: u32) -> Option<(write::Header, &'a [u8])> {
         if self.name.is_log1() {
-            return self.record(key, offset).map(|record| (record.version, record.ciphertext));
+            return self
+                .record(key, offset)
+                .map(|record| (record.header.into_owned(), record.ciphertext));
         }
-        let (header, bytes) = self.part((offset - self.base) as usize)?;
-        let (id, version, ciphertext) = decode_value(header, bytes)?;
-        (id == key.id).then_some((version, ciphertext))
+        let (part, bytes) = self.part((offset - self.base) as usize)?;
+        let (id, header, ciphertext) = decode_value(part, bytes)?;
+        (id == key.id).then_some((header, ciphertext))
     }
 
     /// The record of `key`, which is at `offset`.
@@ -280,7 +319,7 @@ impl<'a> Reader<'a> {
 
     fn record_at(&mut self, at: usize, part: (Header, &'a [u8])) -> Option<RecordRef<'a>> {
         let Header { length, index, .. } = part.0;
-        let (id, version, ciphertext) = decode_value(part.0, part.1)?;
+        let (id, header, ciphertext) = decode_value(part.0, part.1)?;
         let follows = |open: &Proofs| open.values.contains(&at) && open.decoded <= index;
         if !self.proofs.as_ref().is_some_and(follows) {
             self.proofs = self.find_proofs(at + PREFIX + length);
@@ -291,7 +330,7 @@ impl<'a> Reader<'a> {
         }
         Some(RecordRef {
             key: Key { namespace: proofs.namespace, id },
-            version,
+            header: Cow::Owned(header),
             fingerprint: Fingerprint::ABSENT,
             ciphertext,
             signer: proofs.signer,
@@ -342,11 +381,11 @@ impl<'a> Reader<'a> {
 }
 
 /// Copies `record`. Its ciphertext is given, so that a long one can share its buffer.
-pub fn to_record(record: &RecordRef, ciphertext: Bytes) -> Record {
+pub fn to_write(record: RecordRef, ciphertext: Bytes) -> SignedWrite {
     let siblings = record.siblings.iter().map(|&&sibling| Digest(sibling)).collect();
     let (signer, signature) = (PublicKey(*record.signer), Signature(*record.signature));
     let proof = Proof { signer, signature, path: Path { sides: record.sides, siblings } };
-    Record { key: record.key, version: record.version, ciphertext, proof }
+    SignedWrite { write: Write { header: record.header.into_owned(), ciphertext }, proof }
 }
 
 #[cfg(test)]
@@ -358,22 +397,37 @@ mod tests {
 
     const NAME: Name = Name { number: 0, first: 0, salt: 7, store: Some(1) };
 
-    /// From a batch's number, a path's siblings, a step and a ciphertext's length.
-    fn record((n, (batch, path, step, length)): (u8, (u8, Vec<u8>, u64, usize))) -> Record {
+    type Stored = (Key, SignedWrite);
+
+    /// From a batch's number, a path's siblings, a step and a ciphertext's length. One in three is a
+    /// [`Form::Record`], and one has the longest header.
+    fn record((n, (batch, path, step, length)): (u8, (u8, Vec<u8>, u64, usize))) -> Stored {
         let siblings = path.iter().map(|&byte| Digest([byte; 24])).collect();
         let (signer, signature) = (PublicKey([1; 32]), Signature([batch; 64]));
-        Record {
-            key: Key { namespace: Namespace([2; 8]), id: Id([n; 16]) },
-            version: Version { generation: 3, counter: 4, tag: 5, step },
-            ciphertext: vec![n; length].into(),
-            proof: Proof { signer, signature, path: Path { sides: n.into(), siblings } },
+        let form = if n % 3 == 0 { Form::Record } else { Form::Write };
+        let ballot = Ballot { era: Era(u32::MAX), form, counter: u64::MAX, writer: 5, step };
+        let mut header = write::Header { ballot, ..write::Header::default() };
+        if n % 3 == 2 {
+            header.inherited_origin = Some(Ballot::ZERO);
+            header.discard = Some(write::DiscardTime(n.into()));
+            header.trail = [Fingerprint([n; 24]); LONGEST_TRAIL].into_iter().collect();
+            header.flags = borsh::from_slice(&[n % 4]).unwrap();
         }
+        let proof = Proof { signer, signature, path: Path { sides: n.into(), siblings } };
+        let write = Write { header, ciphertext: vec![n; length].into() };
+        (Key { namespace: Namespace([2; 8]), id: Id([n; 16]) }, SignedWrite { write, proof })
     }
 
     /// Returns the bytes, and each record's offset. Every fifth is made void.
-    fn encode(records: &[Record]) -> (Vec<u8>, Vec<u32>) {
+    fn encode(records: &[Stored]) -> (Vec<u8>, Vec<u32>) {
         let (mut encoder, mut out) = (Encoder::default(), Vec::new());
-        let push = |record| encoder.push(&mut out, &RecordRef::new(record, Fingerprint::ABSENT));
+        let push = |(key, SignedWrite { write, proof }): &Stored| {
+            let (header, unknown) = (Cow::Borrowed(&write.header), Fingerprint::ABSENT);
+            encoder.push(
+                &mut out,
+                &RecordRef::with_proof(*key, header, unknown, &write.ciphertext, proof),
+            )
+        };
         let offsets = Vec::from_iter(records.iter().map(push));
         encoder.close(&mut out);
         offsets.iter().skip(4).step_by(5).for_each(|&at| void(&mut out[at as usize..]));
@@ -383,8 +437,9 @@ mod tests {
         (out, offsets)
     }
 
-    fn owned(record: RecordRef) -> Record {
-        to_record(&record, Bytes::copy_from_slice(record.ciphertext))
+    fn owned(record: RecordRef) -> Stored {
+        let ciphertext = Bytes::copy_from_slice(record.ciphertext);
+        (record.key, to_write(record, ciphertext))
     }
 
     proptest! {
@@ -402,16 +457,17 @@ mod tests {
             let (mut listed, mut kept) = (Vec::new(), Vec::new());
             Reader::new(NAME, 0, &bytes).all(|record, at| listed.push((owned(record), at))).unwrap();
             for (n, (record, at)) in records.into_iter().zip(offsets).enumerate() {
-                let size = Size::of(record.ciphertext.len());
+                let (key, SignedWrite { write: Write { header, ciphertext }, .. }) = &record;
+                let size = Size::of(ciphertext.len());
                 let within = |extent: u64| {
                     let end = bytes.len().min(at as usize + extent as usize);
                     Reader::new(NAME, at, &bytes[at as usize..end])
                 };
                 let expected = (n % 5 != 4).then_some(&record);
-                let found = within(extent(size)).record(&record.key, at).map(owned);
+                let found = within(extent(size)).record(key, at).map(owned);
                 prop_assert_eq!(found.as_ref(), expected);
-                let value = within(value_extent(NAME, size)).value(&record.key, at);
-                prop_assert_eq!(value, expected.map(|one| (one.version, &one.ciphertext[..])));
+                let value = within(value_extent(NAME, size, header.ballot.form)).value(key, at);
+                prop_assert_eq!(value, expected.map(|_| (header.clone(), &ciphertext[..])));
                 kept.extend(expected.map(|record| (record.clone(), at)));
             }
             prop_assert_eq!(listed, kept);
@@ -425,6 +481,6 @@ mod tests {
         let length = (offsets[3] - offsets[1]) as usize - PREFIX;
         let header = Header { length, index: 1, step_bytes: 0 };
         bytes[offsets[1] as usize + 4..][..4].copy_from_slice(&header.encode());
-        assert!(Reader::new(NAME, 0, &bytes).record(&records[0].key, 0).is_none());
+        assert!(Reader::new(NAME, 0, &bytes).record(&records[0].0, 0).is_none());
     }
 }

@@ -3,6 +3,8 @@
 //! A record is allowed its [size](quorate_protocol::storage::size), and the log half as much again.
 //! The closer it comes to that, the less compaction has to move.
 
+use quorate_protocol::formats::ballot::Form;
+
 use super::state::State;
 use super::summary;
 
@@ -32,7 +34,8 @@ pub enum Pressure {
 /// The pressure from the log's budget alone.
 pub fn pressure(state: &State) -> Pressure {
     let segments = state.segments.read();
-    let needed = (segments.live_bytes() + summary::size(state.index.keys() as usize)) as f64;
+    let needed =
+        (segments.live_bytes() + summary::size(state.index.keys() as usize, Form::Record)) as f64;
     let allowed = segments.order.iter().map(|segment| segment.live_size()).sum::<u64>() as f64;
     match segments.disk_bytes() as f64 / allowed.clamp(needed, needed * MAX_UNUSED) {
         share if share > OVERDUE => Pressure::Overdue,

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use quorate_protocol::record::{Fingerprint, Key, Record};
-use quorate_protocol::storage::{Damaged, Storage};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::storage::Damaged;
+use quorate_protocol::storage::writes::WriteStore;
 
 use super::block::{self, Reader};
 use super::index::Location;
@@ -34,19 +36,35 @@ fn is_near((_, one): &Wanted, (_, next): &Wanted) -> bool {
     })
 }
 
+fn load<'a>(runs: impl Iterator<Item = &'a [Wanted<'a>]>) {
+    runs.filter_map(extent).take(MAX_LOADS).for_each(|(segment, range)| segment.load(range));
+}
+
 impl State {
-    /// See [`Storage::try_records`].
-    pub fn fetch(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
+    fn locate<'a>(&self, keys: &'a [Key]) -> Vec<Wanted<'a>> {
         self.index.prefetch(keys);
         let segments = self.segments.read();
-        let wanted = Vec::from_iter(keys.iter().map(|key| {
+        Vec::from_iter(keys.iter().map(|key| {
             let found =
                 self.find_in(&segments, key).filter(|found| found.0 != Fingerprint::NO_ANSWER);
             (key, found.map(|(_, location)| (segments.at(location).clone(), location)))
-        }));
-        drop(segments);
+        }))
+    }
 
-        let (mut runs, mut size, start) = (wanted.chunk_by(is_near), 0, out.len());
+    /// Has the kernel fetch the records of the first many `keys` in the background.
+    pub fn load(&self, keys: &[Key]) {
+        load(self.locate(keys).chunk_by(is_near));
+    }
+
+    /// Calls `visit` with the first few keys and their records, and perhaps none. It stops before one that
+    /// would wait for the disk, and fails with [`Damaged::Record`] only for the first.
+    pub fn fetch(
+        &self,
+        keys: &[Key],
+        mut visit: impl FnMut(&Key, Option<SignedWrite>),
+    ) -> Result<(), Damaged> {
+        let wanted = self.locate(keys);
+        let (mut runs, mut size, mut has_any) = (wanted.chunk_by(is_near), 0, false);
         while size < ENOUGH
             && let Some(run) = runs.next()
         {
@@ -55,8 +73,7 @@ impl State {
                 match segment.try_read(range.clone()) {
                     Ok(Poll::Ready(read)) => bytes = Some((segment.name, range.start as u32, read)),
                     Ok(Poll::Pending) => {
-                        let ahead = runs.filter_map(extent).take(MAX_LOADS);
-                        ahead.for_each(|(segment, range)| segment.load(range));
+                        load(runs);
                         break;
                     }
                     Err(_) => {}
@@ -68,17 +85,19 @@ impl State {
                 let read =
                     reader.as_mut().zip(found.as_ref()).and_then(|(reader, (_, location))| {
                         let record = reader.record(key, location.offset())?;
-                        Some(block::to_record(&record, Bytes::copy_from_slice(record.ciphertext)))
+                        let ciphertext = Bytes::copy_from_slice(record.ciphertext);
+                        Some(block::to_write(record, ciphertext))
                     });
                 // A read of the key alone tells absence from damage, and marks that.
-                let record = match read.map_or_else(|| self.try_record(key), |r| Ok(Some(r).into()))
+                let record = match read.map_or_else(|| self.try_write(key), |r| Ok(Some(r).into()))
                 {
                     Ok(Poll::Ready(record)) => record,
-                    Err(Damaged::Record(_)) if out.len() > start => return Ok(()),
+                    Err(Damaged::Record(_)) if has_any => return Ok(()),
                     stopped => return stopped.map(drop),
                 };
-                size += record.as_ref().map_or(0, |record| record.ciphertext.len());
-                out.push(record);
+                size += record.as_ref().map_or(0, |record| record.write.ciphertext.len());
+                visit(key, record);
+                has_any = true;
             }
         }
         Ok(())

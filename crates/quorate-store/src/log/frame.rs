@@ -8,14 +8,16 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::record::{Fingerprint, Height, Stamp};
+use quorate_protocol::crypto::{Digest, HashDomain};
+use quorate_protocol::record::Height;
 use quorate_protocol::storage::{Position, RecordRef};
 
 use super::block::{self, Encoder, Reader};
+use super::marks;
 use super::retention::{Change, Retention};
 use super::segment::{Segment, if_sound};
 use super::state::NoteChange;
-use super::summary::{Entry, Summary, Totals};
+use super::summary::{self, Entry, Summary, Totals};
 use super::{append, checksum, log1};
 use crate::name::Name;
 
@@ -42,6 +44,9 @@ pub struct Meta<'a> {
     pub retired: Option<u64>,
     pub notes: Cow<'a, [NoteChange]>,
     pub rules: Change,
+    /// It follows the rest unless it is empty, as it always was in the format `log-2`.
+    #[borsh(skip)]
+    pub marks: marks::Change,
 }
 
 /// What a segment follows.
@@ -88,15 +93,33 @@ impl Frame {
         self.summary.entries.clear();
         self.summary.totals = Totals::default();
         append(&mut self.bytes, &([0_u8; HEADER], 0_u32, meta));
-        self.meta_end = self.bytes.len();
-        let length = (self.meta_end - HEADER - 4) as u32;
-        self.bytes[HEADER..][..4].copy_from_slice(&length.to_le_bytes());
+        self.end_meta(self.bytes.len());
+        self.add_marks(&meta.marks);
+    }
+
+    fn end_meta(&mut self, end: usize) {
+        self.meta_end = end;
+        self.bytes[HEADER..][..4].copy_from_slice(&((end - HEADER - 4) as u32).to_le_bytes());
+    }
+
+    /// Adds the marks to a [`Meta`] that was begun with none. Any records make way.
+    pub fn add_marks(&mut self, marks: &marks::Change) {
+        if marks.is_empty() {
+            return;
+        }
+        self.encoder.close(&mut self.bytes);
+        let mut added = Vec::new();
+        append(&mut added, marks);
+        let offsets = self.summary.entries.iter_mut().map(|entry| &mut entry.offset);
+        offsets.chain(&mut self.encoder.parts).for_each(|offset| *offset += added.len() as u32);
+        self.bytes.splice(self.meta_end..self.meta_end, added.iter().copied());
+        self.end_meta(self.meta_end + added.len());
     }
 
     pub fn push(&mut self, record: &RecordRef) {
         let at = self.encoder.push(&mut self.bytes, record);
         self.summary.push(record, at);
-        self.heights.push(record.version.height());
+        self.heights.push(summary::height(record.header.ballot));
     }
 
     /// Takes back those records, in the order pushed, for which `keep` is false.
@@ -142,8 +165,8 @@ fn body_sum(seed: u64, meta: &[u8], sums: &[u8]) -> u32 {
 
 /// Fills in the fingerprint of a record that was read from a block.
 pub fn hashed(record: RecordRef<'_>) -> RecordRef<'_> {
-    let leaf = Stamp::of(record.version, record.ciphertext).leaf(&record.key);
-    RecordRef { fingerprint: Fingerprint::of(&leaf), ..record }
+    let digest = Digest::of(HashDomain::Ciphertext, record.ciphertext);
+    RecordRef { fingerprint: record.header.fingerprint(&record.key, &digest), ..record }
 }
 
 /// What a segment's frames hold.
@@ -221,7 +244,12 @@ fn decode(
     let meta = meta.or_else(|| {
         let bytes = &body[..body.len() - blocks.len()];
         (body_sum(seed, bytes, &sums) == header.body_sum).then_some(())?;
-        borsh::from_slice(&bytes[4..]).ok()
+        let mut rest = &bytes[4..];
+        let mut meta = Meta::deserialize(&mut rest).ok()?;
+        if !rest.is_empty() {
+            meta.marks = borsh::from_slice(rest).ok()?;
+        }
+        Some(meta)
     })?;
     Some((meta, summary))
 }

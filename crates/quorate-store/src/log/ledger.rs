@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use quorate_protocol::storage::Position;
 
 use super::frame::{Meta, Seal};
+use super::marks::Marks;
 use super::retention::{Retention, Scope};
 use super::state::{self, Notes};
 use crate::name::Name;
@@ -14,6 +15,7 @@ pub struct Ledger {
     pub notes: Notes,
     pub keys: u64,
     pub retention: Retention,
+    pub marks: Marks,
     /// The sealed segments, by number.
     pub sealed: BTreeMap<u64, Seal>,
     /// The retired segments whose files may not be gone yet.
@@ -35,6 +37,7 @@ impl Ledger {
         for (position, meta) in metas {
             if let Some(checkpoint) = &meta.checkpoint {
                 self.notes.clear();
+                self.marks = Marks::default();
                 self.keys = checkpoint.keys;
                 self.retention = checkpoint.retention.clone();
                 self.sealed = checkpoint.sealed.iter().map(|seal| (seal.number, *seal)).collect();
@@ -45,6 +48,7 @@ impl Ledger {
                 self.retired.push(seal);
             }
             self.retention.apply(&meta.rules, *position, &mut Scope::default());
+            self.marks.apply(&meta.marks);
             state::apply(&mut self.notes, &meta.notes);
         }
     }

@@ -83,7 +83,7 @@ impl State {
         let (segment, stretch) = self.stretch(from, 1).ok()?;
         let (start, end) = segment.totals.lock().bound(namespace)?.id_list;
         (start < end).then_some(())?;
-        let base = segment.length() + summary::size(segment.count());
+        let base = segment.length() + segment.layout().bytes();
         let (start, end) = (base + u64::from(start), base + u64::from(end));
         let Poll::Ready(bytes) = segment.try_read(start..end).ok()? else {
             return Some(Poll::Pending);

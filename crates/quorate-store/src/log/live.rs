@@ -1,6 +1,7 @@
 //! Which of a segment's records are current: one bit each, so that compaction and the feed need not
 //! ask the index.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use prefetch_index::prefetch_index;
 
 use super::index::{Location, ORDINAL_MASK};
@@ -76,9 +77,32 @@ impl Live {
         self.size -= location.size().bytes();
     }
 
+    /// A copy of its bits.
+    pub fn bits(&self) -> Bits {
+        Bits { count: self.count as u64, words: self.words.clone() }
+    }
+
     /// False for a record that has yet to be counted.
     pub fn is_released(&self, ordinal: usize) -> bool {
-        ordinal < self.count && self.words[ordinal / WORD] >> (ordinal % WORD) & 1 == 0
+        ordinal < self.count && is_clear(&self.words, ordinal)
+    }
+}
+
+fn is_clear(words: &[u128], ordinal: usize) -> bool {
+    words[ordinal / WORD] >> (ordinal % WORD) & 1 == 0
+}
+
+/// Which of a segment's records were current at some time.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Bits {
+    count: u64,
+    words: Vec<u128>,
+}
+
+impl Bits {
+    /// False for a record that came later.
+    pub fn is_released(&self, ordinal: usize) -> bool {
+        (ordinal as u64) < self.count && is_clear(&self.words, ordinal)
     }
 }
 

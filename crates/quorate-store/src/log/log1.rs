@@ -10,6 +10,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::formats::write::Header;
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Version};
 use quorate_protocol::replica::IdentityNote;
 use quorate_protocol::storage::{Position, RecordRef};
@@ -60,7 +61,7 @@ pub fn block(bytes: &[u8], seed: u64) -> Option<(usize, Vec<RecordRef<'_>>)> {
         siblings.extend_from_slice(&previous[previous.len().checked_sub(inherited.into())?..]);
         records.push(RecordRef {
             key: Key { namespace, id },
-            version,
+            header: Cow::Owned(Header::of_record(version)),
             fingerprint: Fingerprint::ABSENT,
             ciphertext: rest.split_off(..ciphertext as usize)?,
             signer,

@@ -1,8 +1,10 @@
 //! An append-only log, which is also the change feed, and an index in memory.
 
 mod appender;
+mod bitmap;
 mod block;
 mod budget;
+mod dropper;
 mod fetch;
 mod frame;
 mod index;
@@ -10,6 +12,7 @@ mod ledger;
 mod listing;
 mod live;
 mod log1;
+mod marks;
 mod namespaces;
 mod reclaim;
 mod recovery;
@@ -22,7 +25,9 @@ mod segment;
 mod state;
 mod summary;
 mod table;
+mod tops;
 mod unreadable;
+mod updates;
 mod words;
 
 use std::io;
@@ -31,18 +36,37 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use quorate_protocol::storage::{Commit, Storage};
+use quorate_protocol::storage::{Commit, Damaged, Storage};
 
 use self::appender::Appender;
 pub use self::state::State;
-use crate::background::Background;
+use crate::background::{Background, Stopped};
 use crate::directory::Directory;
 use crate::{CommitError, Options};
 
 /// How long a commit that finds no space waits for compaction to make some.
 const MAX_WAIT_FOR_SPACE: Duration = Duration::from_secs(2);
 
-/// What commits and compaction share.
+/// Why background work stopped short.
+#[derive(Debug, thiserror::Error)]
+enum Interrupted {
+    #[error("the store is closing")]
+    Stopped,
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+    #[error(transparent)]
+    Commit(#[from] CommitError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<Stopped> for Interrupted {
+    fn from(Stopped: Stopped) -> Self {
+        Self::Stopped
+    }
+}
+
+/// What commits and background work share.
 struct Log {
     state: Arc<State>,
     appender: Mutex<Appender>,
@@ -62,6 +86,7 @@ impl Log {
 
 pub struct Writer {
     reclaimer: Background,
+    dropper: Background,
     _scrubber: Option<Background>,
     _rereader: Background,
     /// Declared last, so that the threads end before the appender closes the log.
@@ -76,12 +101,13 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
     let rate = options.scrub_bytes_per_second;
     let _scrubber = (rate > 0).then(|| scrub::spawn(state.clone(), rate)).transpose()?;
     let _rereader = unreadable::spawn_rereader(state.clone())?;
-    Ok((state, Writer { reclaimer: reclaim::spawn(log.clone())?, _scrubber, _rereader, log }))
+    let (reclaimer, dropper) = (reclaim::spawn(log.clone())?, dropper::spawn(log.clone())?);
+    Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, log }))
 }
 
 impl Writer {
     pub fn close(self) -> io::Result<()> {
-        drop(self.reclaimer);
+        drop((self.reclaimer, self.dropper));
         self.log.take_turn(|appender| appender.close())
     }
 
@@ -97,6 +123,9 @@ impl Writer {
             loop {
                 let result = appender.commit(commit, on_durable);
                 if !matches!(result, Err(CommitError::Full)) {
+                    if dropper::has_work(state, appender) {
+                        self.dropper.wake();
+                    }
                     return result;
                 }
                 self.reclaimer.wake();

@@ -174,6 +174,11 @@ impl Namespaces {
         }
     }
 
+    /// A namespace has an account from before its first record can be seen.
+    pub fn has_account(&self, namespace: &Namespace) -> bool {
+        self.0.read().contains_key(namespace)
+    }
+
     pub fn usage(&self, namespace: &Namespace) -> Usage {
         self.0.read().get(namespace).map_or_else(Usage::default, |account| account.usage)
     }

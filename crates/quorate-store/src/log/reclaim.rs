@@ -7,9 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::storage::{Damaged, Storage};
+use quorate_protocol::storage::Storage;
 
-use super::Log;
 use super::appender::{Appender, MAX_IDLE_BUFFER};
 use super::budget::{self, Pressure};
 use super::frame::{Frame, Meta};
@@ -18,8 +17,9 @@ use super::room::Claim;
 use super::segment::Segment;
 use super::state::State;
 use super::summary::Entry;
+use super::{Interrupted, Log};
 use crate::CommitError;
-use crate::background::{Background, Pacer, Stopped};
+use crate::background::{Background, Pacer};
 use crate::name::SPARE;
 
 /// A fuller segment is not worth moving. A checkpoint alone can be an eighth of one.
@@ -48,18 +48,6 @@ const MAX_MOVE: usize = 16 << 20;
 const RECENT_ENTRIES: u64 = 1 << 15;
 const IDLE: Duration = Duration::from_millis(100);
 const AFTER_ERROR: Duration = Duration::from_secs(1);
-
-#[derive(Debug, thiserror::Error)]
-enum Interrupted {
-    #[error("the store is closing")]
-    Stopped,
-    #[error(transparent)]
-    Damaged(#[from] Damaged),
-    #[error(transparent)]
-    Commit(#[from] CommitError),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 struct Reclaimer<'a> {
     log: &'a Log,
@@ -252,7 +240,7 @@ impl Reclaimer<'_> {
     }
 
     fn sleep(&self, time: Duration) -> Result<(), Interrupted> {
-        self.pacer.sleep(time).map_err(|Stopped| Interrupted::Stopped)
+        Ok(self.pacer.sleep(time)?)
     }
 
     fn summarize(&self) -> io::Result<()> {
@@ -320,7 +308,7 @@ impl Reclaimer<'_> {
 
     /// Appends those of `run` that are still current. Returns how many bytes to move next.
     fn relocate(&mut self, victim: &Segment, run: &[(usize, Entry)]) -> Result<usize, Interrupted> {
-        let (Buffers { blocks, frame }, meta) = (&mut self.buffers, Meta::default());
+        let (Buffers { blocks, frame }, mut meta) = (&mut self.buffers, Meta::default());
         let mut ordinals = Vec::with_capacity(run.len());
         frame.begin(&meta);
         self.state.read_entries(victim, run, blocks, &mut |ordinal, record| {
@@ -331,8 +319,13 @@ impl Reclaimer<'_> {
             // Moving a dropped record would take it past the positions that its rule covers.
             self.state.sweep(victim, run.iter().map(|(ordinal, entry)| (*ordinal, entry)));
             let live = victim.live.lock();
-            frame.retain(ordinals.iter().map(|&ordinal| !live.is_released(ordinal)));
+            let is_current = |ordinal: &usize| !live.is_released(*ordinal);
+            frame.retain(ordinals.iter().map(is_current));
+            ordinals.retain(is_current);
             drop(live);
+            let from = ordinals.iter().map(|&ordinal| victim.name.first + ordinal as u64);
+            meta.marks = self.state.marks.lock().moved(from, self.state.feed_end());
+            frame.add_marks(&meta.marks);
             let moved = appender.append(Claim::Compaction, &meta, frame, &mut || Ok(()))?;
             appender.room.moved += moved as u64;
             appender.room.survey();

@@ -13,9 +13,11 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::Key;
 use quorate_protocol::storage::{Damaged, Position, Storage};
 
+use super::bitmap::Bitmap;
 use super::frame::{self, Scan};
 use super::index::{Index, Loader, Loading};
 use super::ledger::{Ledger, Verdict};
+use super::live::Bits;
 use super::log1;
 use super::namespaces::{Delta, Namespaces};
 use super::retention::Rules;
@@ -48,6 +50,19 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         directory.raise_flag()?;
     }
 
+    let bitmap = match ledger.marks.bitmap {
+        Some(saved) => Bitmap::read(directory, saved)?,
+        None => Some(Bitmap::default()),
+    };
+    if bitmap.is_none() {
+        tracing::warn!(
+            "the store is damaged: its bitmap is missing or wrong, so dropped keys may return"
+        );
+        directory.raise_flag()?;
+        ledger.marks.bitmap = None;
+    }
+    let (bitmap, erasures) = (bitmap.unwrap_or_default(), ledger.marks.erasures().to_vec());
+
     let mut segments = Segments::default();
     order.iter().for_each(|segment| segments.push(segment.clone()));
     let state = State {
@@ -55,6 +70,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         end: order.last().map_or(0, |newest| newest.end()).into(),
         unreadable: Default::default(),
         segments: segments.into(),
+        marks: std::mem::take(&mut ledger.marks).into(),
         rules: Rules::new(std::mem::take(&mut ledger.retention)),
         index: Index::new(),
         notes: std::mem::take(&mut ledger.notes).into(),
@@ -76,7 +92,9 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
             if let Some(next) = order.get(at + 1) {
                 stored = read_sealed(&state, &ledger, (segment, next), suspect, &damaged)?;
             }
-            if let Err(damage) = index(&state, &mut loader, segment, stored) {
+            if let Err(damage) =
+                index(&state, &mut loader, segment, stored, bitmap.of(segment.name))
+            {
                 directory.report(&damage);
                 return Err(io::Error::other(damage));
             }
@@ -96,16 +114,14 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         tracing::warn!("the store is damaged: some records of the format log-1 are unreadable");
         directory.raise_flag()?;
     }
+    state.erase(&erasures);
     Ok((state, retired))
 }
 
 /// Whether the key's current record lies after `position`.
 fn is_superseded(state: &State, key: &Key, position: Position) -> bool {
     let segments = state.segments.read();
-    state.index.get(key).is_some_and(|(_, location)| {
-        let segment = segments.at(location);
-        segment.name.first + segment.live.lock().ordinal(location) as u64 > position
-    })
+    state.index.get(key).is_some_and(|(_, location)| segments.position(location) > position)
 }
 
 /// Puts a segment's records in the index. Its entries are `stored`, if those have just been read.
@@ -114,18 +130,20 @@ fn index(
     loader: &mut Loader,
     segment: &Segment,
     stored: Option<Vec<Entry>>,
+    saved: Option<&Bits>,
 ) -> Result<(), Damaged> {
     let mut entries = stored.map_or_else(|| segment.entries(0..segment.count()), Ok)?;
     let (retention, mut totals) = (state.rules.retention(), segment.totals.lock().clone());
     let (mut deltas, mut dropped) = (vec![Delta::default(); totals.bounds.len()], 0);
     for (ordinal, entry) in entries.iter_mut().enumerate() {
+        entry.is_hole |= saved.is_some_and(|bits| bits.is_released(ordinal));
         if retention.drops(entry, segment.name.first + ordinal as u64) {
             dropped += entry.size.bytes();
             entry.is_hole = true;
         } else if !entry.is_hole {
             let tag = totals.find(entry.key.namespace).expect("a summary bounds its namespaces");
             deltas[tag].add(entry.size);
-            totals.bounds[tag].place(ordinal);
+            totals.bounds[tag].place(ordinal, entry);
             loader.push(
                 &entry.key,
                 entry.fingerprint,
@@ -253,9 +271,8 @@ fn read_sealed(
     let is_usable = relies_on <= Some(feed_end);
     let (mut stored, mut sound) = (None, None);
     if let Some(trailer) = trailer.filter(|_| is_usable) {
-        let count = trailer.entries as usize;
-        stored =
-            if_sound(segment.read_summary(trailer.length, count, 0..count))?.zip(Some(trailer));
+        let layout = trailer.layout();
+        stored = if_sound(segment.read_summary(layout, 0..layout.count))?.zip(Some(trailer));
     }
     if let Some((mut entries, trailer)) = stored {
         if ledger.is_log1 {

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::{Arc, Weak};
 
+use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::storage::Damaged;
 
 use super::segment::{self, Segment};
@@ -35,7 +36,7 @@ fn check(
     let pages = segment.upgrade().map(|segment| segment.pages());
     let mut buffer = Vec::new();
     for page in pages.into_iter().flatten() {
-        pacer.spend(summary::size(page.len()), rate)?;
+        pacer.spend(summary::size(page.len(), Form::Record), rate)?;
         let entries = match segment.upgrade().map(|segment| segment.current(page)) {
             Some(Ok(entries)) => entries,
             Some(Err(damage)) => return Ok(Err(damage)),

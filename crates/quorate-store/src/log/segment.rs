@@ -11,7 +11,10 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_protocol::record::{Key, Record, Version};
+use quorate_protocol::formats::ballot::Form;
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::write::Write;
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
@@ -21,7 +24,7 @@ use super::frame::Seal;
 use super::index::{Location, Size};
 use super::listing::IdLists;
 use super::live::Live;
-use super::summary::{self, CHUNK, Entry, Summary, TRAILER_END, Totals, Trailer};
+use super::summary::{self, CHUNK, Entry, Layout, Summary, TRAILER_END, Totals, Trailer};
 use crate::name::Name;
 
 /// How many entries background work takes at a time.
@@ -47,6 +50,8 @@ pub struct Segment {
     /// Whether its summary is on disk.
     summarized: AtomicBool,
     pub totals: Mutex<Totals>,
+    /// Repeats [`Totals::form`], so that a get takes no lock to learn how much to read.
+    has_writes: AtomicBool,
     /// The sizes of its records that the retention rules drop, current or not.
     pub dropped: AtomicU64,
     /// One of its records has been found unreadable.
@@ -66,6 +71,7 @@ impl Segment {
             live: Mutex::default(),
             summarized: false.into(),
             totals: Mutex::default(),
+            has_writes: false.into(),
             dropped: 0.into(),
             has_bad_block: false.into(),
             recent: Mutex::new(Some(Vec::new())),
@@ -109,6 +115,15 @@ impl Segment {
         Seal { number, salt, length: self.length(), checksums: self.totals.lock().checksums }
     }
 
+    /// Where its summary is, or would be if it were sealed now.
+    pub fn layout(&self) -> Layout {
+        Layout { start: self.length(), count: self.count(), form: self.form() }
+    }
+
+    fn form(&self) -> Form {
+        if self.has_writes.load(Acquire) { Form::Write } else { Form::Record }
+    }
+
     pub fn is_summarized(&self) -> bool {
         self.summarized.load(Acquire)
     }
@@ -122,7 +137,7 @@ impl Segment {
     pub fn disk_bytes(&self) -> u64 {
         let id_lists = self.totals.lock().bounds.last().map_or(0, |last| last.id_list.1);
         self.length()
-            + u64::from(self.is_summarized()) * (summary::size(self.count()) + u64::from(id_lists))
+            + u64::from(self.is_summarized()) * (self.layout().bytes() + u64::from(id_lists))
     }
 
     pub fn location(&self, ordinal: usize, entry: &Entry) -> Location {
@@ -134,6 +149,7 @@ impl Segment {
         let mut totals = self.totals.lock();
         totals.add(&added.totals);
         totals.place(self.count(), &added.entries);
+        self.has_writes.store(totals.form == Form::Write, Release);
         drop(totals);
         self.recent.lock().get_or_insert_default().extend_from_slice(&added.entries);
         self.length.store(length, Release);
@@ -161,7 +177,7 @@ impl Segment {
 
     /// These entries, with holes for the records that are no longer current.
     pub fn entries(&self, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
-        let stored = || self.read_summary(self.length(), self.count(), range.clone());
+        let stored = || self.read_summary(self.layout(), range.clone());
         let entries = self.recent(range.clone()).map_or_else(stored, Ok)?;
         Ok(self.with_holes(range, entries))
     }
@@ -178,11 +194,11 @@ impl Segment {
         let entries = match self.recent(range.clone()) {
             Some(entries) => entries,
             None => {
-                let chunks = chunks(self.length(), self.count(), &range);
-                let Poll::Ready(bytes) = self.try_read(chunks.clone())? else {
+                let layout = self.layout();
+                let Poll::Ready(bytes) = self.try_read(layout.chunks(&range))? else {
                     return Ok(Poll::Pending);
                 };
-                self.decode(&bytes, chunks.start, range.clone())?
+                self.decode(&bytes, layout, range.clone())?
             }
         };
         Ok(Poll::Ready(self.with_holes(range, entries)))
@@ -200,20 +216,20 @@ impl Segment {
         entries
     }
 
-    /// Reads `range` from a summary of `count` entries that starts at the offset `length`.
-    pub fn read_summary(
-        &self,
-        length: u64,
-        count: usize,
-        range: Range<usize>,
-    ) -> Result<Vec<Entry>, Damaged> {
-        let chunks = chunks(length, count, &range);
-        self.decode(&self.read(chunks.clone(), Vec::new())?, chunks.start, range)
+    /// Reads `range` from a summary that has this layout.
+    pub fn read_summary(&self, layout: Layout, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
+        self.decode(&self.read(layout.chunks(&range), Vec::new())?, layout, range)
     }
 
-    /// Takes `range` from its chunks, which were read at the offset `start`.
-    fn decode(&self, bytes: &[u8], start: u64, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
-        let entries = summary::decode(bytes, self.name.seed(start));
+    /// Takes `range` from the bytes of its chunks.
+    fn decode(
+        &self,
+        bytes: &[u8],
+        layout: Layout,
+        range: Range<usize>,
+    ) -> Result<Vec<Entry>, Damaged> {
+        let start = layout.chunks(&range).start;
+        let entries = summary::decode(bytes, self.name.seed(start), layout.form);
         let mut entries = entries.ok_or_else(|| self.bad_checksum(start))?;
         entries.drain(..range.start % CHUNK);
         entries.truncate(range.len());
@@ -237,6 +253,7 @@ impl Segment {
 
     /// Takes the summary on disk as its own.
     pub fn adopt(&self, trailer: Trailer) {
+        self.has_writes.store(trailer.totals.form == Form::Write, Release);
         *self.totals.lock() = trailer.totals;
         *self.recent.lock() = None;
         self.length.store(trailer.length, Release);
@@ -248,7 +265,7 @@ impl Segment {
     pub fn summarize(&self, feed_end: impl FnOnce() -> Position) -> io::Result<()> {
         let (mut bytes, mut at) = (Vec::new(), self.length());
         // On a full disk this fails before an older summary is cut off.
-        let room = summary::size(self.count()) + TRAILER_END;
+        let room = self.layout().bytes() + TRAILER_END;
         let kept = retry_on_intr(|| fallocate(&self.file, FallocateFlags::KEEP_SIZE, at, room));
         // NFS 4.2 has the call but not this flag. Losing an older summary costs only time.
         kept.or_else(|error| if error == Errno::OPNOTSUPP { Ok(()) } else { Err(error) })?;
@@ -261,7 +278,7 @@ impl Segment {
         for page in self.pages() {
             let entries = self.entries(page.clone()).map_err(io::Error::other)?;
             lists.extend(&totals, page.start, &entries);
-            summary::encode(&mut bytes, self.name.seed(at), &entries);
+            summary::encode(&mut bytes, self.name.seed(at), &entries, totals.form);
             self.file.write_all_at(&bytes, at)?;
             at += bytes.len() as u64;
             bytes.clear();
@@ -288,38 +305,38 @@ impl Segment {
         start..self.length().min(start + block::extent(location.size()))
     }
 
-    pub fn record(&self, key: &Key, location: Location) -> Result<Record, Damaged> {
+    pub fn record(&self, key: &Key, location: Location) -> Result<SignedWrite, Damaged> {
         self.extract(key, location, self.read(self.extent(location), Vec::new())?)
     }
 
     /// The same, but it has the kernel fetch in the background whatever is not in its cache.
-    pub fn try_record(&self, key: &Key, location: Location) -> Result<Poll<Record>, Damaged> {
+    pub fn try_record(&self, key: &Key, location: Location) -> Result<Poll<SignedWrite>, Damaged> {
         match self.try_read(self.extent(location))? {
             Poll::Ready(bytes) => self.extract(key, location, bytes).map(Poll::Ready),
             Poll::Pending => Ok(Poll::Pending),
         }
     }
 
-    /// Like [`Segment::try_record`], but gives only the version and the ciphertext.
-    pub fn try_value(
-        &self,
-        key: &Key,
-        location: Location,
-    ) -> Result<Poll<(Version, Bytes)>, Damaged> {
+    /// Like [`Segment::try_record`], but leaves out the proof.
+    pub fn try_value(&self, key: &Key, location: Location) -> Result<Poll<Write>, Damaged> {
         let (offset, start) = (location.offset(), u64::from(location.offset()));
-        let end = self.length().min(start + block::value_extent(self.name, location.size()));
+        let form = self.form();
+        let end = self.length().min(start + block::value_extent(self.name, location.size(), form));
         let damage = || self.bad_checksum(start);
         if let Some(bytes) = [0; SHORT_VALUE].get_mut(..(end - start) as usize) {
             let Poll::Ready(()) = self.try_fill(start, bytes)? else { return Ok(Poll::Pending) };
-            let (version, ciphertext) =
+            let (header, ciphertext) =
                 Reader::new(self.name, offset, bytes).value(key, offset).ok_or_else(damage)?;
-            return Ok(Poll::Ready((version, Bytes::copy_from_slice(ciphertext))));
+            return Ok(Poll::Ready(Write {
+                header,
+                ciphertext: Bytes::copy_from_slice(ciphertext),
+            }));
         }
         let Poll::Ready(bytes) = self.try_read(start..end)? else { return Ok(Poll::Pending) };
         let bytes = Bytes::from(bytes);
-        let (version, ciphertext) =
+        let (header, ciphertext) =
             Reader::new(self.name, offset, &bytes).value(key, offset).ok_or_else(damage)?;
-        Ok(Poll::Ready((version, bytes.slice_ref(ciphertext))))
+        Ok(Poll::Ready(Write { header, ciphertext: bytes.slice_ref(ciphertext) }))
     }
 
     pub fn try_read(&self, Range { start, end }: Range<u64>) -> Result<Poll<Vec<u8>>, Damaged> {
@@ -347,11 +364,17 @@ impl Segment {
         _ = fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::WillNeed);
     }
 
-    fn extract(&self, key: &Key, location: Location, bytes: Vec<u8>) -> Result<Record, Damaged> {
+    fn extract(
+        &self,
+        key: &Key,
+        location: Location,
+        bytes: Vec<u8>,
+    ) -> Result<SignedWrite, Damaged> {
         let (offset, bytes) = (location.offset(), Bytes::from(bytes));
         let record = Reader::new(self.name, offset, &bytes).record(key, offset);
         let record = record.ok_or_else(|| self.bad_checksum(offset.into()))?;
-        Ok(block::to_record(&record, bytes.slice_ref(record.ciphertext)))
+        let ciphertext = bytes.slice_ref(record.ciphertext);
+        Ok(block::to_write(record, ciphertext))
     }
 
     /// Reads one of the [`runs`] into `buffer`. The frames end at `length`.
@@ -401,12 +424,6 @@ pub fn if_sound<T>(read: Result<T, Damaged>) -> io::Result<Option<T>> {
         Err(error @ Damaged::Unread(_)) => Err(io::Error::other(error)),
         read => Ok(read.ok()),
     }
-}
-
-/// Where the chunks that hold `range` lie, in a summary of `count` entries that starts at `length`.
-fn chunks(length: u64, count: usize, range: &Range<usize>) -> Range<u64> {
-    let end = range.end.next_multiple_of(CHUNK).min(count);
-    length + summary::size(range.start / CHUNK * CHUNK)..length + summary::size(end)
 }
 
 /// Whether one read should take both the record of `size` at `offset`, and the one at `next`.

@@ -12,14 +12,20 @@ use std::task::Poll;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use prefetch_index::prefetch_index;
+use quorate_protocol::formats::ballot::{Ballot, Form};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::write::Write;
 use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Damaged, FeedPage, Position, RecordRef, Space, Storage, Usage};
 
+use super::frame::Meta;
 use super::index::{Index, Location};
+use super::marks::{Erasure, Marks};
 use super::namespaces::{Changes, Namespaces};
-use super::retention::{Change, Rules};
+use super::retention::Rules;
 use super::segment::{self, Segment};
-use super::summary::{Entry, Summary};
+use super::summary::{Entry, Summary, Totals};
 use super::table::OVERLAP;
 use super::unreadable::Unreadable;
 use crate::Stats;
@@ -36,6 +42,7 @@ pub struct State {
     pub end: AtomicU64,
     pub unreadable: Unreadable,
     pub segments: RwLock<Segments>,
+    pub marks: Mutex<Marks>,
     pub rules: Rules,
     pub index: Index,
     pub notes: Mutex<Notes>,
@@ -80,6 +87,12 @@ impl Segments {
         self.order.iter().map(|segment| segment.disk_bytes()).sum()
     }
 
+    /// The place in the feed of a current record.
+    pub fn position(&self, location: Location) -> Position {
+        let segment = self.at(location);
+        segment.name.first + segment.live.lock().ordinal(location) as u64
+    }
+
     pub fn at(&self, location: Location) -> &Arc<Segment> {
         self.places[location.place()].as_ref().expect("a segment outlives its current records")
     }
@@ -107,14 +120,16 @@ pub fn apply(notes: &mut Notes, changes: &[NoteChange]) -> i64 {
 
 impl State {
     /// Shows a durable frame, which ends at `length` in the newest segment.
-    pub fn show(&self, segment: &Segment, rules: &Change, added: &Summary, length: u64) {
+    pub fn show(&self, segment: &Segment, meta: &Meta, added: &Summary, length: u64) {
         let _showing = self.showing.lock();
-        self.rules.apply(rules, segment.end());
+        self.rules.apply(&meta.rules, segment.end());
+        self.marks.lock().apply(&meta.marks);
         let first = segment.count();
         segment.extend(added, length);
         self.admit(segment, &added.entries);
         let dropped = self.sweep(segment, (first..).zip(&added.entries));
         segment.dropped.fetch_add(dropped, Release);
+        self.erase(&meta.marks.erasures);
         self.end.store(segment.end(), Release);
     }
 
@@ -183,6 +198,27 @@ impl State {
         dropped
     }
 
+    /// Takes the records that `erasures` cover out of the index. The caller must hold the appender.
+    pub fn erase(&self, erasures: &[Erasure]) {
+        for Erasure { key, before } in erasures {
+            if let Some((_, location)) = self.index.get(key)
+                && self.segments.read().position(location) < *before
+            {
+                self.remove(key, location);
+            }
+        }
+    }
+
+    /// Makes the key absent, if its record is at `location`. The caller must hold the appender.
+    pub fn remove(&self, key: &Key, location: Location) {
+        if self.index.remove(key, location) {
+            let mut changes = Changes::default();
+            changes.of(key.namespace).remove(location.size());
+            self.namespaces.adjust(&changes);
+            self.segments.read().at(location).live.lock().release(location);
+        }
+    }
+
     /// The key's current record, unless it is dropped and only waits to be swept.
     pub fn find(&self, key: &Key) -> Option<(Fingerprint, Location)> {
         if !self.rules.is_sweeping() {
@@ -196,9 +232,8 @@ impl State {
         let is_sweeping = self.rules.is_sweeping();
         self.index.get(key).filter(|&(_, location)| {
             !is_sweeping || !self.rules.retention().may_hide(key) || {
-                let segment = segments.at(location);
-                let ordinal = segment.live.lock().ordinal(location);
-                !self.rules.retention().hides(key, segment.name.first + ordinal as u64)
+                let position = segments.position(location);
+                !self.rules.retention().hides(key, position)
             }
         })
     }
@@ -212,7 +247,7 @@ impl State {
     }
 
     /// Reads the key's current record with `read`, and marks it as unreadable if that fails.
-    fn read<T>(
+    pub fn read<T>(
         &self,
         key: &Key,
         read: impl Fn(&Segment, Location) -> Result<T, Damaged>,
@@ -269,6 +304,19 @@ impl State {
         Ok(())
     }
 
+    /// The first position from `from` on that may be wanted. `next` gives the first such ordinal of a
+    /// segment, from its totals and the ordinal to start at.
+    pub fn skip(&self, from: Position, next: impl Fn(&Totals, usize) -> Option<usize>) -> Position {
+        // Read first, so that the segments are sure to cover everything before it.
+        let (end, segments) = (self.feed_end(), self.segments.read());
+        let passed = segments.order.partition_point(|segment| segment.end() <= from);
+        let next = segments.order[passed..].iter().find_map(|segment| {
+            let start = from.saturating_sub(segment.name.first) as usize;
+            Some(segment.name.first + next(&segment.totals.lock(), start)? as u64)
+        });
+        next.map_or(end, |next| next.min(end)).max(from)
+    }
+
     /// The entries of the feed's page at `from`, or else the empty page at its end.
     pub fn stretch(
         &self,
@@ -310,7 +358,15 @@ impl State {
     }
 }
 
-fn transpose<T>(found: Option<Poll<T>>) -> Poll<Option<T>> {
+fn version(ballot: Ballot) -> Version {
+    Ballot { form: Form::Record, ..ballot }.record_version().expect("it has a record's form")
+}
+
+fn record(key: &Key, SignedWrite { write, proof }: SignedWrite) -> Record {
+    Record { key: *key, version: version(write.header.ballot), ciphertext: write.ciphertext, proof }
+}
+
+pub fn transpose<T>(found: Option<Poll<T>>) -> Poll<Option<T>> {
     found.map_or(Poll::Ready(None), |poll| poll.map(Some))
 }
 
@@ -343,19 +399,21 @@ impl Storage for State {
     }
 
     fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        self.read(key, |segment, location| segment.record(key, location))
+        self.read(key, |segment, location| Ok(record(key, segment.record(key, location)?)))
     }
 
     fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
+        Ok(self.try_write(key)?.map(|found| found.map(|write| record(key, write))))
     }
 
     fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
-        self.fetch(keys, out)
+        self.fetch(keys, |key, found| out.push(found.map(|write| record(key, write))))
     }
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
-        self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
+        let value = |write: Write| (version(write.header.ballot), write.ciphertext);
+        let read = |segment: &Segment, location| Ok(segment.try_value(key, location)?.map(value));
+        self.read(key, read).map(transpose)
     }
 
     fn prefetch(&self, keys: &[Key]) {
@@ -407,15 +465,7 @@ impl Storage for State {
     }
 
     fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
-        // Read first, so that the segments are sure to cover everything before it.
-        let (end, segments) = (self.feed_end(), self.segments.read());
-        let passed = segments.order.partition_point(|segment| segment.end() <= from);
-        let next = segments.order[passed..].iter().find_map(|segment| {
-            let bound = segment.totals.lock().bound(*namespace)?;
-            let ordinal = bound.next(from.saturating_sub(segment.name.first) as usize)?;
-            Some(segment.name.first + ordinal as u64)
-        });
-        next.map_or(end, |next| next.min(end)).max(from)
+        self.skip(from, |totals, ordinal| totals.bound(*namespace)?.next(ordinal))
     }
 
     fn feed_end(&self) -> Position {

@@ -3,7 +3,12 @@
 //! A sealed segment's summary follows its frames, as checksummed chunks, id lists and a [`Trailer`]. It serves
 //! start-up and the feed, and can always be rebuilt from the frames.
 
+use std::num::NonZeroU32;
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::write::{DiscardTime, Header};
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace};
 use quorate_protocol::storage::{Position, RecordRef};
 
@@ -13,16 +18,61 @@ use super::{append, checksum};
 /// How many entries share a checksum.
 pub const CHUNK: usize = 256;
 const ENTRY: usize = 56;
+/// What each entry takes besides, in a segment that has a [`Form::Write`].
+const OUTLINE: usize = 12;
+/// An outline drops this many low bits of a counter, which is about a second.
+const TICK_BITS: u32 = 20;
 /// An entry's last word holds its size, then this flag, and then its generation.
 const HOLE: u32 = 1 << Size::BITS;
 const GENERATION_SHIFT: u32 = Size::BITS + 1;
-/// An entry records any later generation as this one.
+/// An entry records any later generation as this one, and also that of any [`Form::Write`].
 pub const MAX_GENERATION: u32 = u32::MAX >> GENERATION_SHIFT;
 /// How many entries make a region. The last region also takes whatever lies beyond it.
 const REGION: usize = 8 * CHUNK;
 const LAST_REGION: usize = 127;
 /// A trailer ends with its length and its checksum.
 pub const TRAILER_END: u64 = 8;
+
+/// The leading part of a ballot, whatever its form.
+pub fn height(ballot: Ballot) -> Height {
+    Height { generation: ballot.era.0, counter: ballot.counter }
+}
+
+/// What a summary keeps of the header of a [`Form::Write`].
+#[derive(Clone, Copy)]
+pub struct Outline {
+    era: Era,
+    /// The counter's tick, plus one. The highest stands for all later ones too.
+    next_tick: NonZeroU32,
+    /// The last second stands for no discard time too.
+    pub discard: DiscardTime,
+}
+
+impl Outline {
+    pub const NEVER: DiscardTime = DiscardTime(u32::MAX);
+
+    fn of(Header { ballot, discard, .. }: &Header) -> Option<Self> {
+        (ballot.form == Form::Write).then(|| {
+            let tick = u32::try_from(ballot.counter >> TICK_BITS).unwrap_or(u32::MAX);
+            let next_tick = NonZeroU32::MIN.saturating_add(tick);
+            Self { era: ballot.era, next_tick, discard: discard.unwrap_or(Self::NEVER) }
+        })
+    }
+
+    /// Its write's ballot or a lower one.
+    pub fn lowest(&self) -> Ballot {
+        Ballot::at(self.era, u64::from(self.next_tick.get() - 1) << TICK_BITS)
+    }
+
+    /// Its write's ballot or a higher one.
+    pub fn highest(&self) -> Ballot {
+        let counter = match self.next_tick {
+            NonZeroU32::MAX => u64::MAX,
+            tick => (u64::from(tick.get()) << TICK_BITS) - 1,
+        };
+        Ballot { counter, writer: u64::MAX, step: u64::MAX, ..self.lowest() }
+    }
+}
 
 /// One record of a segment, and one position of the feed.
 #[derive(Clone, Copy)]
@@ -35,6 +85,8 @@ pub struct Entry {
     pub size: Size,
     /// The record is known to be superseded, dropped or lost.
     pub is_hole: bool,
+    /// A [`Form::Record`] has none.
+    pub outline: Option<Outline>,
 }
 
 impl Entry {
@@ -47,30 +99,42 @@ impl Entry {
         &self.key
     }
 
-    fn encode(&self, out: &mut Vec<u8>) {
+    fn encode(&self, out: &mut Vec<u8>, form: Form) {
         let hole = u32::from(self.is_hole) * HOLE;
         let word = self.generation << GENERATION_SHIFT | hole | self.size.bits();
         append(out, &(self.key, self.fingerprint, self.offset, word));
+        match self.outline {
+            Some(Outline { era, next_tick, discard }) => append(out, &(era, next_tick, discard)),
+            None if form == Form::Write => out.extend([0; OUTLINE]),
+            None => {}
+        }
     }
 
     /// Written out by hand because start-up decodes one for every record.
-    fn decode(bytes: &[u8; ENTRY]) -> Self {
-        fn at<const N: usize>(bytes: &[u8; ENTRY], start: usize) -> [u8; N] {
+    fn decode<const WIDTH: usize>(bytes: &[u8; WIDTH]) -> Self {
+        fn at<const N: usize>(bytes: &[u8], start: usize) -> [u8; N] {
             *bytes[start..].first_chunk().expect("fields lie within an entry")
         }
-        let word = u32::from_le_bytes(at(bytes, 52));
+        let number = |start| u32::from_le_bytes(at(bytes, start));
+        let (word, next_tick) = (number(52), if WIDTH > ENTRY { number(60) } else { 0 });
+        let outline = |next_tick| Outline {
+            era: Era(number(56)),
+            next_tick,
+            discard: DiscardTime(number(64)),
+        };
         Self {
             key: Key { namespace: Namespace(at(bytes, 0)), id: Id(at(bytes, 8)) },
             fingerprint: Fingerprint(at(bytes, 24)),
-            offset: u32::from_le_bytes(at(bytes, 48)),
+            offset: number(48),
             generation: word >> GENERATION_SHIFT,
             size: Size::from_bits(word),
             is_hole: word & HOLE != 0,
+            outline: NonZeroU32::new(next_tick).map(outline),
         }
     }
 }
 
-/// The range of one namespace's versions in a segment.
+/// The range of one namespace's ballots in a segment.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Bound {
     pub namespace: Namespace,
@@ -82,11 +146,17 @@ pub struct Bound {
     /// A bit for each region of the segment that holds a record of it. Loading works it out anew.
     #[borsh(skip)]
     regions: [u64; 2],
+    /// No current record of it has an earlier discard time. Loading works this out too.
+    #[borsh(skip)]
+    pub due: Option<DiscardTime>,
 }
 
 impl Bound {
     /// Notes that the segment has a record of this namespace at `ordinal`.
-    pub fn place(&mut self, ordinal: usize) {
+    pub fn place(&mut self, ordinal: usize, entry: &Entry) {
+        if let Some(Outline { discard, .. }) = entry.outline {
+            self.due = Some(self.due.map_or(discard, |due| due.min(discard)));
+        }
         let region = (ordinal / REGION).min(LAST_REGION);
         self.regions[region / 64] |= 1 << (region % 64);
     }
@@ -107,6 +177,12 @@ impl Bound {
     pub fn highest(&self) -> Height {
         Height { generation: self.generation, counter: self.counter }
     }
+
+    /// At or above the ballots of all its records that have this form or a lower one.
+    pub fn ballot(&self, form: Form) -> Ballot {
+        let (era, counter) = (Era(self.generation), self.counter);
+        Ballot { era, form, counter, writer: u64::MAX, step: u64::MAX }
+    }
 }
 
 /// What a run of frames adds up to, superseded records included.
@@ -120,6 +196,9 @@ pub struct Totals {
     pub sizes: u64,
     /// Sorted by namespace.
     pub bounds: Vec<Bound>,
+    /// The highest form of any record. It sets the width of the summary's entries.
+    #[borsh(skip)]
+    pub form: Form,
 }
 
 impl Totals {
@@ -139,7 +218,8 @@ impl Totals {
                 let old = self.bounds[at];
                 let oldest_generation = old.oldest_generation.min(new.oldest_generation);
                 let higher = if old.highest() < new.highest() { new } else { old };
-                self.bounds[at] = Bound { oldest_generation, regions: old.regions, ..higher };
+                self.bounds[at] =
+                    Bound { oldest_generation, regions: old.regions, due: old.due, ..higher };
             }
             Err(at) => self.bounds.insert(at, new),
         }
@@ -149,6 +229,7 @@ impl Totals {
         self.checksums += other.checksums;
         self.blocks += other.blocks;
         self.sizes += other.sizes;
+        self.form = self.form.max(other.form);
         other.bounds.iter().for_each(|&bound| self.cover(bound));
     }
 
@@ -156,7 +237,7 @@ impl Totals {
     pub fn place(&mut self, first: usize, entries: &[Entry]) {
         for (ordinal, entry) in (first..).zip(entries).filter(|(_, entry)| !entry.is_hole) {
             let at = self.find(entry.key.namespace).expect("a summary bounds its namespaces");
-            self.bounds[at].place(ordinal);
+            self.bounds[at].place(ordinal, entry);
         }
     }
 
@@ -164,8 +245,11 @@ impl Totals {
     pub fn count(&mut self, record: &RecordRef, offset: u32) -> Entry {
         let (&RecordRef { key, fingerprint, .. }, size) =
             (record, Size::of(record.ciphertext.len()));
-        let Height { generation, counter } = record.version.height();
-        let (namespace, oldest_generation) = (key.namespace, generation);
+        let Height { generation, counter } = height(record.header.ballot);
+        let (namespace, outline) = (key.namespace, Outline::of(&record.header));
+        // A write outlives its era, so no rule for generations may drop it.
+        let oldest_generation = if outline.is_some() { u32::MAX } else { generation };
+        self.form = self.form.max(record.header.ballot.form);
         self.cover(Bound {
             namespace,
             oldest_generation,
@@ -173,10 +257,11 @@ impl Totals {
             counter,
             id_list: (0, 0),
             regions: [0; 2],
+            due: None,
         });
         self.sizes += size.bytes();
-        let generation = generation.min(MAX_GENERATION);
-        Entry { key, fingerprint, offset, generation, size, is_hole: false }
+        let generation = oldest_generation.min(MAX_GENERATION);
+        Entry { key, fingerprint, offset, generation, size, is_hole: false, outline }
     }
 }
 
@@ -212,6 +297,10 @@ impl Trailer {
     pub fn encode(&self, seed: u64) -> Vec<u8> {
         let mut out = Vec::new();
         append(&mut out, self);
+        // The format `log-2` had only the lower form, and did not name it.
+        if self.totals.form > Form::Record {
+            append(&mut out, &self.totals.form);
+        }
         let length = out.len() as u32 + TRAILER_END as u32;
         append(&mut out, &length);
         seal(&mut out, 0, seed);
@@ -219,30 +308,66 @@ impl Trailer {
     }
 
     pub fn decode(bytes: &[u8], seed: u64) -> Option<Self> {
-        borsh::from_slice(unseal(bytes, seed)?).ok().map(|(trailer, _length): (_, u32)| trailer)
+        let (mut rest, _length) = unseal(bytes, seed)?.split_last_chunk::<4>()?;
+        let mut trailer = Self::deserialize(&mut rest).ok()?;
+        if !rest.is_empty() {
+            trailer.totals.form = borsh::from_slice(rest).ok()?;
+        }
+        Some(trailer)
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout { start: self.length, count: self.entries as usize, form: self.totals.form }
+    }
+}
+
+/// Where a summary's entries lie.
+#[derive(Clone, Copy)]
+pub struct Layout {
+    pub start: u64,
+    pub count: usize,
+    /// See [`Totals::form`].
+    pub form: Form,
+}
+
+impl Layout {
+    pub fn bytes(&self) -> u64 {
+        size(self.count, self.form)
+    }
+
+    /// Where the chunks that hold `range` lie.
+    pub fn chunks(&self, range: &Range<usize>) -> Range<u64> {
+        let end = range.end.next_multiple_of(CHUNK).min(self.count);
+        self.start + size(range.start / CHUNK * CHUNK, self.form)..self.start + size(end, self.form)
     }
 }
 
 /// The encoded size of a summary's first `entries`, in whole chunks or up to its end.
-pub fn size(entries: usize) -> u64 {
-    (entries * ENTRY + entries.div_ceil(CHUNK) * 4) as u64
+pub fn size(entries: usize, form: Form) -> u64 {
+    let width = if form == Form::Record { ENTRY } else { ENTRY + OUTLINE };
+    (entries * width + entries.div_ceil(CHUNK) * 4) as u64
 }
 
 /// Appends the chunks of `entries`. The first chunk's checksum starts from `seed`.
-pub fn encode(out: &mut Vec<u8>, seed: u64, entries: &[Entry]) {
+pub fn encode(out: &mut Vec<u8>, seed: u64, entries: &[Entry], form: Form) {
     let first = out.len();
     for chunk in entries.chunks(CHUNK) {
         let start = out.len();
-        chunk.iter().for_each(|entry| entry.encode(out));
+        chunk.iter().for_each(|entry| entry.encode(out, form));
         seal(out, start, seed.wrapping_add((start - first) as u64));
     }
 }
 
 /// Undoes [`encode`], unless a chunk is damaged.
-pub fn decode(bytes: &[u8], mut seed: u64) -> Option<Vec<Entry>> {
+pub fn decode(bytes: &[u8], mut seed: u64, form: Form) -> Option<Vec<Entry>> {
+    const WIDE: usize = ENTRY + OUTLINE;
     let mut entries = Vec::with_capacity(bytes.len() / ENTRY);
-    for chunk in bytes.chunks(size(CHUNK) as usize) {
-        entries.extend(unseal(chunk, seed)?.as_chunks().0.iter().map(Entry::decode));
+    for chunk in bytes.chunks(size(CHUNK, form) as usize) {
+        let rows = unseal(chunk, seed)?;
+        match form {
+            Form::Record => entries.extend(rows.as_chunks::<ENTRY>().0.iter().map(Entry::decode)),
+            Form::Write => entries.extend(rows.as_chunks::<WIDE>().0.iter().map(Entry::decode)),
+        }
         seed = seed.wrapping_add(chunk.len() as u64);
     }
     Some(entries)

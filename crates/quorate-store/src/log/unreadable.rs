@@ -18,7 +18,6 @@ use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage::Damaged;
 
 use super::index::Location;
-use super::namespaces::Changes;
 use super::segment::Segment;
 use super::state::State;
 use crate::background::Background;
@@ -44,6 +43,12 @@ pub struct Unreadable {
 }
 
 impl Unreadable {
+    /// The true fingerprint of the key's record, if the one at `location` is marked.
+    pub fn fingerprint(&self, key: &Key, location: Location) -> Option<Fingerprint> {
+        let mark = *self.marks.lock().get(key)?;
+        (mark.location == location).then_some(mark.fingerprint)
+    }
+
     pub fn may_be_intact(&self, key: &Key) -> bool {
         self.marks.lock().get(key).is_some_and(|mark| mark.may_be_intact)
     }
@@ -133,8 +138,8 @@ impl State {
     }
 
     /// Keeps the files that hold those of `keys` that are unreadable, but may be intact.
-    pub fn keep_files_of(&self, keys: &[Key]) -> io::Result<()> {
-        let doubtful = keys.iter().filter(|key| self.unreadable.may_be_intact(key));
+    pub fn keep_files_of<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> io::Result<()> {
+        let doubtful = keys.filter(|key| self.unreadable.may_be_intact(key));
         doubtful
             .filter_map(|key| self.segment_of_unreadable(key, self.unreadable_location(key)?))
             .try_for_each(|segment| rescue::keep(&self.directory.files, &segment.name.to_string()))
@@ -143,13 +148,8 @@ impl State {
     /// Takes those of `keys` that are unreadable out of the index. The caller must hold the appender.
     pub fn discard(&self, keys: &[Key]) {
         for key in keys {
-            if let Some(location) = self.unreadable_location(key)
-                && self.index.remove(key, location)
-            {
-                let mut changes = Changes::default();
-                changes.of(key.namespace).remove(location.size());
-                self.namespaces.adjust(&changes);
-                self.release(vec![location]);
+            if let Some(location) = self.unreadable_location(key) {
+                self.remove(key, location);
             }
         }
     }

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed};
-use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::{self, HashedBatch, SignedWrite};
+use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Write};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Proof, Record, Version};
 use quorate_protocol::rotation::{Decree, Member, Rotation};
 use quorate_protocol::storage::Held;
 use quorate_protocol::verifier::Verifier;
@@ -24,7 +27,7 @@ pub struct Author {
     cluster: Cluster,
     secret: SecretKey,
     verifier: Verifier,
-    namespace: Namespace,
+    pub namespace: Namespace,
     pub generation: u32,
     /// Of the last record made.
     pub counter: u64,
@@ -86,6 +89,41 @@ impl Author {
             proof: Proof { signer, signature, path: tree.path(index) },
         };
         self.verify(batch.items.into_iter().enumerate().map(record).collect())
+    }
+
+    /// The header of a write that has a parent.
+    pub fn header(&self, counter: u64, discard: Option<u32>) -> Header {
+        Header {
+            ballot: Ballot { writer: 9, ..Ballot::at(Era(self.generation), counter) },
+            discard: discard.map(DiscardTime),
+            trail: [Fingerprint([8; 24])].into_iter().collect(),
+            ..Header::default()
+        }
+    }
+
+    /// Signs one batch of writes, given each one's key number, header and ciphertext length.
+    pub fn writes(
+        &self,
+        writes: impl IntoIterator<Item = (u64, Header, usize)>,
+    ) -> Vec<batch::Held> {
+        let hash = |(number, header, length): (u64, Header, usize)| {
+            let ciphertext = Bytes::from(vec![number as u8 | 1; length]);
+            HashedWrite::new(
+                Key { namespace: self.namespace, ..key(number) },
+                Write { header, ciphertext },
+            )
+        };
+        let writes = Vec::from_iter(writes.into_iter().map(hash));
+        if writes.is_empty() {
+            return Vec::new();
+        }
+        let batch = Arc::new(HashedBatch::sign(&self.cluster, &self.secret, writes));
+        (0..batch.writes().len()).map(|index| batch::Held::Batched(batch.clone(), index)).collect()
+    }
+
+    /// Checks a write of either form, as if it had come from a peer.
+    pub fn loose(&self, key: Key, write: impl Into<SignedWrite>) -> batch::Held {
+        write.into().verify(&self.cluster, key).unwrap()
     }
 
     /// Checks records that an author of this namespace signed.

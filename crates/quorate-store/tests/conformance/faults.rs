@@ -18,7 +18,11 @@ use crate::strays::released_store;
 /// given. strace counts each thread's calls apart.
 ///
 /// Returns whether the child passed, and the faults that it met.
-fn inject(dir: &Path, paths: impl IntoIterator<Item: AsRef<Path>>, fault: &str) -> (bool, usize) {
+pub fn inject(
+    dir: &Path,
+    paths: impl IntoIterator<Item: AsRef<Path>>,
+    fault: &str,
+) -> (bool, usize) {
     let calls = fault.split(':').next().unwrap();
     let mut strace = Command::new("strace");
     strace.args(["-f", "-e", &format!("trace={calls}"), "-e", &format!("inject={fault}")]);

@@ -1,4 +1,4 @@
-//! Pins the log's format. If this fails, the format needs a new version, and the fixture stays.
+//! A store of the format `log-2`, as the released build wrote it.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::storage::{Commit, Retain};
 
 use crate::author::{Author, NAMESPACE, OTHER, key};
-use crate::harness::{Image, Model, RESERVE, eventually, open, puts};
+use crate::harness::{Image, Model, open, puts};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-2");
 
@@ -21,7 +21,7 @@ pub fn history() -> Vec<Commit> {
 }
 
 /// Drops too little for any segment to be compacted, so the fixture needs the rule.
-fn rules() -> Commit {
+pub fn rules() -> Commit {
     let mut author = Author::new(OTHER);
     let keep_only = Some(SlotSet::from_fn(|kept| kept != slot(&key(29).id)));
     let retain = vec![(NAMESPACE, Retain::From(1)), (OTHER, Retain::Nothing)];
@@ -38,18 +38,4 @@ fn version_2_still_opens() {
     model.check(&store.reader);
     let (name, sealed) = image.data_files().next().unwrap();
     assert!(Image::of(dir.path()).0[name] == *sealed, "the summary had to be rebuilt");
-}
-
-#[test]
-#[ignore = "writes the fixture for a new version"]
-fn write_fixture() {
-    assert!(!Path::new(FIXTURE).exists());
-    let (mut store, mut model) = (open(Path::new(FIXTURE)), Model::default());
-    history().iter().chain([&rules()]).for_each(|commit| model.commit(&mut store, commit));
-    eventually(|| store.reader.stats().disk_bytes < 20_000);
-    drop(store);
-    drop(open(Path::new(FIXTURE)));
-    for leftover in [RESERVE, "segment.spare"] {
-        _ = std::fs::remove_file(Path::new(FIXTURE).join(leftover));
-    }
 }

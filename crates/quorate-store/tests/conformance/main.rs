@@ -15,5 +15,6 @@ mod moved;
 mod retention;
 mod space;
 mod strays;
+mod tops;
 mod unreadable;
 mod upgrade;

@@ -19,7 +19,7 @@ use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, ope
 use crate::strays::released_store;
 
 /// Runs `test` in a child that has a small file system of its own, which needs user namespaces.
-fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
+pub fn on_a_small_disk(size: &str, test: impl FnOnce(&Path)) {
     if let Some(dir) = child_dir() {
         return test(&dir);
     }

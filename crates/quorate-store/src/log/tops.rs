@@ -1,0 +1,152 @@
+//! Reads of tops. A record of an earlier release is one of them, in the lower of the two forms.
+
+use std::collections::BTreeMap;
+use std::task::Poll;
+
+use quorate_protocol::formats::ballot::{Ballot, Form, Rank};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::bounds;
+use quorate_protocol::record::{Fingerprint, Key, Namespace};
+use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
+use quorate_protocol::storage::{Damaged, Position};
+
+use super::segment::{self, Segment};
+use super::state::{State, transpose};
+use super::summary::{self, Totals};
+
+type OpenTop = (Key, Rank, bounds::State);
+
+/// At or above the ballot of each record of `namespace` in a segment, if that has this form or a lower one.
+fn highest(totals: &Totals, namespace: Namespace, form: Form) -> Ballot {
+    totals.bound(namespace).expect("a summary bounds its namespaces").ballot(form)
+}
+
+/// The tightest bound on a record's ballot that its entry and its segment give.
+fn bound(totals: &Totals, entry: &summary::Entry) -> Ballot {
+    let highest = |form| highest(totals, entry.key.namespace, form);
+    entry.outline.map_or_else(|| highest(Form::Record), |it| it.highest().min(highest(Form::Write)))
+}
+
+impl State {
+    /// Reads the ballots of a segment's `open` tops, which are given by their ordinals, in order.
+    fn read_open(
+        &self,
+        segment: &Segment,
+        open: &BTreeMap<usize, bounds::State>,
+        out: &mut Vec<OpenTop>,
+    ) -> Result<(), Damaged> {
+        let mut buffer = Vec::new();
+        for page in segment.pages().filter(|page| open.range(page.clone()).next().is_some()) {
+            // One that has been moved since it was listed is a hole, and is still there to be read.
+            let mut entries = Vec::from_iter(page.clone().zip(segment.entries(page)?));
+            let retention = self.rules.retention();
+            entries.retain(|(ordinal, entry)| {
+                open.contains_key(ordinal)
+                    && !retention.drops(entry, segment.name.first + *ordinal as u64)
+            });
+            drop(retention);
+            for run in segment::runs(&entries) {
+                let mut reader = segment.read_run(run, segment.length(), &mut buffer)?;
+                for &(ordinal, summary::Entry { key, fingerprint, offset, .. }) in run {
+                    let value = reader.value(&key, offset);
+                    let (header, _) = value.ok_or_else(|| segment.bad_checksum(offset.into()))?;
+                    out.push((key, Rank { ballot: header.ballot, fingerprint }, open[&ordinal]));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl WriteStore for State {
+    fn entry(&self, key: &Key) -> Option<Entry> {
+        loop {
+            let segments = self.segments.read();
+            let (fingerprint, location) = self.find_in(&segments, key)?;
+            let position = segments.position(location);
+            let totals = segments.at(location).totals.lock();
+            let bound = highest(&totals, key.namespace, totals.form);
+            drop(totals);
+            drop(segments);
+            let fingerprint = match fingerprint {
+                Fingerprint::NO_ANSWER => self.unreadable.fingerprint(key, location),
+                readable => Some(readable),
+            };
+            // Otherwise the unreadable record has just been replaced.
+            if let Some(fingerprint) = fingerprint {
+                return Some(Entry { key: *key, fingerprint, bound, position });
+            }
+        }
+    }
+
+    fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {
+        self.read(key, |segment, location| segment.try_record(key, location)).map(transpose)
+    }
+
+    fn read_ahead(&self, keys: &[Key]) {
+        self.load(keys);
+    }
+
+    fn try_entries(
+        &self,
+        wanted: &BTreeMap<Namespace, Ballot>,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
+        let is_wanted = |namespace, bound| wanted.get(&namespace).is_some_and(|it| bound >= *it);
+        let from = self.skip(from, |totals, ordinal| {
+            let bounds = totals.bounds.iter();
+            let bounds = bounds.filter(|it| is_wanted(it.namespace, it.ballot(totals.form)));
+            bounds.filter_map(|bound| bound.next(ordinal)).min()
+        });
+        let (segment, range) = match self.stretch(from, limit) {
+            Ok(stretch) => stretch,
+            Err(empty) => {
+                let listing = Listing { entries: Vec::new(), next: empty.next, is_last: true };
+                return Ok(Poll::Ready(listing));
+            }
+        };
+        let (first, is_sweeping) = (segment.name.first, self.rules.is_sweeping());
+        let Poll::Ready(listed) = segment.try_entries(range.clone())? else {
+            return Ok(Poll::Pending);
+        };
+        let totals = segment.totals.lock();
+        let current = (first + range.start as u64..).zip(&listed).filter(|(_, it)| !it.is_hole);
+        let mut entries = Vec::from_iter(current.map(|(position, it)| Entry {
+            key: it.key,
+            fingerprint: it.fingerprint,
+            bound: bound(&totals, it),
+            position,
+        }));
+        drop(totals);
+        let is_hidden =
+            |it: &Entry| is_sweeping && self.rules.retention().hides(&it.key, it.position);
+        entries.retain(|it| is_wanted(it.key.namespace, it.bound) && !is_hidden(it));
+        // The end is read last, so that it covers whatever superseded the entries that were left out.
+        let next = first + range.end as u64;
+        Ok(Poll::Ready(Listing { entries, next, is_last: next == self.settled_end() }))
+    }
+
+    fn is_empty(&self, namespace: &Namespace) -> bool {
+        !self.namespaces.has_account(namespace)
+    }
+
+    fn unreadable_tops(&self) -> Vec<Key> {
+        self.unreadable_records().into_iter().map(|(key, ..)| key).collect()
+    }
+
+    fn open_tops(&self) -> Result<Vec<OpenTop>, Damaged> {
+        // Compaction may be under way, so all are listed at one moment.
+        let (showing, segments, marks) =
+            (self.showing.lock(), self.segments.read(), self.marks.lock());
+        let open = Vec::from_iter(segments.order.iter().map(|segment| {
+            let (first, live) = (segment.name.first, segment.live.lock());
+            let open = marks.open(first..segment.end()).map(|(at, it)| ((at - first) as usize, it));
+            (segment.clone(), open.filter(|(ordinal, _)| !live.is_released(*ordinal)).collect())
+        }));
+        drop((showing, segments, marks));
+        let mut tops = Vec::new();
+        open.iter().try_for_each(|(segment, open)| self.read_open(segment, open, &mut tops))?;
+        Ok(tops)
+    }
+}
