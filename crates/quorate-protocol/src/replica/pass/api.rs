@@ -18,7 +18,7 @@ pub trait Host {
     /// Its store.
     fn store(&self) -> &dyn WriteStore;
 
-    /// Whether it knows that `signer` may sign the namespace's writes and ceilings in `era`.
+    /// Whether it knows that `era` has begun, and that `signer` may sign the namespace's writes and ceilings in it.
     fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool;
 
     /// Whether the namespace's quota admits more writes. Those that are decided need no room in it.

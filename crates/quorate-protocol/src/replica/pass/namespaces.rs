@@ -41,6 +41,38 @@ impl Timers {
     }
 }
 
+/// How one peer's session stands over all namespaces, as of the last poll.
+#[derive(Default)]
+struct Sessions {
+    /// When each is due a listing.
+    unlisted: Timers,
+    /// The hints in each that has any, and their sum.
+    hints: BTreeMap<Namespace, usize>,
+    all_hints: usize,
+    /// Those that are being listed, and whose hints are half full.
+    congested: BTreeSet<Namespace>,
+}
+
+impl Sessions {
+    fn set(&mut self, namespace: Namespace, due: Option<Micros>, hints: usize, is_congested: bool) {
+        self.unlisted.set(namespace, due.unwrap_or(Micros::MAX));
+        let old = if hints == 0 {
+            self.hints.remove(&namespace)
+        } else {
+            self.hints.insert(namespace, hints)
+        };
+        self.all_hints = self.all_hints + hints - old.unwrap_or(0);
+        set_member(&mut self.congested, namespace, is_congested);
+    }
+}
+
+fn set_member(set: &mut BTreeSet<Namespace>, namespace: Namespace, is_member: bool) {
+    match is_member {
+        true => set.insert(namespace),
+        false => set.remove(&namespace),
+    };
+}
+
 #[derive(Default)]
 pub(super) struct Namespaces {
     passes: BTreeMap<Namespace, Pass>,
@@ -50,13 +82,11 @@ pub(super) struct Namespaces {
     commits: Timers,
     lookups: Timers,
     /// By member.
-    listings: BTreeMap<usize, Timers>,
+    peers: BTreeMap<usize, Sessions>,
     /// Those that have fresh keys for a lookup that can begin.
     fresh: BTreeSet<Namespace>,
     /// The last to have had a lookup.
     last_served: Option<Namespace>,
-    /// Those that may have staged something since the last commit began.
-    uncommitted: BTreeSet<Namespace>,
 }
 
 impl Namespaces {
@@ -90,11 +120,12 @@ impl Namespaces {
 
     pub(super) fn remove(&mut self, namespace: &Namespace) {
         self.passes.remove(namespace);
-        for set in [&mut self.touched, &mut self.fresh, &mut self.uncommitted] {
-            set.remove(namespace);
+        self.touched.remove(namespace);
+        self.fresh.remove(namespace);
+        for timers in [&mut self.polls, &mut self.commits, &mut self.lookups] {
+            timers.set(*namespace, Micros::MAX);
         }
-        let timers = [&mut self.polls, &mut self.commits, &mut self.lookups].into_iter();
-        timers.chain(self.listings.values_mut()).for_each(|it| it.set(*namespace, Micros::MAX));
+        self.peers.values_mut().for_each(|sessions| sessions.set(*namespace, None, 0, false));
     }
 
     /// Polls those that are due. Returns the ones whose reports have changed.
@@ -112,16 +143,14 @@ impl Namespaces {
             self.polls.set(namespace, pass.poll(now, cx, tick, out)?);
             changed.extend(pass.has_new_report(cx.view).then_some(namespace));
             self.commits.set(namespace, pass.books().commit_by());
-            self.uncommitted.insert(namespace);
             let lookup = pass.lookup_due(cx.view);
             self.lookups.set(namespace, lookup.unwrap_or(Micros::MAX));
-            match lookup.is_some() && pass.has_fresh_keys() {
-                true => self.fresh.insert(namespace),
-                false => self.fresh.remove(&namespace),
-            };
+            set_member(&mut self.fresh, namespace, lookup.is_some() && pass.has_fresh_keys());
             for member in 0..cx.view.size() {
-                let due = pass.listing_due(cx.view, member).unwrap_or(Micros::MAX);
-                self.listings.entry(member).or_default().set(namespace, due);
+                let (due, session) = (pass.listing_due(cx.view, member), pass.session(member));
+                let hints = session.hints.len();
+                let is_congested = session.is_listing() && hints > cx.view.settings.hints / 2;
+                self.peers.entry(member).or_default().set(namespace, due, hints, is_congested);
             }
         }
         Ok(changed)
@@ -136,10 +165,13 @@ impl Namespaces {
         self.commits.next()
     }
 
+    /// Those that may have something to commit. New states alone wait for their namespace's next commit.
     pub(super) fn take_uncommitted(&mut self) -> BTreeSet<Namespace> {
-        self.commits = Timers::default();
-        self.uncommitted.extend(&self.touched);
-        std::mem::take(&mut self.uncommitted)
+        std::mem::take(&mut self.commits)
+            .by_name
+            .into_keys()
+            .chain(self.touched.iter().copied())
+            .collect()
     }
 
     pub(super) fn next_lookup(&self) -> Micros {
@@ -163,15 +195,19 @@ impl Namespaces {
 
     /// The namespaces that are due a listing by this member.
     pub(super) fn unlisted(&self, now: Micros, view: &View, member: usize) -> Vec<Namespace> {
-        let due = self.listings.get(&member).into_iter().flat_map(|timers| timers.due(now));
+        let due = self.peers.get(&member).into_iter().flat_map(|it| it.unlisted.due(now));
         due.filter(|it| self.passes[it].listing_due(view, member).is_some()).collect()
+    }
+
+    pub(super) fn is_congested(&self, member: usize) -> bool {
+        self.peers.get(&member).is_some_and(|sessions| !sessions.congested.is_empty())
     }
 
     /// How many hints against this member one namespace may hold now. Once they hold too many in all, each
     /// keeps its share.
     pub(super) fn most_hints(&self, view: &View, member: usize) -> usize {
         let (each, in_all) = (view.settings.hints, 4 * view.settings.hints);
-        let held: usize = self.iter().map(|pass| pass.session(member).hints.len()).sum();
+        let held = self.peers.get(&member).map_or(0, |sessions| sessions.all_hints);
         if held < in_all { each } else { in_all.div_ceil(self.passes.len()).min(each) }
     }
 }

@@ -2,10 +2,12 @@
 
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap, acceptance};
-use quorate_protocol::record::{Id, Key};
+use quorate_protocol::incarnation::Condition;
+use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::replica::acceptor::CheckedBatch;
-use quorate_protocol::replica::pass::Settings;
+use quorate_protocol::replica::pass::{Settings, Stored};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use rand::RngExt;
 
@@ -128,4 +130,59 @@ fn steady_writes_cost_bytes_for_each_batch() {
         idle as u64 * SECOND / lasted
     );
     assert!((busy - idle) / keys <= 12 && group.member(0).acceptor().open_writes() == 0);
+}
+
+/// They are more than one page can report, and each member opens them at its own time.
+#[test]
+fn many_namespaces_share_the_sessions() {
+    let count: u64 = std::env::var("QUORATE_NAMESPACES").map_or(600, |it| it.parse().unwrap());
+    let names = Vec::from_iter((0..count).map(|number| Namespace(number.to_be_bytes())));
+    let mut group = Group::new(2, 1, &[], 1, Settings::default());
+    for node in 0..4 {
+        let (now, member) = (group.now, group.member_mut(node));
+        for name in &names {
+            let stored = Stored {
+                ledger: Ledger::new(Condition::Voting),
+                certificates: [None, None],
+                open: Vec::new(),
+            };
+            member.passes.open(now, &member.disk, *name, stored);
+        }
+        group.run_for(SECOND);
+    }
+    group.cut_off(0);
+    let now = group.now;
+    for &namespace in &names {
+        let (batch, ceiling) = (
+            batch([write(Key { namespace, ..key(1) }, 10, &[], b"v")]),
+            ceiling(namespace, ballot(20), now),
+        );
+        for member in &mut group.members[1..] {
+            member.handle(now, u64::MAX, Request::Ceiling(ceiling.clone()));
+            member.passes.acceptor_mut(&namespace).unwrap().accept(
+                now,
+                None,
+                &batch,
+                Bitmap::all(1),
+            );
+        }
+    }
+    group.run_for(13 * SECOND);
+    group.heal();
+    let (began, wall) = (group.now, std::time::Instant::now());
+    let has_caught_up = |group: &Group| {
+        let passes = || group.members.iter().map(|member| &member.passes);
+        names.iter().all(|name| passes().all(|it| it.bounds(name).unwrap().watermark == ballot(20)))
+    };
+    assert!(group.run_until(60 * SECOND, has_caught_up));
+    assert_eq!((group.member(0).disk.tops().count(), group.offers.len()), (names.len(), 0));
+    println!(
+        "{count} namespaces in {} virtual ms and {:?}",
+        (group.now - began) / MILLISECOND,
+        wall.elapsed()
+    );
+    group.run_for(15 * SECOND);
+    let wall = std::time::Instant::now();
+    group.run_for(60 * SECOND);
+    println!("an idle minute of four members took {:?}", wall.elapsed());
 }

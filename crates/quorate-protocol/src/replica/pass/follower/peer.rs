@@ -78,11 +78,7 @@ impl Peer {
     /// Whether its listing should wait a while for lookups. One that sheds a hint must begin again, and would
     /// then show the same writes if they are only lower than the replica's.
     pub(super) fn is_congested(&self, cx: Context, namespaces: &Namespaces, member: usize) -> bool {
-        let settings = &cx.view.settings;
-        let mut sessions =
-            self.listing.iter().filter_map(|it| Some(namespaces.get(it)?.session(member)));
-        cx.now < self.listed_at.0 + settings.lateness
-            && sessions.any(|it| it.is_listing() && it.hints.len() > settings.hints / 2)
+        cx.now < self.listed_at.0 + cx.view.settings.lateness && namespaces.is_congested(member)
     }
 
     pub(super) fn pull(
