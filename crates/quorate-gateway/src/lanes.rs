@@ -433,6 +433,8 @@ impl<S: Store> Lanes<S> {
                     transaction.order = Some((judge(), received));
                     transaction.must_write = must_write;
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
+                } else if let Call::List(listing) = &mut call {
+                    listing.order = Some((judge(), received));
                 }
                 Operation::Call(call, account.reservation())
             }

@@ -5,12 +5,13 @@
 mod cursors;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use quorate_client::{Client, Entry, Scan, ScanPosition};
-use quorate_commands::Pattern;
+use quorate_commands::{Cell, Pattern};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
@@ -18,6 +19,7 @@ use self::cursors::Cursors;
 use crate::call::Fits;
 use crate::command::is;
 use crate::lanes::NO_ROOM;
+use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::resp::{Reply, integer};
 use crate::steps::Outcome;
 use crate::store::Failure;
@@ -46,6 +48,8 @@ pub(crate) struct Listings {
 pub(crate) struct Listing {
     shared: Arc<Listings>,
     purpose: Purpose,
+    /// Present once it has started.
+    pub(crate) order: Option<(Judge, Received)>,
 }
 
 enum Purpose {
@@ -91,7 +95,7 @@ impl Listings {
             (_, [mode]) if is(mode, "sync") || is(mode, "async") => Purpose::Flush,
             _ => return Err(Reply::syntax_error()),
         };
-        Ok(Some(Listing { shared: self, purpose }))
+        Ok(Some(Listing { shared: self, purpose, order: None }))
     }
 }
 
@@ -168,7 +172,10 @@ impl Listing {
                 }
                 Ok(Reply::Integer(count))
             }
-            Purpose::Flush => flush(client, whole(), (stop, deadline)).await,
+            Purpose::Flush => {
+                let order = self.order.expect("it has started");
+                flush(client, whole(), &order, (stop, deadline)).await
+            }
         }
     }
 }
@@ -201,22 +208,57 @@ async fn scan(
     Ok(Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(names)]))
 }
 
+/// Deletes a key, unless a command that came later has ended the flush for it.
+fn delete(
+    client: &Client,
+    name: &[u8],
+    (judge, received): (Judge, Received),
+) -> impl Future<Output = Result<(), Failure>> + use<> {
+    let is_refused = Arc::new(AtomicBool::new(false));
+    let verdict = is_refused.clone();
+    let update = client.update_cell(name, 0, move |cell, annotation| {
+        let mut cutoffs = Cutoffs::decode(annotation);
+        let is_admitted = judge.admits(received, &cutoffs);
+        if is_admitted {
+            judge.raise(received, Reach::GivenUp, &mut cutoffs);
+            (*cell, *annotation) = (Cell::new(None, None), cutoffs.encode());
+        }
+        verdict.store(!is_admitted, Ordering::Release);
+        is_admitted
+    });
+    update.err_into().and_then(move |_| async move {
+        match is_refused.load(Ordering::Acquire) {
+            true => Err(Failure::not_applied(SUPERSEDED)),
+            false => Ok(()),
+        }
+    })
+}
+
 /// Deletes the keys that have come by `stop`, and waits for those deletes until `deadline`.
-async fn flush(client: &Client, mut scan: Scan, (stop, deadline): (Instant, Instant)) -> Outcome {
+async fn flush(
+    client: &Client,
+    mut scan: Scan,
+    order: &(Judge, Received),
+    (stop, deadline): (Instant, Instant),
+) -> Outcome {
     let (mut deletes, mut has_begun) = (FuturesUnordered::new(), false);
     let begin_all = async {
         while let Some(Entry { name, .. }) = next(&mut scan, stop).await? {
             if deletes.len() == DELETES_AT_ONCE {
                 deletes.next().await.transpose()?;
             }
-            deletes.push(client.with_timeout(deadline - Instant::now()).delete(name));
+            deletes.push(delete(
+                &client.with_timeout(deadline - Instant::now()),
+                &name,
+                order.clone(),
+            ));
             has_begun = true;
         }
         Ok::<_, Failure>(())
     };
     let mut result = begin_all.await;
     while let Some(delete) = deletes.next().await {
-        result = result.and(delete.map(drop).map_err(Failure::from));
+        result = result.and(delete);
     }
     match result {
         Ok(()) => Ok(Reply::OK),

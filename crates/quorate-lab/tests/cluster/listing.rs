@@ -71,3 +71,17 @@ fn info_counts_what_the_gateway_has_done() {
     error(&mut connect(address).unwrap(), &cmd("GET"));
     assert!(read().iter().zip(before).all(|(now, before)| *now > before));
 }
+
+#[test]
+fn a_flush_deletes_no_key_that_was_settled_after_it_began() {
+    let (_cluster, address) = patient();
+    let [mut flusher, mut other] = [(); 2].map(|()| connect(address).unwrap());
+    let names = Vec::from_iter(fill(&mut other));
+    let mut rewrite = pipe();
+    names.iter().for_each(|name| _ = rewrite.cmd("SETTLE").arg(name).set(name, 2));
+    flusher.send_packed_command(&cmd("FLUSHDB").get_packed_command()).unwrap();
+    while cmd("EXISTS").arg(&names[..50]).query(&mut other) == Ok(50) {}
+    rewrite.exec(&mut other).unwrap();
+    _ = flusher.recv_response();
+    assert_eq!(cmd("EXISTS").arg(&names).query(&mut other), Ok(KEYS));
+}
