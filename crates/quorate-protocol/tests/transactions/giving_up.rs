@@ -4,7 +4,7 @@ use std::task::{Context, Poll};
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
-use quorate_protocol::envelope::Content;
+use quorate_protocol::envelope::{Content, Envelope};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use crate::world::{Fate, World, declare, is_status, names};
@@ -54,4 +54,27 @@ fn a_commit_that_lands_after_it_was_resolved_as_not_applied_does_nothing() {
     world.adopt();
     let seen = world.wait(other.snapshot(world.deadline(), names("a"))).unwrap();
     assert_eq!(seen[0].content, None);
+}
+
+/// A gateway runs a script again after such a run, so its id must not stand for the script.
+#[test]
+fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_get_marks() {
+    for rounds in 0..16 {
+        let mut world = World::new();
+        let client = world.client(true, PATIENCE);
+        for name in ["a", "b"] {
+            let content = Content { deadline: Some(1 << 50), ..Content::string(&b"1"[..]) };
+            let envelope =
+                Envelope { content: Some(content), ..Envelope::plain(name.as_bytes(), None) };
+            world.start(0, name, Operation::put(envelope.encode()));
+            world.pass(20 * MILLISECOND);
+        }
+        let keep = |_: &mut Context, all: &mut [Option<Content>], _: &mut [_]| {
+            assert!(all.iter().all(Option::is_some));
+            Poll::Ready(())
+        };
+        let (_call, commitment) = client.transact_revocably(world.deadline(), declare("a b"), keep);
+        world.pass(rounds * MILLISECOND);
+        assert_eq!(commitment.give_up().and_then(|error| error.transaction()), None, "{rounds}");
+    }
 }

@@ -550,6 +550,8 @@ impl Attempt {
                     || is_shared && claim.may_write && claim.locks && seen.mark.is_none()
             });
             let changes = Vec::from_iter(changes);
+            // Marks alone are nothing to the caller, who may go on to another run.
+            let has_written = changes.iter().any(|((_, seen), new)| !seen.holds(new));
             let mut refusal = None;
             for ((claim, seen), new) in &changes {
                 refusal = refusal.or(self
@@ -581,7 +583,7 @@ impl Attempt {
                 bytes if bytes > room => self.defer(member, true),
                 bytes => {
                     room -= bytes;
-                    self.members.push((member, !changes.is_empty()));
+                    self.members.push((member, has_written));
                     self.writes.extend(changes);
                 }
             }
