@@ -165,6 +165,13 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
 fn mirror(from: &Path, to: &Path, replaced: &BTreeMap<PathBuf, String>) -> anyhow::Result<()> {
     if from.is_dir() {
         fs::create_dir_all(to)?;
+        // A file that has left the source may clash with the module that took its place.
+        for entry in fs::read_dir(to)? {
+            let copy = entry?;
+            if copy.file_type()?.is_file() && !from.join(copy.file_name()).exists() {
+                fs::remove_file(copy.path())?;
+            }
+        }
         for entry in fs::read_dir(from)? {
             let name = entry?.file_name();
             // The bench has a module called `target`.
@@ -314,6 +321,14 @@ impl Args {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mirror_drops_the_files_that_have_left_the_source() {
+        let [from, to] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(to.path().join("gone.rs"), "").unwrap();
+        mirror(from.path(), to.path(), &BTreeMap::new()).unwrap();
+        assert!(!to.path().join("gone.rs").exists());
+    }
 
     #[test]
     fn every_mutant_still_applies() {

@@ -147,6 +147,14 @@ fn undeclared_keys_keep_their_order_in_a_pipeline() {
         all.incr("n", 1).add_command(eval("return redis.call('INCR', 'n')", &[])).incr("n", 1);
     }
     assert_eq!(all.query(&mut connection), Ok(Vec::from_iter(1..=90)));
+
+    // These transactions take turns, so a script that did not wait would pass most of them.
+    let mut all = pipe();
+    for turn in 1..=20 {
+        all.mset(&[("n", turn), ("other", turn)]).ignore().incr("n", 0).ignore();
+    }
+    all.add_command(eval("return redis.call('INCR', 'n')", &[]));
+    assert_eq!(all.query(&mut connection), Ok((21,)));
 }
 
 #[test]

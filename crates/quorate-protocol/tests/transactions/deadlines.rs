@@ -373,3 +373,19 @@ fn a_writer_leaves_a_large_renewal_to_its_owner_for_one_patience() {
     assert_eq!(Envelope::decode(&found).unwrap().value().unwrap().len(), MAX_VALUE);
     world.wait(write).unwrap();
 }
+
+/// Without the mark, a writer could delete the key before every right clock has passed its twin's deadline.
+#[test]
+fn an_update_keeps_the_mark_of_a_key_that_expires_with_another() {
+    let mut world = World::new();
+    let (writer, deadline) = (world.client(true, PATIENCE), Some(world.time + 60 * SECOND));
+    world.wait(world.set(&writer, "a b", (1, deadline))).unwrap();
+    world.pass(SECOND);
+    let content = Some(Content { deadline, ..Content::string(&b"new"[..]) });
+    let new = Envelope { content, ..Envelope::plain(b"a", None) }.encode();
+    world.start(WRITER, "a", Operation::Update(Box::new(move |_| Some(new.clone()))));
+    assert!(world.finish().unwrap().certificate.is_some());
+    let found = |name| world.read(id(Space::User, name)).found.unwrap();
+    let [a, b] = [b"a", b"b"].map(|name| Envelope::decode(&found(name)).unwrap().mark);
+    assert!(a.is_some() && a == b, "{a:?} and {b:?}");
+}

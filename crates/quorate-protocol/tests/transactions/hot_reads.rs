@@ -65,21 +65,38 @@ fn puts_of_one_key_starve_no_call_that_reads_it() {
 }
 
 /// `a` is always put before `b`, and is read a round sooner.
-#[test]
-fn a_snapshot_takes_no_pass_around_which_two_keys_have_changed() {
+/// Makes a reader's call while `a` and `b` are put together, and every other get of `b` is late.
+fn beside_equal_puts<F: Future>(call: impl FnOnce(Spawner, Micros) -> F) -> F::Output {
     let mut world = World::new();
     let (client, mut turn) = (world.client(false, PATIENCE), 0);
     world.fate = Box::new(move |key, _| {
         turn += usize::from(key == id(Space::User, b"b"));
         if key == id(Space::User, b"b") && turn % 2 == 1 { Fate::Waits } else { Fate::Runs }
     });
-    let mut snapshot = client.snapshot(world.deadline(), names("a b"));
+    let mut call = Box::pin(call(client, world.deadline()));
     for round in 0..20 {
+        if let Some(result) = call.as_mut().now_or_never() {
+            return result;
+        }
         ["a", "b"].into_iter().for_each(|name| world.put(name, vec![round]));
         world.pass(MILLISECOND);
     }
-    let seen = world.wait(&mut snapshot).unwrap();
+    world.wait(call)
+}
+
+#[test]
+fn a_snapshot_takes_no_pass_around_which_two_keys_have_changed() {
+    let seen = beside_equal_puts(|it, deadline| it.snapshot(deadline, names("a b"))).unwrap();
     assert_eq!(seen[0].content, seen[1].content);
+}
+
+#[test]
+fn a_transaction_takes_no_pass_around_which_two_keys_have_changed() {
+    let read = |client: Spawner, deadline| {
+        client.transact((deadline, false), async |tx| tx.get_many(["a", "b"]).await)
+    };
+    let [a, b] = beside_equal_puts(read).unwrap().value;
+    assert_eq!(a, b);
 }
 
 /// A transaction that reads `price` last, and waits before that read or else before its commit.
