@@ -178,6 +178,9 @@ def main() -> None:
             cluster.wait_until_voting()
             tenant.check(cluster, "after a reboot of all")
 
+            # The interrupted rotation's generation began before the upgrade, so its records are old too.
+            if args.mid_rotation:
+                cluster.run("namespace", "rotate", *cluster.owner, *KEEP)
             # Only the other namespace's records can still keep an old segment.
             owner = ("--owner", "other.owner", "--map", "operator/cluster.map")
             cluster.run("namespace", "rotate", *owner, "--keep", "other.credential")
