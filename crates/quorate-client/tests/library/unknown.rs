@@ -117,6 +117,17 @@ fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
     assert_eq!(found, [const { None }; 6]);
 }
 
+/// The update finds no value, and so writes nothing.
+#[test]
+#[should_panic(expected = "the key has come back")]
+fn known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put() {
+    let found = after_unknown_puts(TestCluster::start(1), ["login"], |own, _| {
+        let remove = |value: Option<&[u8]>| value.map_or(Change::Keep, |_| Change::Delete);
+        own.update("login", remove).wait().unwrap();
+    });
+    assert_eq!(found, [None], "the key has come back");
+}
+
 #[test]
 fn an_unknown_put_replaces_no_later_write_of_another_client() {
     let cluster = TestCluster::start(1);

@@ -318,12 +318,28 @@ fn save_on_a_and_b(world: &mut World) {
 }
 
 /// Of the three members that a put asks, only A shows the record of a writer with a faster clock.
-fn put_with_a_slow_clock(world: &mut World) {
+fn put_behind_a_fast_clock(world: &mut World) {
     world.turn_liar(L, "amnesiac");
     world.perform(1, Put, 0, ALL);
     world.process(Host::User(0)).skew = 100 * SECOND as i64;
     save_on_a_and_b(world);
     world.perform(1, Put, 1, &[A, C, L]);
+}
+
+#[test]
+#[should_panic(expected = "the put waits")]
+fn known_issue_a_put_waits_for_the_ballot_of_a_faster_clock() {
+    let play = |world: &mut World| {
+        world.set_stage();
+        put_behind_a_fast_clock(world);
+        world.expect(world.users[1].is_idle(), "the put waits");
+    };
+    let run = |seed| super::simulate(seed, false, |env| super::plan::Plan::quiet(env, 1), play);
+    assert_eq!((0..super::VARIATIONS).find_map(|seed| run(seed).finding), None);
+}
+
+fn put_with_a_slow_clock(world: &mut World) {
+    put_behind_a_fast_clock(world);
     // The client's clock must cover the last two seconds of A's promise.
     world.run_for(3 * SECOND);
     world.expect(world.users[1].is_idle(), "the put did not end");

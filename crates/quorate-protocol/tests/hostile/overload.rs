@@ -11,8 +11,7 @@ use quorate_protocol::wire::Request;
 
 use crate::group::{self, Caller, Group, Plain, id};
 
-/// The keys that each replica takes in a second. A put counts twice, an update three times, and a
-/// get a tenth.
+/// The keys that each replica takes in a second. A write counts three times, and a get a tenth.
 const CAPACITY: u64 = 1500;
 const TIMEOUT: Micros = 5 * SECOND;
 
@@ -103,13 +102,14 @@ fn update() -> Operation {
     Operation::Update(Box::new(|_| Some(vec![1])))
 }
 
-fn survives_overload(operation: fn() -> Operation, capacity: u64) {
+/// Offers five times `capacity`, and expects most of `goodput` to be saved.
+fn survives_overload(operation: fn() -> Operation, capacity: u64, goodput: u64) {
     let mut scene = Scene::new();
     let start = scene.group.now;
     scene.run(15 * SECOND, 5 * capacity, operation);
     let end = scene.group.now;
     let saved = scene.successes(start + 5 * SECOND, end);
-    assert!(saved > 10 * capacity * 85 / 100, "{saved} were saved in ten seconds");
+    assert!(saved > 10 * goodput * 85 / 100, "{saved} were saved in ten seconds");
 
     scene.run(3 * SECOND, capacity / 4, operation);
     for (at, took, failure) in &scene.ended {
@@ -122,20 +122,39 @@ fn survives_overload(operation: fn() -> Operation, capacity: u64) {
 
 #[test]
 fn puts_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
-    survives_overload(put, CAPACITY / 3);
+    survives_overload(put, CAPACITY / 2, CAPACITY / 3);
+}
+
+#[test]
+#[should_panic(expected = "were saved in ten seconds")]
+fn known_issue_an_overloaded_group_saves_fewer_puts_than_two_rounds_allow() {
+    survives_overload(put, CAPACITY / 2, CAPACITY / 2);
 }
 
 #[test]
 fn updates_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
-    survives_overload(update, CAPACITY / 3);
+    survives_overload(update, CAPACITY / 3, CAPACITY / 3);
+}
+
+fn saves_burst(burst: u64) {
+    let mut scene = Scene::new();
+    (0..burst).for_each(|_| scene.submit(put()));
+    scene.run(TIMEOUT, 0, put);
+    let mut failures = scene.ended.iter().filter_map(|(.., failure)| failure.as_ref());
+    assert!(failures.all(|failure| !failure.outcome_unknown), "an outcome is unknown");
+    assert_eq!(scene.successes(0, Micros::MAX), burst, "a part of the burst has failed");
 }
 
 #[test]
-fn a_burst_that_fits_its_deadline_sees_no_error() {
-    let (mut scene, burst) = (Scene::new(), CAPACITY * 9 / 10);
-    (0..burst).for_each(|_| scene.submit(put()));
-    scene.run(TIMEOUT, 0, put);
-    assert_eq!(scene.successes(0, Micros::MAX), burst);
+fn a_burst_that_needs_half_of_its_timeout_sees_no_error() {
+    saves_burst(CAPACITY * 9 / 10);
+}
+
+/// In three rounds it needs 4.5 s of its 5 s. In two it would need 3 s.
+#[test]
+#[should_panic(expected = "a part of the burst has failed")]
+fn known_issue_a_burst_that_fits_its_deadline_is_partly_refused() {
+    saves_burst(3 * CAPACITY / 2);
 }
 
 #[test]

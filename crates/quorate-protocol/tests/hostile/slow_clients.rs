@@ -16,18 +16,28 @@ fn speed(millis: u64) -> usize {
 
 fn assert_serves(wired: &mut Wired) {
     wired.submit(2, Operation::Get);
-    assert_eq!(wired.finish(2).err(), None);
+    assert_eq!(wired.finish(2).err(), None, "the link is jammed");
 }
 
-#[test]
-fn a_put_that_was_given_up_on_its_way_does_not_jam_the_link() {
+fn serves_after_a_put_was_given_up(pause: Micros) {
     let mut wired = Wired::new();
     wired.up.speed = speed(2000);
     wired.submit(1, Operation::put(vec![7; LARGE]));
     assert!(wired.finish(1).unwrap_err().outcome_unknown);
-    // Its proposal is adopted and stored, and each of those takes the link eight seconds.
-    wired.run(25 * SECOND);
+    wired.run(pause);
     assert_serves(&mut wired);
+}
+
+/// Its proposal is adopted and stored, and each of those takes the link eight seconds.
+#[test]
+fn a_put_that_was_given_up_on_its_way_does_not_jam_the_link() {
+    serves_after_a_put_was_given_up(25 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "the link is jammed")]
+fn known_issue_a_put_that_was_given_up_takes_the_link_again() {
+    serves_after_a_put_was_given_up(15 * SECOND);
 }
 
 #[test]

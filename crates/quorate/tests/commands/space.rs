@@ -39,21 +39,24 @@ fn put_all(client: &Client, keys: Range<usize>) -> Result<(), Error> {
 }
 
 /// Puts `step` keys at a time until one is refused before it is signed. Returns how many came before
-/// the first failure.
-fn fill(client: &Client, step: usize, why: Refusal) -> usize {
+/// the first failure, or nothing if a put has waited for its whole timeout in place of a refusal.
+fn try_fill(client: &Client, step: usize, why: Refusal) -> Option<usize> {
     let refused = Error::NotApplied(Reason::Protocol(Cause::NoRoom { group: 0, why }));
     let mut first_failure = None;
     for start in (0..5000).step_by(step) {
         let Err(error) = put_all(client, start..start + step) else { continue };
         let saved = *first_failure.get_or_insert(start);
-        // Open proposals can jam disks this small, and new puts then wait unsigned. That is a known issue.
-        let is_jammed = why == Refusal::DiskFull
-            && matches!(error, Error::NotApplied(Reason::Protocol(Cause::Deadline { .. })));
-        if error == refused || is_jammed {
-            return saved;
+        if error == refused {
+            return Some(saved);
+        } else if matches!(error, Error::NotApplied(Reason::Protocol(Cause::Deadline { .. }))) {
+            return None;
         }
     }
     panic!("no put was refused");
+}
+
+fn fill(client: &Client, step: usize, why: Refusal) -> usize {
+    try_fill(client, step, why).expect("the disks are jammed")
 }
 
 fn usage(dev: &Dev, namespace: &str) -> Value {
@@ -104,6 +107,15 @@ fn a_quota_refuses_growth_as_not_applied_until_keys_are_deleted() {
     eventually("an update may grow a key", || ask_gateway(&dev, "SETNX new v") == ":1");
     dev.run(&format!("namespace quota {namespace} none")).ok();
     put_all(&client, 0..20).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "it has passed the quota")]
+fn known_issue_a_put_that_begins_below_the_quota_may_pass_it() {
+    let dev = Dev::start("--gateways 0");
+    let (namespace, client) = tenant(&dev);
+    dev.run(&format!("namespace quota {namespace} 1MB")).ok();
+    assert_eq!(fill(&client, 1, Refusal::OverQuota), 9, "it has passed the quota");
 }
 
 #[test]
@@ -190,19 +202,30 @@ fn a_namespace_that_fills_one_shared_disk_deletes_its_way_out() {
     });
 }
 
+/// Has a tenant fill all disks, `step` puts at a time, and evicts it. Returns whether it had jammed them.
+fn fill_and_evict(step: usize) -> bool {
+    let dev = with_small_disks(4, 32);
+    dev.run("put mine v").ok();
+    let (namespace, client) = tenant(&dev);
+    let is_jammed = try_fill(&client, step, Refusal::DiskFull).is_none();
+    let own = open(&dev, "cluster/client/client.toml");
+    assert!(put_all(&own, 0..50).is_err());
+    dev.run(&format!("namespace evict {namespace} --destroy-data")).ok();
+    eventually("there is room again", || put_all(&own, 0..100).is_ok());
+    assert_eq!(dev.run("get mine").ok(), "v");
+    is_jammed
+}
+
 #[test]
 fn the_operator_evicts_a_namespace_that_has_filled_the_disks() {
-    with_own_mounts(|| {
-        let dev = with_small_disks(4, 32);
-        dev.run("put mine v").ok();
-        let (namespace, client) = tenant(&dev);
-        fill(&client, 10, Refusal::DiskFull);
-        let own = open(&dev, "cluster/client/client.toml");
-        assert!(put_all(&own, 0..50).is_err());
-        dev.run(&format!("namespace evict {namespace} --destroy-data")).ok();
-        eventually("there is room again", || put_all(&own, 0..100).is_ok());
-        assert_eq!(dev.run("get mine").ok(), "v");
-    });
+    with_own_mounts(|| assert!(!fill_and_evict(1), "the disks were jammed"));
+}
+
+/// Bursts of ten must not jam them, and sometimes do. It is a race, so larger bursts follow until it shows.
+#[test]
+fn known_issue_bursts_of_puts_jam_small_disks_as_those_fill() {
+    let mut steps = [10].into_iter().chain([50; 20]);
+    with_own_mounts(|| assert!(steps.any(fill_and_evict), "the known issue is gone"));
 }
 
 #[test]

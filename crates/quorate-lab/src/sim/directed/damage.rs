@@ -157,3 +157,44 @@ pub fn adopted_record_is_lost(world: &mut World) {
     world.damage_in_sight(first, 0);
     world.wait_for_giving_up();
 }
+
+/// A gets an orphan over a key that it is copying from a group that leaves. Its merge ends before that
+/// group answers. Calls on the key give right answers without A.
+#[test]
+#[should_panic(expected = "replicas converge")]
+fn known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining() {
+    let play = |world: &mut World| {
+        world.set_stage();
+        world.revise(&[], NEWCOMERS.len(), "change: grow");
+        for _ in 0..2 {
+            world.run_for(SECOND);
+            world.switch();
+        }
+        while world.operator.map().layout.group_of(&world.keys[0].id) == 0 {
+            world.add_key();
+            world.keys.swap_remove(0);
+        }
+        let all = [ALL, NEWCOMERS].concat();
+        world.perform(0, Put, 0, &all);
+        let leaving = world.operator.map().layout.members(1).to_vec();
+        world.revise(&leaving, 0, "change: drain");
+        world.run_for(SECOND);
+        world.part(A, NEWCOMERS);
+        let others = world.keys.split_off(1);
+        assert!(world.plant_orphan(A, 0), "the key was not copied");
+        world.keys.extend(others);
+        world.run_for(SECOND);
+        world.join(A, NEWCOMERS);
+        for _ in 0..2 {
+            world.run_for(5 * SECOND);
+            world.switch();
+        }
+        for (user, kind) in [(1, Get), (2, Update), (0, Get)] {
+            world.perform(user, kind, 0, &all);
+            world.expect(world.users[user].is_idle(), "a call on the key waits");
+        }
+        world.strike_stage();
+    };
+    let run = crate::sim::simulate(0, false, |env| crate::sim::plan::Plan::quiet(env, 1), play);
+    assert_eq!(run.finding, None);
+}

@@ -9,21 +9,37 @@ fn trial(flags: &str, attack: &str) -> Tally {
     Args::parse_from(line.split(' ')).trial(attack).unwrap()
 }
 
+/// The requests for each operation.
+fn asks(tally: &Tally) -> f64 {
+    tally.each(tally.requests)
+}
+
 /// The share of reads that took more than one round.
 fn reread(tally: &Tally) -> f64 {
     1.0 - tally.read_rounds[0] as f64 / tally.read_rounds.iter().sum::<u64>() as f64
 }
 
+/// Of the puts, 95% must take `rounds` round trips, and 99% at most `most`.
+fn check_round_trips(rounds: u64, most: u64) {
+    let tally = trial("--keys 5000 --rate 2000 --rtt 65", "flapping");
+    for (kind, rounds, most) in [("get", 1, 1), ("put", rounds, most)] {
+        let (p95, usual) = (tally.quantile(kind, false, 0.95), rounds * 65..rounds * 70);
+        assert!(usual.contains(&(p95 / MILLISECOND)), "a {kind}'s p95 is {p95}");
+        let p99 = tally.quantile(kind, false, 0.99);
+        assert!(p99 < most * 75 * MILLISECOND, "a {kind}'s p99 is {p99}");
+    }
+}
+
+/// Over one put in a hundred waits for a ceiling or a rival, with or without liars.
 #[test]
 fn from_afar_flapping_liars_cost_no_round_trip() {
-    let tally = trial("--keys 5000 --rate 2000 --rtt 65", "flapping");
-    // Over one put in a hundred waits for a ceiling or a rival, with or without liars.
-    for (kind, rounds, most) in [("get", 1, 1), ("put", 3, 4)] {
-        let p95 = tally.quantile(kind, false, 0.95);
-        assert!((rounds * 65 * MILLISECOND..rounds * 70 * MILLISECOND).contains(&p95), "{p95}");
-        let p99 = tally.quantile(kind, false, 0.99);
-        assert!(p99 < most * 75 * MILLISECOND, "{p99}");
-    }
+    check_round_trips(3, 4);
+}
+
+#[test]
+#[should_panic(expected = "a put's p95")]
+fn known_issue_a_put_takes_more_than_two_round_trips() {
+    check_round_trips(2, 2);
 }
 
 #[test]
@@ -36,11 +52,16 @@ fn from_afar_a_read_that_races_a_write_takes_one_round() {
 fn nearby_slow_liars_are_passed_over_and_cost_few_requests() {
     let (calm, attacked) = (trial(NEAR, "none"), trial(NEAR, "slow"));
     assert!(attacked.quantile("get", false, 0.99) < 5 * MILLISECOND);
-    let asks = |tally: &Tally| tally.each(tally.requests);
     assert!(asks(&calm) < 11.4, "{}", calm.row(2));
     let busy = trial("--keys 5000 --rate 20000", "none");
-    assert!(asks(&busy) < 8.0, "{}", busy.row(2));
+    assert!(asks(&busy) < 7.0, "{}", busy.row(2));
     assert!(asks(&attacked) < 1.05 * asks(&calm), "{}\n{}", attacked.row(2), calm.row(2));
+}
+
+#[test]
+#[should_panic(expected = "too many requests")]
+fn known_issue_an_operation_takes_more_requests_than_with_puts_of_two_rounds() {
+    assert!(asks(&trial(NEAR, "none")) < 10.0, "too many requests");
 }
 
 #[test]
