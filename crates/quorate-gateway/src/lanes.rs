@@ -4,6 +4,7 @@
 //! none has been answered, so they may take effect at one instant, and go as one operation.
 
 mod barriers;
+mod carries;
 mod mends;
 mod merges;
 mod waits;
@@ -18,6 +19,7 @@ use foldhash::{HashMap, HashSet};
 use quorate_client::Provenance;
 use tokio::time::Instant;
 
+use self::carries::Carried;
 use self::mends::Rider;
 use self::merges::Merges;
 use crate::action::{Action, Cell, Method, Value};
@@ -78,7 +80,7 @@ pub(crate) struct Lanes<S: Store> {
 
 /// A call, which has a step in each lane of its keys.
 struct Join {
-    /// Taken when it starts, unless it is patient and so may run again.
+    /// Taken when it starts, unless it is patient or carries steps, and so may run again.
     call: Option<Call>,
     may_write: bool,
     end: StepId,
@@ -86,6 +88,7 @@ struct Join {
     missing: usize,
     /// Present once a mend must read: the later reads that it serves too, in the order of their steps.
     riders: Option<Vec<Rider>>,
+    carried: Carried,
 }
 
 impl<S: Store> Lanes<S> {
@@ -164,7 +167,8 @@ impl<S: Store> Lanes<S> {
             }
         }
         self.barriers.extend(call.is_likely_to_stray().then_some(first));
-        self.joins.insert(first, Join { call: Some(call), may_write, end, missing, riders: None });
+        let (call, (riders, carried)) = (Some(call), Default::default());
+        self.joins.insert(first, Join { call, may_write, end, missing, riders, carried });
         missing
     }
 
@@ -308,7 +312,8 @@ impl<S: Store> Lanes<S> {
         None
     }
 
-    fn end_call(&mut self, first: StepId, mut outcome: Outcome) {
+    fn end_call(&mut self, first: StepId, outcome: Outcome) {
+        let Some(mut outcome) = self.unload(first, outcome) else { return };
         self.barriers.remove(&first);
         self.merges.note(&outcome);
         let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
@@ -422,14 +427,16 @@ impl<S: Store> Lanes<S> {
             Method::Overwrite => Operation::Overwrite(make_batch()),
             Method::Update => Operation::Update(make_batch()),
             Method::Call => {
-                let kept = &mut self.joins.get_mut(&id).expect("it has a call").call;
+                let Join { call: kept, carried, .. } =
+                    self.joins.get_mut(&id).expect("it has a call");
                 let (mut call, received) = merged.flatten().unwrap_or_else(|| {
                     (kept.take().expect("a call runs once at a time"), first.received)
                 });
                 if let Call::Transact(transaction) = &mut call {
-                    if is_patient {
+                    if is_patient || !carried.is_empty() {
                         kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
                     }
+                    self.load(id, transaction);
                     transaction.order = Some((judge(), received));
                     transaction.must_write = must_write;
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));

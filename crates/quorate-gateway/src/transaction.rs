@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
 use quorate_commands::Effect;
 
-use crate::action::{Cell, convert};
+use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
@@ -27,6 +27,8 @@ pub(crate) struct Transaction {
     keys: Vec<Key>,
     places: HashMap<Bytes, usize>,
     commands: Vec<Command>,
+    /// Earlier commands of its connection that run first, with their keys' places and what they end.
+    carried: Vec<(usize, Action, Option<Reach>)>,
     bytes: usize,
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
@@ -95,6 +97,18 @@ impl Transaction {
             self.add_script(eval.clone());
         }
         is_absorbed
+    }
+
+    /// Whether it runs once, whatever its keys hold, and is answered by its timeout.
+    pub(crate) fn can_carry(&self) -> bool {
+        let has_watch = self.keys.iter().any(|key| key.watched.is_some());
+        !has_watch && !self.must_resolve && self.scripts().next().is_none()
+    }
+
+    /// Runs an action ahead of its commands, on a key that it may write. If it is applied, its reply is
+    /// then an array of those actions' replies, and last its own.
+    pub(crate) fn carry(&mut self, key: &Bytes, action: Action, reach: Option<Reach>) {
+        self.carried.push((self.places[key], action, reach));
     }
 
     pub(crate) fn scripts(&self) -> impl Iterator<Item = &Eval> {
@@ -180,12 +194,12 @@ impl Transaction {
 
     /// A key whose group can give the time, if a command needs it.
     pub(crate) fn timed_key(&self) -> Option<&Bytes> {
-        self.commands.iter().find_map(|command| match command {
-            Command::Data(places, effect) if effect.needs_time() => {
-                Some(&self.keys[places[0]].name)
-            }
+        let own = self.commands.iter().find_map(|command| match command {
+            Command::Data(places, effect) if effect.needs_time() => Some(places[0]),
             _ => None,
-        })
+        });
+        let carried = self.carried.iter().find(|(_, action, _)| action.needs_time());
+        own.or(carried.map(|(place, ..)| *place)).map(|place| &self.keys[place].name)
     }
 
     pub(crate) fn set_time(&mut self, reading: Reading) {
@@ -211,7 +225,7 @@ impl Transaction {
         &self,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
-        fits: impl FnMut(usize) -> bool,
+        mut fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
         let written = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
         if !self.is_admitted(written.map(|(_, annotation)| annotation)) {
@@ -220,8 +234,22 @@ impl Transaction {
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
         let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
-        let outcome = self.evaluate(&mut cells, fits, |_, _| unreachable!("it has no script"));
-        if let Some(Ok(_)) = outcome {
+        let (mut replies, mut cutoffs) = (Vec::new(), Vec::new());
+        for (place, action, reach) in &self.carried {
+            replies.push(action.apply(&mut cells[*place]));
+            if std::mem::take(&mut cells[*place].is_written) || *action == Action::Settle {
+                cutoffs.extend(reach.map(|reach| (*place, reach)));
+            }
+        }
+        let carried: usize = replies.iter().map(Reply::size).sum();
+        let fits = |bytes| fits(carried + bytes);
+        let mut outcome = self.evaluate(&mut cells, fits, |_, _| unreachable!("it has no script"));
+        if let Some(Ok(reply)) = &mut outcome {
+            if !replies.is_empty() {
+                replies.push(std::mem::replace(reply, Reply::Null));
+                *reply = Reply::Array(replies);
+            }
+            cutoffs.into_iter().for_each(|(at, reach)| self.raise(&mut annotations[at], reach));
             for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
                 if key.may_replace && cell.is_written {
                     self.leave_cutoff(annotation);
@@ -277,9 +305,13 @@ impl Transaction {
 
     /// Ends the earlier writes that were given up, of a key that it may have replaced.
     pub(crate) fn leave_cutoff(&self, annotation: &mut Vec<u8>) {
+        self.raise(annotation, Reach::GivenUp);
+    }
+
+    fn raise(&self, annotation: &mut Vec<u8>, reach: Reach) {
         let (judge, received) = self.order.as_ref().expect("it has started");
         let mut cutoffs = Cutoffs::decode(annotation);
-        judge.raise(*received, Reach::GivenUp, &mut cutoffs);
+        judge.raise(*received, reach, &mut cutoffs);
         *annotation = cutoffs.encode();
     }
 

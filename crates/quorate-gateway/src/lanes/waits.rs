@@ -41,6 +41,9 @@ impl<S: Store> Lanes<S> {
         let Some(blocker) = (first..end).find_map(|id| self.blocker(&self.steps[id])) else {
             return false;
         };
+        if self.hand_to_call(first, now + self.deadlines.margin()) {
+            return true;
+        }
         if self.steps[first].blocker.replace(blocker) != Some(blocker) && self.sender.has_ended() {
             self.deadlines.hold_back(self.steps.ids().end);
             self.deadlines.replied(now);

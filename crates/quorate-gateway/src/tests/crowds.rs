@@ -30,6 +30,7 @@ async fn a_crowd_that_half_closes_is_served_and_the_last_write_stays() {
         (&["ERASE k|SET k #"], "+OK|+OK|"),
         (&["SET k 6|INCR k|SET k #"], "+OK|:7|+OK|"),
         (&["SET k #|EXPIRE k 100"], "+OK|:1|"),
+        (&["SET k 6|INCR k|MSET k # j 1"], "+OK|:7|+OK|"),
     ] {
         let gateway = Gateway::new();
         gateway.state().usual_fate = Some(Fate::After(50));
@@ -145,4 +146,89 @@ async fn a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused(
         assert!(replies.iter().all(|it| it.ends_with("|+OK|") && !it.contains('-')), "{replies:?}");
         assert_eq!(gateway.connect().ask("GET k").await, "$2|49|");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_callers_that_pipeline_a_remedy_and_a_transaction_take_no_turns() {
+    for commands in [
+        "ERASE k\nMSET k 1 j 1\n",
+        "SETTLE k\nMSET k 1 j 1\n",
+        "ERASE k\nERASE j\nMSET k 1 j 1\n",
+        "ERASE k\nSET k 1 EX 100\nGET k\nDEL k j\n",
+    ] {
+        let gateway = &Gateway::new();
+        gateway.state().usual_fate = Some(Fate::After(50));
+        let crowd = (0..48).map(async |turn| {
+            sleep(Duration::from_millis(turn)).await;
+            let mut peer = gateway.connect();
+            for _ in 0..5 {
+                peer.send(commands).await;
+                let replies = peer.first_lines(commands.lines().count()).await;
+                assert!(replies.iter().all(|it| !it.starts_with('-')), "{commands}{replies:?}");
+            }
+        });
+        join_all(crowd).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_remedy_sees_and_ends_what_it_would_have_alone() {
+    for (remedy, reply) in [("ERASE k", "+OK|:0|"), ("SETTLE k", "$1|0|:1|")] {
+        let gateway = Gateway::new();
+        gateway.connect().ask("SET k 0").await;
+        gateway.started();
+        gateway.script([Fate::Overtaken(500)]);
+        let mut open = gateway.connect();
+        open.send("MSET k 1 i 1\n").await;
+        sleep(MOMENT).await;
+        assert_eq!(gateway.connect().ask(&format!("{remedy}|DEL k j")).await, reply);
+        assert_eq!(gateway.started(), ["call"; 2]);
+        assert!(open.replies().await.starts_with("-NOTAPPLIED"), "{remedy}");
+        assert_eq!(gateway.connect().ask("EXISTS k i").await, ":0|");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_carried_write_fails_with_its_transaction_only_if_the_outcome_is_unknown() {
+    for (fates, replies, left) in [
+        ([Fate::NotApplied, Fate::After(1), Fate::NotApplied], ["+OK", "-NOT", "+OK"], "$1|3|"),
+        ([Fate::Unknown; 3], ["-UNK", "-UNK", "-NOT"], "$1|2|"),
+    ] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::After(100)].into_iter().chain(fates));
+        let (mut earlier, mut peer) = (gateway.connect(), gateway.connect());
+        earlier.send("MSET k 1 i 1\n").await;
+        sleep(MOMENT).await;
+        peer.send("ERASE k\nMSET k 2 j 2\nSET k 3\n").await;
+        let lines = peer.first_lines(3).await;
+        assert!(lines.iter().zip(replies).all(|(line, it)| line.starts_with(it)), "{lines:?}");
+        gateway.state().fates.clear();
+        assert_eq!(gateway.connect().ask("GET k").await, left);
+    }
+}
+
+/// A caller that is not named is answered only once its `EXEC` is resolved, so that carries nothing.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write of the crowd was refused")]
+async fn known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns() {
+    let gateway = &Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(50));
+    let crowd = (0..48).map(async |turn| {
+        sleep(Duration::from_millis(turn)).await;
+        let mut peer = gateway.connect();
+        peer.send("ERASE k\nMULTI\nSET k 1\nEXEC\n").await;
+        peer.first_lines(4).await.join("|")
+    });
+    let replies = join_all(crowd).await;
+    assert!(!replies.concat().contains("NOTAPPLIED"), "a write of the crowd was refused");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a half-closed caller was refused")]
+async fn known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Overtaken(500)]);
+    let mut slow = gateway.send_and_close("MSET k 1 j 1").await;
+    assert_eq!(gateway.sibling(0).connect().ask("MSET k 2 j 2").await, "+OK|");
+    assert!(slow.replies().await == "+OK|", "a half-closed caller was refused");
 }
