@@ -91,7 +91,7 @@ impl crate::Effect {
         match self {
             Self::Each(action, _) => matches!(action, Action::Write { .. }),
             Self::Joint(invocation) => match invocation.spec.name {
-                "mset" | "msetnx" => true,
+                "mset" | "msetnx" | "msetex" => true,
                 "rename" | "renamenx" | "copy" => position == 1,
                 name => position == 0 && (name == "bitop" || name.ends_with("store")),
             },

@@ -13,10 +13,11 @@ const HOUR: i64 = 3_600_000;
 const WRITES: [&str; 6] =
     ["SET k 1", "INCR k", "APPEND k 1", "GETSET k 1", "MSET j 1 k 1", "MULTI|SET j 1|INCR k|EXEC"];
 /// Each command, and what `MGET k j` shows after it.
-const REPLACEMENTS: [(&str, &str); 6] = [
+const REPLACEMENTS: [(&str, &str); 7] = [
     ("SET k 7", "*2|$1|7|$-1|"),
     ("GETSET k 7", "*2|$1|7|$-1|"),
     ("MSET k 7 i 7", "*2|$1|7|$-1|"),
+    ("MSETEX 1 k 7 EX 100", "*2|$1|7|$-1|"),
     ("MULTI|SET k 7|EXEC", "*2|$1|7|$-1|"),
     ("ERASE k", "*2|$-1|$-1|"),
     ("SETTLE k", "*2|$-1|$-1|"),
