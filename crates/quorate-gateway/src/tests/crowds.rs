@@ -173,7 +173,11 @@ async fn open_callers_that_pipeline_a_remedy_and_a_transaction_take_no_turns() {
 
 #[tokio::test(start_paused = true)]
 async fn a_carried_remedy_sees_and_ends_what_it_would_have_alone() {
-    for (remedy, reply) in [("ERASE k", "+OK|:0|"), ("SETTLE k", "$1|0|:1|")] {
+    for (remedy, reply) in [
+        ("ERASE k|DEL k j", "+OK|:0|"),
+        ("SETTLE k|DEL k j", "$1|0|:1|"),
+        ("CLIENT SETINFO LIB-NAME x|ERASE k|MULTI|DEL k|EXEC", "+OK|+OK|+OK|+QUEUED|*1|:0|"),
+    ] {
         let gateway = Gateway::new();
         gateway.connect().ask("SET k 0").await;
         gateway.started();
@@ -181,7 +185,7 @@ async fn a_carried_remedy_sees_and_ends_what_it_would_have_alone() {
         let mut open = gateway.connect();
         open.send("MSET k 1 i 1\n").await;
         sleep(MOMENT).await;
-        assert_eq!(gateway.connect().ask(&format!("{remedy}|DEL k j")).await, reply);
+        assert_eq!(gateway.connect().ask(remedy).await, reply);
         assert_eq!(gateway.started(), ["call"; 2]);
         assert!(open.replies().await.starts_with("-NOTAPPLIED"), "{remedy}");
         assert_eq!(gateway.connect().ask("EXISTS k i").await, ":0|");
