@@ -56,4 +56,6 @@ The order itself forces the turns. Each caller's `SET` must follow the last call
 ## The second fix
 
 [One rule](given-up-writes.md) replaced the offers. An overwrite now waits only until the earlier one is in the client's queue, where they are merged. A caller that has half-closed can't give up and send again, so it waits for as long as the line moves.
-The crowd above still takes its turns, and is slowed where it was refused: `a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused`. That file has the measurements.
+The crowd above was then slowed where it had been refused: `a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused`. But the rule's author measured that half of the commands of `ERASE k; MSET k j` were now refused on open connections.
+
+So a transaction [carries](given-up-writes.md#carrying) the commands that would wait ahead of it. `open_callers_that_pipeline_a_remedy_and_a_transaction_take_no_turns` failed before. That section has the measurements, and the two cases that are left.

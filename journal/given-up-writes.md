@@ -16,9 +16,9 @@ A transaction checks each key that it may write, so scripts and collections need
 
 | Choice | Why |
 |---|---|
-| Only replacements leave a cutoff | If every write did, two slowed loads of `INCR`s would refuse each other. The commands on one collection left one at first, so that `SREM` would end an earlier `SADD`. An independent tester, a model, then lost up to half of two stalled pipelines' `RPUSH`es, unseen. A refusal costs nothing only where the later command would have erased the effect anyway. `a_write_of_a_part_of_a_key_ends_no_other` failed before. Of the commands on several keys and those of scripts, only the ones that overwrite a key leave one there |
+| Only replacements leave a cutoff | If every write did, two slowed loads of `INCR`s would refuse each other. The commands on one collection left one at first, so that `SREM` would end an earlier `SADD`. An independent tester, a model, then lost up to half of two stalled pipelines' `RPUSH`es, unseen. A refusal costs nothing only where the later command would have erased the effect anyway. `a_write_of_a_part_of_a_key_ends_no_other` failed before. Of the commands on several keys and those of scripts, only the ones that overwrite a key leave one there. That list first lacked `MSETEX`, and a review found that a closed connection's `SET` could land after it |
 | A cutoff has two times, for writes that were given up and for all | That is the manual's old table. A `SET` raises the second to a timeout ago, and a `SET` in a long pipeline does not raise it, so loads that share keys don't fail |
-| An overtaken `SET` is refused, and never answered OK as if it had come first | That would be a lost write whenever the other clock is ahead. A refusal is true whatever the clocks show |
+| An overtaken `SET` is refused, and never answered OK as if it had come first | That would be a lost write whenever the other clock is ahead. A refusal is true whatever the clocks show. See [below](#answering-an-overtaken-write-with-ok) |
 | A cutoff names its connection | After a pause a write counts as received when the pause began, and would be ended by its own connection's earlier `SET` |
 | The gateway asks the kernel for closes before it gives out a time | This part of the old design stays. A `SET` can be read before the last write of a connection that closed first |
 
@@ -92,6 +92,48 @@ Next, 48 callers loop on one key for 4 s, with the replicas 15 ms away. Each cel
 The first version waited only for connections that had closed. But a close comes a moment after its write, so a `SET` passed one that was waiting, which was then refused. Now nothing passes a write that waits in the line. The scripted tests had missed this, since their closes come at once.
 
 Two rows are worse than before, and both are the price of a stronger promise. Gateways don't wait for each other's writes, so a half-closed transaction that loses its key for a quarter of a timeout is refused. And each `ERASE` must follow the last caller's `MSET`, which follows that caller's `ERASE`.
-Release 0.3.0 spared them their turns by not ending such a write at all.
+Release 0.3.0 spared them their turns by not ending such a write at all. [Carrying](#carrying) has since ended most of those turns.
 
 A last run gave up random writes on two gateways, behind nothing, transactions or 4,200 `GET`s, and sent a random `SET`, `MSET`, `ERASE` or `SETTLE`. With 0.3.0 the old write won 76 of 670 times. Now it won none of 723.
+
+## Carrying
+
+The crowds of `ERASE`, `MSET` and of `SET`, `MSET` took turns because each pipeline was two operations, and the order runs through both. Now a command that would wait in the line hands itself to the transaction behind it, which applies it first and leaves its cutoff.
+A transaction waits for no running one, so the client merges the whole crowd. Both commands have been sent and neither has been answered, so one instant serves both, and the rule is unchanged. If the transaction is not applied, each starts again alone: a full namespace must not fail an `ERASE`.
+
+| Rejected | Why |
+|---|---|
+| Count a write behind its own `ERASE` as received only once that has ended | It is 0.3.0's exception. A caller that gave up such a pipeline could have its next `ERASE` undone |
+| Slow the open callers, as the half-closed ones are | Their 48 turns take several timeouts, and they would give up |
+| Always carry | A command that has nothing to wait for would then share the transaction's locks and its unknown outcome |
+
+The load is that of the table above, with one run of a test build for each cell.
+
+| Pipeline | Gateways | Before | After |
+|---|---|---|---|
+| `ERASE`, `MSET` | 1 | 211 and 179 | 1,738 and 0 |
+| `SETTLE`, `MSET` | 1 | 112 and 206 | 1,450 and 0 |
+| `SET`, `MSET`, half-closed | 1 | 132 and 0, in 14.6 s | 1,170 and 0, in 4.2 s |
+| `MSET`, `ERASE` | 1 | 960 and 0 | 960 and 0 |
+| `MSET`, half-closed | 2 | 603 and 47 | 699 and 23 |
+
+Carrying has no part in the last row, whose difference is noise.
+
+Some crowds still take turns, and are refused in part: `known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns`. A carried write must fail a `WATCH` of its key, and a script has several runs. An `EXEC` of a caller that is not named, or a pipeline that may wait out a stall, could keep a carried reply past its timeout.
+The two commands must also have been read together, with under 16 keys and no other transaction or `MGET` between them.
+
+The last row stays too: `known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed`. The gateway sees the same bytes as from a caller that gave up, and whose next write went elsewhere. A longer wait than a quarter of the timeout would spare these
+refusals, and lose the later writes of such callers for that much longer. A refusal is true and safe to repeat, so it was kept.
+
+## Answering an overtaken write with OK
+
+A blind write that finds a later replacement could count as having come just before it, as under the Thomas write rule. That needs one instant at which the write had been sent, and after which nothing has seen its keys without it. This was weighed on paper, and not built.
+
+| Case | A history that is not linearizable |
+|---|---|
+| Two gateways | B's clock is ahead. `SET k 1` through B is answered, and then `SET k 2` is sent to A and is slow. It finds a later cutoff and is answered OK, and `GET k` shows 1 |
+| `MSET k 1 j 1`, where only `k` was replaced | `SET k 2` is answered, and `MGET` shows 2 and the old `j`. The `MSET` then writes only `j`. It follows that `MGET`, so `k` should be 1 |
+| The same, where both were replaced | `SET k 2`, that `MGET`, and `SET j 2`. The `MSET` must precede the first `SET`, and follow the `MGET`. A cutoff does not say whether one command replaced both |
+| A pipeline | In `GET k`, `SET k 1`, the `GET` shows the replacement. The `SET` follows that `GET`, so it can't precede the replacement |
+
+What remains is a one-key write through the same gateway, with nothing of its connection's before it. The line already spares that its refusal, with none in the crowds above.
