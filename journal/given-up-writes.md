@@ -105,6 +105,7 @@ A transaction waits for no running one, so the client merges the whole crowd. Bo
 |---|---|
 | Count a write behind its own `ERASE` as received only once that has ended | It is 0.3.0's exception. A caller that gave up such a pipeline could have its next `ERASE` undone |
 | Slow the open callers, as the half-closed ones are | Their 48 turns take several timeouts, and they would give up |
+| Let the transaction read the time for a carried `SET` with `EX` | It was built first. Such transactions seem to reach the client out of order, and 25 of 299 half-closed pipelines were refused. The command now brings its own reading |
 | Always carry | A command that has nothing to wait for would then share the transaction's locks and its unknown outcome |
 
 The load is that of the table above, with one run of a test build for each cell.

@@ -194,12 +194,12 @@ impl Transaction {
 
     /// A key whose group can give the time, if a command needs it.
     pub(crate) fn timed_key(&self) -> Option<&Bytes> {
-        let own = self.commands.iter().find_map(|command| match command {
-            Command::Data(places, effect) if effect.needs_time() => Some(places[0]),
+        self.commands.iter().find_map(|command| match command {
+            Command::Data(places, effect) if effect.needs_time() => {
+                Some(&self.keys[places[0]].name)
+            }
             _ => None,
-        });
-        let carried = self.carried.iter().find(|(_, action, _)| action.needs_time());
-        own.or(carried.map(|(place, ..)| *place)).map(|place| &self.keys[place].name)
+        })
     }
 
     pub(crate) fn set_time(&mut self, reading: Reading) {

@@ -44,6 +44,8 @@ impl<S: Store> Lanes<S> {
         let fits = |&id: &StepId| {
             (&self.steps[id].key, self.steps[id].received)
                 == (&self.steps[own].key, self.steps[own].received)
+                // Transactions that read the time reach the client out of order, and refuse each other.
+                && (self.steps[id].reading.is_some() || !self.steps[id].action.needs_time())
                 && self.limit(call) <= self.limit(id)
                 && self.obstacle(id, hurried).is_none()
         };
@@ -66,6 +68,7 @@ impl<S: Store> Lanes<S> {
     pub(super) fn load(&self, call: StepId, transaction: &mut Transaction) {
         for step in self.joins[&call].carried.steps.iter().map(|id| &self.steps[*id]) {
             transaction.carry(&step.key, step.action.clone(), self.reach(step));
+            step.reading.iter().for_each(|reading| transaction.set_time(**reading));
         }
     }
 
