@@ -32,6 +32,7 @@ pub mod rules;
 pub mod status;
 pub mod storage;
 pub mod time;
+pub mod transactions;
 pub mod verifier;
 pub mod wire;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::known::{Known, holders};
 use super::{Context, To};
 use crate::formats::ballot::Ballot;
-use crate::formats::bounds::Bounds;
+use crate::formats::bounds::{Bounds, Horizon};
 use crate::formats::messages::{Ask, Round, Tell};
 use crate::formats::write::HashedWrite;
 use crate::record::{Fingerprint, Key};
@@ -22,6 +22,8 @@ pub struct Read {
     /// The watermark that f+1 of its holders had reached. A key that read as absent and has no write
     /// later is unchanged if no horizon has passed this.
     pub watermark: Ballot,
+    /// Present if the key is absent. Any write that it had was dropped under this horizon.
+    pub missing_under: Option<Horizon>,
 }
 
 /// What a get asks of its driver.
@@ -97,7 +99,9 @@ impl Get {
         let top = found.rank.fingerprint;
         let write = self.known.value(top).cloned();
         if write.is_some() || found.rank.is_absent() {
-            out.push(GetStep::Done(Read { write, watermark: self.tally.watermark_of(top) }));
+            let (watermark, missing_under) =
+                (self.tally.watermark_of(top), self.tally.missing_under(found.rank));
+            out.push(GetStep::Done(Read { write, watermark, missing_under }));
         } else if self.fetching.replace(top) != Some(top) {
             let read = Ask::Read { round: self.latest, wants_value: true };
             let holders = holders(&self.tally, top);

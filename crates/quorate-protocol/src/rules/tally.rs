@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use super::quorum::Faults;
 use crate::formats::ballot::{Ballot, Rank};
-use crate::formats::bounds::{Bounds, State};
+use crate::formats::bounds::{Bounds, Horizon, State};
 use crate::record::Fingerprint;
 
 /// What one member says of one key.
@@ -145,11 +145,27 @@ impl Tally {
     /// The caller must know that the candidate's ballot is its true one or lower. So
     /// [`Ballot::ZERO`] will do until a header is known.
     pub fn agreeing(&self, candidate: Rank) -> impl Iterator<Item = usize> {
+        self.members(self.agrees_with(candidate))
+    }
+
+    fn agrees_with(&self, candidate: Rank) -> impl Fn(&Answer) -> bool + use<> {
         let reach = self.reach(candidate);
-        self.members(move |answer| {
+        move |answer| {
             let is_below = answer.top.ballot < reach || answer.top < candidate;
             answer.holds(candidate.fingerprint) || is_below && answer.bound() <= reach
-        })
+        }
+    }
+
+    /// If the candidate is "absent" and current, the lowest horizon that 2f+1 agreeing answers don't
+    /// exceed. One of them is from an honest voter for any chosen write, so that was dropped under it.
+    pub fn missing_under(&self, candidate: Rank) -> Option<Horizon> {
+        let agrees = candidate.is_absent().then(|| self.agrees_with(candidate))?;
+        let shown = || self.answers.iter().filter(|answer| agrees(answer));
+        let ballots = shown().map(|it| (it.member, Reverse(it.bounds.horizon.ballot)));
+        let clocks = shown().map(|it| (it.member, Reverse(it.bounds.horizon.clock)));
+        let Reverse(ballot) = self.faults.reached_by_quorum(ballots)?;
+        let Reverse(clock) = self.faults.reached_by_quorum(clocks)?;
+        Some(Horizon { ballot, clock })
     }
 
     /// Whether 2f+1 members [agree](Tally::agreeing) with a candidate, so that nothing newer was chosen

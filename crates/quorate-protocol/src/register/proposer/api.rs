@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::super::To;
 use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Horizon;
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::Ask;
 use crate::formats::write::{DiscardTime, Flags, HashedWrite};
@@ -41,6 +42,8 @@ pub struct Parent {
     pub is_settled: bool,
     /// The watermark that f+1 of its holders had reached.
     pub watermark: Ballot,
+    /// Present if the key is known to be absent. Any write that it had was dropped under this horizon.
+    pub missing_under: Option<Horizon>,
 }
 
 /// The contents of a new write.

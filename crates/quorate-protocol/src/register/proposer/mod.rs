@@ -311,6 +311,9 @@ impl Proposer {
             is_decided: is_found_decided || self.ballot().step > 0,
             is_settled: is_found_decided && !self.recovery.is_in_doubt(),
             watermark: base.candidate.map(watermark).unwrap_or_default(),
+            missing_under: base
+                .candidate
+                .and_then(|it| self.promises.tally().missing_under(it.rank)),
         }));
         self.phase = Phase::Offered(base);
     }

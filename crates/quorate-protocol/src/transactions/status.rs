@@ -1,0 +1,242 @@
+//! Status records, which list a namespace's unfinished attempts. It has 256, in a hidden space.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::plaintext::Plaintext;
+use crate::crypto::encode;
+use crate::envelope::{Content, Space};
+use crate::formats::ballot::Ballot;
+use crate::record::{Id, MAX_VALUE, Namespace};
+use crate::time::{Micros, SECOND};
+
+/// How far ahead an entry's limit is.
+pub const LIMIT_AHEAD: Micros = 10 * SECOND;
+
+/// Orders the attempts of one status record.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Serial {
+    /// The ballot of the write that added the attempt's entry.
+    pub ballot: Ballot,
+    /// Its place among the entries that this write added.
+    pub place: u16,
+}
+
+/// Names one attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct AttemptId {
+    /// Its namespace. One that is restored from a backup is another, and knows nothing of it.
+    pub namespace: Namespace,
+    /// Its status record.
+    pub record: u8,
+    /// Its entry there.
+    pub serial: Serial,
+}
+
+impl fmt::Display for AttemptId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(encode(self)))
+    }
+}
+
+/// A text that no [`AttemptId`] is displayed as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a transaction's id is 80 hexadecimal digits")]
+pub struct BadAttemptId;
+
+impl FromStr for AttemptId {
+    type Err = BadAttemptId;
+
+    fn from_str(text: &str) -> Result<Self, BadAttemptId> {
+        borsh::from_slice(&hex::decode(text).map_err(|_| BadAttemptId)?).map_err(|_| BadAttemptId)
+    }
+}
+
+/// What an entry says. Only an open one ever changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum State {
+    /// Its owner may commit it, and any writer may abort it.
+    Open,
+    /// Its intents stand for their new versions.
+    Committed,
+    /// Its intents stand for their old versions.
+    Aborted,
+}
+
+/// An unfinished attempt.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// Which attempt.
+    pub serial: Serial,
+    /// Its decision.
+    pub state: State,
+    /// The highest ballot that one of its intents may have.
+    pub limit: Ballot,
+    /// The keys that it may lock.
+    pub keys: Vec<Id>,
+}
+
+/// A status record has no room for another entry, so the attempt must choose another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Full;
+
+/// The value of a status record. One that was never written has the default.
+///
+/// A change counts only once its write is saved, and so does a change that is refused.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Status {
+    /// The highest serial whose entry was removed without a commit.
+    last_abort: Serial,
+    /// In the order of their serials.
+    entries: Vec<Entry>,
+}
+
+impl Status {
+    /// The name of a record in [`Space::Status`]. Those of 0.3.0 have one byte.
+    pub fn name(record: u8) -> [u8; 2] {
+        [0, record]
+    }
+
+    /// What a write counts as if it can't be decrypted or read. Any attempt before it may have aborted.
+    pub fn corrupted(origin: Ballot) -> Self {
+        Self { last_abort: Serial { ballot: origin, place: u16::MAX }, entries: Vec::new() }
+    }
+
+    /// Reads a record that was encrypted at `origin`.
+    ///
+    /// A sweep writes above an entry's limit. So a limit in a later era than the record's, which only a
+    /// thief writes, would let the thief use up an era in which it can no longer sign.
+    pub fn decode(record: u8, plaintext: &Bytes, origin: Ballot) -> Self {
+        let is_honest = |entry: &Entry| {
+            entry.serial.ballot <= origin && entry.limit.era == entry.serial.ballot.era
+        };
+        Plaintext::hidden_value((Space::Status, &Self::name(record)), plaintext)
+            .and_then(|value| borsh::from_slice::<Self>(&value).ok())
+            .filter(|status| status.entries.iter().all(is_honest))
+            .filter(|status| status.entries.is_sorted_by(|a, b| a.serial < b.serial))
+            .unwrap_or_else(|| Self::corrupted(origin))
+    }
+
+    /// The plaintext of its write at `ballot`.
+    pub fn encode(&self, record: u8, ballot: Ballot) -> Vec<u8> {
+        let content = Content::string(encode(self).into());
+        Plaintext::hidden(Space::Status, &Self::name(record), ballot, content).encode()
+    }
+
+    /// Its entries.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    fn position(&self, serial: Serial) -> Option<usize> {
+        self.entries.binary_search_by_key(&serial, |entry| entry.serial).ok()
+    }
+
+    /// An attempt's entry.
+    pub fn entry(&self, serial: Serial) -> Option<&Entry> {
+        Some(&self.entries[self.position(serial)?])
+    }
+
+    /// An attempt's state. `None` means that it is *gone*: it has committed, or has been rolled back on
+    /// every key.
+    pub fn state(&self, serial: Serial) -> Option<State> {
+        let unlisted = (serial > self.last_abort).then_some(State::Committed);
+        self.entry(serial).map(|entry| entry.state).or(unlisted)
+    }
+
+    /// Adds an open entry to the write at `ballot`, which is above this record's. `latest` is the highest
+    /// counter that the owner has reason to use.
+    pub fn open(&mut self, ballot: Ballot, latest: Micros, keys: Vec<Id>) -> Result<&Entry, Full> {
+        let place = match self.entries.last().map(|entry| entry.serial) {
+            Some(last) if last.ballot == ballot => last.place.checked_add(1).ok_or(Full)?,
+            last => {
+                assert!(last.is_none_or(|last| last.ballot < ballot), "a write follows its parent");
+                0
+            }
+        };
+        let limit = Ballot::at(ballot.era, ballot.counter.max(latest).saturating_add(LIMIT_AHEAD));
+        let entry = Entry { serial: Serial { ballot, place }, state: State::Open, limit, keys };
+        if !borsh::object_length(&(&*self, &entry)).is_ok_and(|length| length <= MAX_VALUE) {
+            return Err(Full);
+        }
+        self.entries.push(entry);
+        Ok(&self.entries[self.entries.len() - 1])
+    }
+
+    fn decide(&mut self, serial: Serial, decision: State) -> bool {
+        let entry = self.position(serial).map(|index| &mut self.entries[index]);
+        entry.filter(|it| it.state == State::Open).map(|it| it.state = decision).is_some()
+    }
+
+    /// Commits an open entry, and returns whether there was one. Only its owner may.
+    pub fn commit(&mut self, serial: Serial) -> bool {
+        self.decide(serial, State::Committed)
+    }
+
+    /// Aborts an open entry, and returns whether there was one.
+    pub fn abort(&mut self, serial: Serial) -> bool {
+        self.decide(serial, State::Aborted)
+    }
+
+    /// Removes an entry, once its [cleanup](super::cleanup) says so. An open one counts as aborted.
+    pub fn remove(&mut self, serial: Serial) {
+        let removed = self.position(serial).map(|index| self.entries.remove(index));
+        if removed.is_some_and(|entry| entry.state != State::Committed) {
+            self.last_abort = self.last_abort.max(serial);
+        }
+    }
+}
+
+/// A status record as a get returned it or a write saved it. A parent that may be undecided is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StatusCopy {
+    /// The origin of its write, or zero if it has none.
+    pub origin: Ballot,
+    /// Its value.
+    pub status: Rc<Status>,
+}
+
+impl StatusCopy {
+    /// Whether it is no older than the write that added an attempt's entry.
+    pub fn covers(&self, serial: Serial) -> bool {
+        serial.ballot <= self.origin
+    }
+}
+
+/// A client's newest copy of each status record. A clone is cheap, and learns nothing later.
+#[derive(Clone, Debug, Default)]
+pub struct Copies(Rc<BTreeMap<u8, StatusCopy>>);
+
+impl Copies {
+    /// Keeps a copy, unless it has a newer one.
+    pub fn learn(&mut self, record: u8, copy: &StatusCopy) {
+        if self.0.get(&record).is_none_or(|known| known.origin < copy.origin) {
+            Rc::make_mut(&mut self.0).insert(record, copy.clone());
+        }
+    }
+
+    /// The decision for an intent that was read after these copies, if they show it. An attempt that was
+    /// gone by then has committed, since a rollback would have left no intent to read.
+    pub fn decision(&self, id: AttemptId) -> Option<State> {
+        let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
+        let state = copy.status.state(id.serial).unwrap_or(State::Committed);
+        (state != State::Open).then_some(state)
+    }
+}

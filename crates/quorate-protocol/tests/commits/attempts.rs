@@ -1,0 +1,187 @@
+//! The owner's steps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::record::Id;
+use quorate_protocol::transactions::attempt::AttemptStep::{
+    Answer, Commit, Gather, Lock, ReadReceipt, Run, Validate,
+};
+use quorate_protocol::transactions::attempt::{Attempt, AttemptStep, Ending, Prepared};
+use quorate_protocol::transactions::cleanup::CleanupStep::{
+    Abort, Done, Remove, SaveReceipt, Unlock,
+};
+use quorate_protocol::transactions::resolve::Resolution;
+use quorate_protocol::transactions::seen::Seen;
+use quorate_protocol::transactions::status::State::{Aborted, Committed, Open};
+use quorate_protocol::transactions::status::{AttemptId, Copies, Serial, Status};
+use quorate_protocol::transactions::version::{Body, Intent, MAX_UNLOCKED, Stamp, Version};
+
+use crate::samples::*;
+
+const ABORTED: AttemptStep = Answer(Ending::Resolved(Resolution::Aborted));
+const COMMITTED: AttemptStep = Answer(Ending::Resolved(Resolution::Committed));
+
+fn z(stamp: u64) -> Seen {
+    seen(Z, value(stamp, "z", None))
+}
+
+/// X expires at 30, and Y has expired.
+fn gather(attempt: &mut Attempt, ballot: u64) {
+    for (key, deadline, is_live) in [(X, 30, true), (Y, 5, false)] {
+        let version = value(10, "old", Some(deadline));
+        attempt.prepared(key, Prepared { ballot: at(ballot), version, is_live });
+    }
+    attempt.read(z(1));
+}
+
+/// The attempt renews X.
+fn locking(ballot: u64, own_deadline: Option<u64>) -> Attempt {
+    let mut attempt = Attempt::new(&[X, Y], &[Z], &[]);
+    attempt.opened(ID, &listed(Open));
+    gather(&mut attempt, ballot);
+    attempt.run(BTreeMap::from([(X, change("new", None))]), own_deadline);
+    attempt
+}
+
+fn validated(own_deadline: Option<u64>, later: Option<Seen>, now: u64) -> Attempt {
+    let mut attempt = locking(110, own_deadline);
+    [X, Y].into_iter().for_each(|key| attempt.saved_intent(key));
+    attempt.validated(&[later], time(now));
+    attempt
+}
+
+fn committing() -> Attempt {
+    validated(None, Some(z(1)), 20)
+}
+
+#[test]
+fn an_attempt_opens_then_locks_every_key_then_validates_and_commits() {
+    let mut attempt = Attempt::new(&[X, Y], &[Z, X], &[]);
+    assert!(attempt.locked().eq([X, Y]) && attempt.unlocked().eq([Z]));
+    gather(&mut attempt, 110);
+    assert_eq!((attempt.step(), attempt.intent(X)), (Gather, None));
+    attempt.opened(ID, &listed(Open));
+    assert_eq!((attempt.step(), attempt.found(Y)), (Run, Some(deleted(10))));
+    attempt.run(BTreeMap::from([(X, change("new", None))]), None);
+
+    let [x, y] = [X, Y].map(|key| attempt.intent(key).unwrap().1);
+    assert_eq!((x.old, x.new), (value(10, "old", Some(30)), value(110, "new", None)));
+    assert_eq!((y.new, y.premises.deadline), (deleted(10), Some(30)));
+    assert_eq!(x.premises, y.premises);
+    attempt.saved_intent(X);
+    attempt.validated(&[Some(z(1))], time(20));
+    assert_eq!(attempt.step(), Lock(&BTreeSet::from([Y])));
+    attempt.saved_intent(Y);
+    assert_eq!(attempt.step(), Validate(&[z(1).premise()]));
+    attempt.validated(&[Some(z(1))], time(20));
+    assert!(attempt.step() == Commit && attempt.cleanup().is_none());
+    attempt.saved_commit(listed(Committed), &RESOLVER);
+    assert_eq!(attempt.step(), COMMITTED);
+
+    let mut cleanup = attempt.cleanup().unwrap();
+    assert!(matches!(cleanup.step(), Unlock(keys, _) if keys.len() == 2));
+    [X, Y].into_iter().for_each(|key| cleanup.saved_key(key, at(111)));
+    assert_eq!(cleanup.step(), Remove);
+}
+
+/// Kvrocks's issue 1298: keys that are renewed together at their deadline are all renewed or all expire.
+#[test]
+fn validation_fails_past_any_deadline_or_change() {
+    for (own_deadline, later, now, expected) in [
+        (None, Some(z(1)), 29, Commit),
+        (None, Some(z(1)), 30, ABORTED),
+        (Some(25), Some(z(1)), 25, ABORTED),
+        (None, Some(z(2)), 20, ABORTED),
+        (None, Some(Seen { is_live: false, ..z(1) }), 20, ABORTED),
+        (None, None, 20, ABORTED),
+    ] {
+        assert_eq!(validated(own_deadline, later, now).step(), expected);
+    }
+}
+
+#[test]
+fn a_changed_watched_key_ends_the_attempt_with_nothing_to_roll_back() {
+    let x = |stamp| seen(X, value(stamp, "old", Some(30)));
+    let failed = Answer(Ending::WatchFailed);
+    for (watch, expected) in [(x(10), Run), (x(9), failed), (z(1), Run), (z(0), failed)] {
+        let mut attempt = Attempt::new(&[X, Y], &[Z], &[watch.premise()]);
+        attempt.opened(ID, &listed(Open));
+        gather(&mut attempt, 110);
+        assert_eq!(attempt.step(), expected);
+        attempt.give_up();
+        assert_eq!(attempt.cleanup().unwrap().step(), Remove);
+    }
+}
+
+#[test]
+fn too_many_keys_that_are_only_read_are_locked() {
+    let read = Vec::from_iter((0..=MAX_UNLOCKED).map(|index| Id([index as u8 + 9; 16])));
+    assert_eq!(Attempt::new(&[X], &read[1..], &[]).unlocked().count(), MAX_UNLOCKED);
+    assert_eq!(Attempt::new(&[X], &read, &[]).locked().count(), MAX_UNLOCKED + 2);
+}
+
+#[test]
+fn no_intent_is_sent_above_the_limit() {
+    assert!(locking(LIMIT, None).intent(X).is_some());
+    let late = locking(LIMIT + 1, None);
+    assert_eq!((late.step(), late.intent(X)), (ABORTED, None));
+}
+
+#[test]
+fn a_preempted_intent_is_sent_again_only_over_the_same_version() {
+    let old = value(10, "old", Some(30));
+    let under = |id, old: &Version, new: &Version| {
+        Body::Intent(Box::new(Intent { id, old: old.clone(), new: new.clone(), ..intent() }))
+    };
+    let rival = AttemptId { serial: Serial { ballot: at(90), place: 0 }, ..ID };
+    let (none, decided) = (Copies::default(), copies(&listed(Open)));
+    for (ballot, parent, copies, is_sent) in [
+        (120, Body::Plain(old.clone()), &none, true),
+        (LIMIT + 1, Body::Plain(old.clone()), &none, false),
+        (120, Body::Plain(value(115, "old", Some(30))), &none, false),
+        (120, under(ID, &old, &deleted(110)), &none, true),
+        (120, under(rival, &deleted(1), &old), &decided, true),
+        (120, under(rival, &old, &deleted(115)), &decided, false),
+        (120, under(rival, &old, &old), &none, false),
+    ] {
+        let mut attempt = locking(110, None);
+        attempt.prepared_again(X, at(ballot), &parent, copies);
+        assert_eq!(attempt.intent(X).map(|it| it.0), is_sent.then_some(at(ballot)), "{parent:?}");
+        assert_eq!(attempt.step() == ABORTED, !is_sent);
+    }
+}
+
+#[test]
+fn an_owner_aborts_before_it_rolls_back_and_leaves_a_receipt_once_it_has_sent_a_commit() {
+    let unknown = Answer(Ending::Resolved(Resolution::Unknown));
+    for (mut attempt, answer, last) in
+        [(locking(110, None), ABORTED, Remove), (committing(), unknown, SaveReceipt)]
+    {
+        attempt.give_up();
+        assert_eq!((attempt.step(), attempt.id().is_some()), (answer, last == SaveReceipt));
+        let mut cleanup = attempt.cleanup().unwrap();
+        assert_eq!(cleanup.step(), Abort);
+        cleanup.saved_status(&listed(Aborted));
+        assert_eq!(cleanup.step(), Unlock(&BTreeSet::from([X, Y]), at(110)));
+        [X, Y].into_iter().for_each(|key| cleanup.saved_key(key, at(111)));
+        assert_eq!(cleanup.step(), last);
+    }
+}
+
+/// CockroachDB's issue 103817: the commit's reply is lost, and a rival finishes the attempt.
+#[test]
+fn an_owner_whose_entry_is_gone_resolves_its_id() {
+    for (stamp, expected) in
+        [(Stamp::Missing(horizon(0, 0)), COMMITTED), (Stamp::Written(at(300)), ABORTED)]
+    {
+        let (mut attempt, mut status) = (committing(), Status::clone(&gone(Committed).status));
+        assert!(!status.commit(SERIAL));
+        attempt.saved_commit(saved(500, status), &RESOLVER);
+        assert_eq!(attempt.step(), ReadReceipt);
+        attempt.read_receipt(stamp, &RESOLVER);
+        assert_eq!((attempt.step(), attempt.cleanup().unwrap().step()), (expected, Done));
+    }
+    let mut attempt = committing();
+    attempt.saved_commit(listed(Aborted), &RESOLVER);
+    assert_eq!(attempt.step(), ABORTED);
+}

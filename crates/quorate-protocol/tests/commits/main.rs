@@ -1,0 +1,12 @@
+//! The formats and rules of transactions, by themselves.
+//!
+//! The attempt locks the keys X and Y, and only reads Z.
+
+mod attempts;
+mod endings;
+mod plaintexts;
+mod reads;
+mod samples;
+mod statuses;
+mod upgrade;
+mod writes;
