@@ -28,6 +28,7 @@ pub struct Read {
 
 /// What a get asks of its driver.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost every get an allocation")]
 pub enum GetStep {
     /// Send this.
     Send(To, Ask),

@@ -3,9 +3,11 @@
 //! The attempt locks the keys X and Y, and only reads Z.
 
 mod attempts;
+mod bank;
 mod endings;
 mod plaintexts;
 mod reads;
+mod registers;
 mod samples;
 mod statuses;
 mod upgrade;

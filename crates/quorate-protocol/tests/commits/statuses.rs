@@ -74,7 +74,10 @@ fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
     };
     let with = |entries: &[Entry]| stored(&encode(&(Serial::default(), entries)));
     let honest = listed(Open).status.entries()[0].clone();
-    assert_eq!(Status::decode(RECORD, &with(&[honest.clone()]), at(100)), *listed(Open).status);
+    assert_eq!(
+        Status::decode(RECORD, &with(listed(Open).status.entries()), at(100)),
+        *listed(Open).status
+    );
 
     let (late, last) = (Ballot::first_of(Era(2)), Ballot::at(Era(2), u64::MAX));
     for plaintext in [

@@ -357,6 +357,7 @@ impl Client {
                 match step {
                     GetStep::Send(to, ask) => self.send(to, Request::Ask(id, ask)),
                     GetStep::Done(read) => {
+                        assert_eq!(read.missing_under.is_some(), read.write.is_none());
                         return Some(Ending::Done(Some(value(read.write.as_ref()))));
                     }
                 }
@@ -411,7 +412,10 @@ impl Client {
                 self.send(To::All, prepare(proposer.ballot()));
             }
             WriteStep::Remind(to) => self.send(to, prepare(proposer.ballot())),
-            WriteStep::Offer(parent) => self.answer_offer(now, call, parent),
+            WriteStep::Offer(parent) => {
+                assert!(parent.write.is_none() || parent.missing_under.is_none());
+                self.answer_offer(now, call, parent);
+            }
             WriteStep::Withdraw => {}
             WriteStep::Propose(write) => {
                 self.unsigned.push(write);
