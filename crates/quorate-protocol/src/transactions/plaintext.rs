@@ -2,7 +2,8 @@
 //!
 //! It is the values, the name, the fields, zeros up to a size class, the offset of the fields in four
 //! bytes, and the format. The value comes first so that a get can hand over the decrypted buffer. An
-//! intent that leaves the value's bytes as they are holds them once.
+//! intent that leaves the value's bytes as they are holds them once. A stamp is left out if it is the
+//! *origin*, the ballot of encryption, which identity writes keep.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -25,7 +26,7 @@ pub const MAX_PLAINTEXT: usize = 2 * MAX_VALUE + MAX_NAME + 4096;
 /// The step between the size classes of intents that are longer than any plain version.
 const LARGE_STEP: usize = 128 << 10;
 /// The longest padded plain version. A nonce and a tag take the rest of a ciphertext.
-const LARGEST_PLAIN: usize = MAX_CIPHERTEXT - 64;
+const LARGEST_PLAIN: usize = MAX_CIPHERTEXT - 40;
 
 /// A key's name, and what one write says of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,9 +42,9 @@ pub struct Plaintext {
 /// A version, with its value's length in place of the value.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Outline {
-    stamp: Stamp,
+    stamp: Option<Stamp>,
     content: Option<Content<u32>>,
-    annotation: Vec<u8>,
+    annotation: Option<Vec<u8>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -69,17 +70,20 @@ fn value(version: &Version) -> &[u8] {
 }
 
 impl Outline {
-    fn of(version: &Version) -> Self {
+    fn of(version: &Version, origin: Ballot) -> Self {
         let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
-        Self { stamp: version.stamp, content, annotation: version.annotation.to_vec() }
+        let stamp = Some(version.stamp).filter(|stamp| *stamp != Stamp::Written(origin));
+        let annotation = Some(version.annotation.to_vec()).filter(|it| !it.is_empty());
+        Self { stamp, content, annotation }
     }
 
     /// Takes its value from the front of `values`.
-    fn fill(self, values: &mut Bytes) -> Option<Version> {
+    fn fill(self, values: &mut Bytes, origin: Ballot) -> Option<Version> {
         let length = self.content.map_or(0, |content| content.bytes as usize);
         let bytes = (length <= values.len()).then(|| values.split_to(length))?;
         let content = self.content.map(|content| with_bytes(&content, bytes));
-        Some(Version { stamp: self.stamp, content, annotation: self.annotation.into() })
+        let stamp = self.stamp.unwrap_or(Stamp::Written(origin));
+        Some(Version { stamp, content, annotation: self.annotation.unwrap_or_default().into() })
     }
 }
 
@@ -104,9 +108,11 @@ impl Plaintext {
             }
     }
 
+    /// The bytes to encrypt at `origin`. Re-encryption must therefore decode and encode them again.
+    ///
     /// # Panics
     /// Unless it [is within limits](Self::is_within_limits).
-    pub fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self, origin: Ballot) -> Vec<u8> {
         assert!(self.is_within_limits(), "the caller checks lengths");
         let (version, second, lock) = match &self.body {
             Body::Plain(version) => (version, &[][..], Lock::None),
@@ -115,11 +121,12 @@ impl Plaintext {
                 let Intent { id, old, new, premises } = &**intent;
                 let shares_value = value(old) == value(new);
                 let second = if shares_value { &[] } else { value(new) };
-                let (new, premises) = (Box::new(Outline::of(new)), premises.clone());
+                let (new, premises) = (Box::new(Outline::of(new, origin)), premises.clone());
                 (old, second, Lock::Intent { id: *id, new, shares_value, premises })
             }
         };
-        let fields = Fields { space: self.space as u8, version: Outline::of(version), lock };
+        let fields =
+            Fields { space: self.space as u8, version: Outline::of(version, origin), lock };
         let parts = [value(version), second, &self.name, &encode(&fields)];
         let offset: usize = parts[..3].iter().map(|part| part.len()).sum();
         let length = size_class(offset + parts[3].len() + TRAILER);
@@ -131,29 +138,28 @@ impl Plaintext {
         plaintext
     }
 
-    /// Reads any release's plaintext without copying a value. One that has no stamp gets `origin`, the
-    /// ballot of its encryption, which identity writes keep.
+    /// Reads any release's plaintext that was encrypted at `origin`, without copying a value.
     pub fn decode(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
         let decoded = match plaintext.last()? {
-            &FORMAT => Self::decode_own(plaintext),
+            &FORMAT => Self::decode_own(plaintext, origin),
             _ => Self::decode_earlier(plaintext, origin),
         };
         decoded.filter(Self::is_within_limits)
     }
 
-    fn decode_own(plaintext: &Bytes) -> Option<Self> {
+    fn decode_own(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
         let (padded, &[a, b, c, d, _]) = plaintext.split_last_chunk()?;
         let (front, mut rest) =
             padded.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
         let Fields { space, version, lock } = Fields::deserialize(&mut rest).ok()?;
         let mut front = plaintext.slice_ref(front);
-        let version = version.fill(&mut front)?;
+        let version = version.fill(&mut front, origin)?;
         let body = match lock {
             Lock::None => Body::Plain(version),
             Lock::Old(id) => Body::OldIntent(id, version),
             Lock::Intent { id, new, shares_value, premises } => {
                 let mut shared = plaintext.slice_ref(value(&version));
-                let new = new.fill(if shares_value { &mut shared } else { &mut front })?;
+                let new = new.fill(if shares_value { &mut shared } else { &mut front }, origin)?;
                 Body::Intent(Box::new(Intent { id, old: version, new, premises }))
             }
         };

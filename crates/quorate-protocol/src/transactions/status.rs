@@ -137,7 +137,7 @@ impl Status {
     /// The plaintext of its write at `ballot`.
     pub fn encode(&self, record: u8, ballot: Ballot) -> Vec<u8> {
         let content = Content::string(encode(self).into());
-        Plaintext::hidden(Space::Status, &Self::name(record), ballot, content).encode()
+        Plaintext::hidden(Space::Status, &Self::name(record), ballot, content).encode(ballot)
     }
 
     /// Its entries.

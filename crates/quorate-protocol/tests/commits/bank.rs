@@ -76,8 +76,8 @@ fn body(top: &Top) -> Body {
     top.as_ref().map_or(Body::Plain(Version::missing(Default::default())), decode)
 }
 
-fn plaintext(body: Body) -> Vec<u8> {
-    Plaintext { space: Space::User, name: "".into(), body }.encode()
+fn plaintext(body: Body, ballot: Ballot) -> Vec<u8> {
+    Plaintext { space: Space::User, name: "".into(), body }.encode(ballot)
 }
 
 fn status(top: Top) -> StatusCopy {
@@ -173,7 +173,7 @@ impl Client<'_> {
     async fn raise_rate(&self) {
         let Prepared { ballot, version, .. } = self.prepare(RATE).await;
         let raised = Body::Plain(version.changed(ballot, holding(number(&version) + 1)));
-        self.registers.accept(RATE, ballot, plaintext(raised)).await;
+        self.registers.accept(RATE, ballot, plaintext(raised, ballot)).await;
     }
 
     async fn gather(&self, attempt: &mut Attempt) {
@@ -191,7 +191,8 @@ impl Client<'_> {
 
     async fn lock(&self, attempt: &mut Attempt, key: Id) {
         let (ballot, intent) = attempt.intent(key).unwrap();
-        if self.registers.accept(key, ballot, plaintext(Body::Intent(intent.into()))).await {
+        if self.registers.accept(key, ballot, plaintext(Body::Intent(intent.into()), ballot)).await
+        {
             attempt.saved_intent(key);
         } else if self.registers.below(3) == 0 {
             attempt.give_up();
@@ -267,13 +268,13 @@ impl Client<'_> {
                     let (ballot, top) = self.registers.prepare(key, above).await;
                     let parent = body(&top);
                     let new = cleanup.replacement(&parent).cloned().map_or(parent, Body::Plain);
-                    if self.registers.accept(key, ballot, plaintext(new)).await {
+                    if self.registers.accept(key, ballot, plaintext(new, ballot)).await {
                         cleanup.saved_key(key, ballot);
                     }
                 }
                 CleanupStep::SaveReceipt => {
                     let (ballot, _) = self.registers.prepare(receipt_key(id), Ballot::ZERO).await;
-                    let receipt = resolve::receipt(id, ballot).encode();
+                    let receipt = resolve::receipt(id, ballot).encode(ballot);
                     if self.registers.accept(receipt_key(id), ballot, receipt).await {
                         cleanup.saved_receipt();
                     }

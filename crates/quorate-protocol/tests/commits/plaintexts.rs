@@ -28,7 +28,7 @@ fn large(byte: u8, length: usize) -> Version {
 }
 
 fn round_trip(plaintext: &Plaintext) -> Bytes {
-    let bytes = Bytes::from(plaintext.encode());
+    let bytes = Bytes::from(plaintext.encode(at(1)));
     assert!(Plaintext::decode(&bytes, at(1)).as_ref() == Some(plaintext));
     bytes
 }
@@ -36,12 +36,15 @@ fn round_trip(plaintext: &Plaintext) -> Bytes {
 #[test]
 fn the_format_is_pinned() {
     let ballot = |counter: u8| format!("0100000001{counter:02x}{}", "00".repeat(23));
-    let version = |stamp| format!("00{}0101000300000000000000", ballot(stamp));
+    let version = |stamp| format!("0100{}0101000300000000", ballot(stamp));
     let plain = round_trip(&of(Body::Plain(intent().old)));
     assert_eq!(
         hex::encode(plain),
         format!("{:0<246}0400000003", format!("6f6c646b00{}00", version(10)))
     );
+
+    let unstamped = round_trip(&of(Body::Plain(value(1, "old", None))));
+    assert_eq!(hex::encode(unstamped), format!("{:0<246}0400000003", "6f6c646b000001010003"));
 
     let id = format!("090909090909090907{}0000", ballot(100));
     assert_eq!((ID.to_string(), id.parse()), (id.clone(), Ok(ID)));
@@ -75,7 +78,7 @@ fn what_no_client_may_write_is_not_read() {
     assert!(!too_many.is_within_limits());
     assert!(!of(locked(deleted(1), large(1, MAX_VALUE + 1), 0)).is_within_limits());
     // Bytes in front lengthen the name, once the offset allows for them.
-    let mut bytes = [&[0; MAX_NAME][..], &of(Body::Plain(deleted(1))).encode()].concat();
+    let mut bytes = [&[0; MAX_NAME][..], &of(Body::Plain(deleted(1))).encode(at(1))].concat();
     let trailer = bytes.len() - 5;
     bytes[trailer..trailer + 4].copy_from_slice(&(MAX_NAME as u32 + 1).to_le_bytes());
     assert_eq!(Plaintext::decode(&bytes.clone().into(), at(1)), None);
