@@ -69,7 +69,7 @@ A lookup is of one namespace, so 5,000 that each lack one key take 23 virtual se
   The store there is in memory, so the real one must have its own tests of power cuts during drops.
 - 91 mutants in `mutants/passes.toml`, each caught by those tests.
 - Storms of real calls, with liars that hide, flatter and invent, power cuts, lost, old and damaged disks, whole-group reboots, hurried eras, overrides, restores, upgrades and moves. An oracle tries every get that could end
-  whenever a commit lands, and checks finals, watermarks and descent. Once calm, the members must agree, empty their tables and drop every dead key. After the last fix of a stall, 9,200 new seeds passed, with 80,000 merges begun and 34,000 drops. Of those seeds 4,400 were restores and whole-group reboots. The 144 seeds of `cargo test` caught 5 of 9 mutants that were tried on them.
+  whenever a commit lands, and checks finals, watermarks and descent. Once calm, the members must agree, empty their tables and drop every dead key. After the last fix of a stall, 9,200 new seeds passed, with 80,000 merges begun and 35,000 drops. Of those seeds 4,400 were restores and whole-group reboots. The 144 seeds of `cargo test` caught 5 of 9 mutants that were tried on them.
 
 That is far fewer than the models' millions, since a seed takes 0.2 s. The storms have no thief, salvage, declaration or vouch, no lost disk during a move, no move of only some slots, and one namespace with calls.
 After a restore only the oracle judges, and not the check of linearizability.
