@@ -460,8 +460,7 @@ pub fn old_record_resurfaces(world: &mut World, in_a_merge: bool) {
     }
     world.set_stage();
     world.perform(1, Kind::Put, 0, &[a, b, c, d]);
-    world.sign_put(1, 0);
-    world.exchange(1, &[d]);
+    world.leave_old_put(1, 0, d);
     world.stop_user(1);
 
     world.enter_thief(0);

@@ -217,8 +217,7 @@ fn restart_under_offers(world: &mut World, is_noticed: bool) {
 /// The proposal's base is a put that only a liar has, so an update of the key would build below it.
 pub fn base_that_nobody_holds(world: &mut World) {
     world.part(L, &[A, B, C]);
-    world.sign_put(0, 0);
-    world.exchange(0, &[L]);
+    world.leave_old_put(0, 0, L);
     world.doom(1, &[A]);
     world.perform(1, Update, 0, &[A, B, L]);
     world.replace_disk(L, None);

@@ -22,8 +22,7 @@ pub fn adopted_loser_meets_a_rotation(world: &mut World) {
     world.set_stage();
     world.abandoners.offers_are_lost = true;
     world.part(d, &[a, b, c]);
-    world.sign_put(1, 0);
-    world.exchange(1, &[d]);
+    world.leave_old_put(1, 0, d);
     world.stop_user(1);
 
     let [loser, winner] = [2, 3];

@@ -18,8 +18,7 @@ const CARRIER: usize = 2;
 /// Leaves the carrier's proposal to carry that put on its way to every server.
 fn propose_an_unsaved_put(world: &mut World) {
     world.part(HOLDER, OTHERS);
-    world.sign_put(1, 0);
-    world.exchange(1, &[HOLDER]);
+    world.leave_old_put(1, 0, HOLDER);
     world.stop_user(1);
     close_generation(world);
     world.rotator().forges = false;

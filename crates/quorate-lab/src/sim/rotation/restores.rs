@@ -129,8 +129,7 @@ pub fn leftover_record(world: &mut World) {
     let [a, b, c] = [0, 1, 2];
     world.stage_rotation(Claim::Denied);
     world.part(c, &[a, b, LIAR]);
-    world.sign_put(1, 0);
-    world.exchange(1, &[c]);
+    world.leave_old_put(1, 0, c);
     world.stop_user(1);
     world.start_user(1);
     (world.rotator().left, world.rotator().unreachable) = (1, vec![c]);
@@ -198,8 +197,7 @@ pub fn checkpoint_lost(world: &mut World, witness: Witness) {
     (0..world.users.len()).for_each(|user| world.talk(user, &quorum));
     if witness == Witness::HoldsAHigherOne {
         world.process(Host::User(1)).skew = 1 << 50;
-        world.sign_put(1, 0);
-        world.exchange(1, &[holder]);
+        world.leave_old_put(1, 0, holder);
         world.stop_user(1);
         world.process(Host::User(1)).skew = 0;
     }
@@ -320,8 +318,7 @@ mod tests {
             world.stage_rotation(Claim::Denied);
             let snapshot = world.snapshot(b);
             world.part(c, &[a, b, LIAR]);
-            world.sign_put(1, 0);
-            world.exchange(1, &[c]);
+            world.leave_old_put(1, 0, c);
             world.stop_user(1);
             world.start_user(1);
             (world.rotator().left, world.rotator().unreachable) = (1, vec![c]);
