@@ -1,6 +1,6 @@
 # A replayed ceiling of 0.1.0 blocked updates again
 
-[The journal](ballots.md#starting-afresh-at-a-rotation) had admitted it. It is fixed once a rotation has heard from every server.
+[The journal](ballots.md#starting-afresh-at-a-rotation) had admitted it. A rotation now ends it.
 
 ## How it showed
 
@@ -18,15 +18,13 @@ a liar could offer the ceiling again. Each replica that then restarted or merged
 | Do not count a peer that lists one | An owner could give one to a server of 0.2.0, and so block every namespace's merges |
 | Cut them down to a minute past the clock | Safety would rest on the clients' clocks |
 
-## What is left
+## Since 0.4.0
 
-A server that is silent may run 0.2.0, so a liar that withholds its answer from every rotation keeps the old rule in force. The last two rows show why a replica can't decide that alone. The owner can replace that server, or
-keep none of the credentials that were in use under 0.1.0.
+No server of 0.2.0 can connect any more, so every decree ends these ceilings. Until then a liar that withheld its answer from every rotation had kept the old rule in force.
 
 ## Tests
 
-`a_replayed_ceiling_blocks_no_update_once_the_servers_are_upgraded` fails under the old rule, which is the mutant `old-ceiling-outlives-the-upgrade`. Its sibling checks that the ceiling still counts before that.
-`a_decree_says_that_the_servers_are_upgraded_once_all_have_answered` runs on real processes.
+`a_replayed_ceiling_blocks_no_update` fails under the old rule, which is the mutant `old-ceiling-outlives-a-rotation`.
 
 ## Cost
 

@@ -23,6 +23,12 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | Large writes | A write can fetch three copies of the large value that it replaces. | [known_issue_a_prepare_that_leaves_its_lookup_fetches_a_large_value_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Three rounds | A put takes three round trips where 0.3.0's took two. So an overloaded group saves fewer, a burst that 0.3.0 saved can be partly refused, and one that was given up holds a slow link for longer. | [known_issue_a_put_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_of_two_rounds](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_overloaded_group_saves_fewer_puts_than_two_rounds_allow](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_burst_that_fits_its_deadline_is_partly_refused](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_put_that_was_given_up_takes_the_link_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Kept value | An update that keeps a key's value no longer ends its own client's put of unknown outcome. | [known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put](../crates/quorate-client/tests/library/unknown.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Past the quota | A write that begins below a quota may pass it. | [known_issue_a_put_that_begins_below_the_quota_may_pass_it](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Jam by puts | Bursts of puts of 100 KB can jam disks of 32 MiB as those fill. | [known_issue_bursts_of_puts_jam_small_disks_as_those_fill](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Orphan | A server whose disk loses a credential while its group is gaining keys can refuse one of those keys' writes until its next merge. | [known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining](../crates/quorate-lab/src/sim/directed/damage.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#the-seed-that-did-not-converge) |
 | D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
 | Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
@@ -36,7 +42,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
-- In one of the simulator's seeds, [an orphan in a slot that its replica was gaining](no-blind-puts.md#the-simulator) was never replaced.
 - K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bug-rotation-outlasts-the-check.md).
 
 ## Limits that stay
@@ -57,7 +62,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md). The test is [known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md). The test is [known_issue_a_liar_plants_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
-| K20 | Until a rotation has heard from every server, a liar can replay a ballot ceiling from 0.1.0 whose signer is kept | [old-ceiling-blocks-updates-again](bug-old-ceiling-blocks-updates-again.md). [a_replayed_ceiling_is_a_floor_while_a_server_may_run_an_older_release](../crates/quorate-protocol/tests/hostile/rotations/old_ceilings.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |

@@ -35,7 +35,7 @@ A simulated put keeps the lineage that it replaces, so the check that no settled
 The sweep had 4,000 new seeds, 4,000 with rotations and 60,000 on the model. Four with rotations failed a check of certificates that had been made too strict: a thief's higher record may cover a chosen write.
 
 One seed did not converge. An orphan was planted on a replica, in a slot that its group was gaining. A recovering replica leaves those slots until it votes, and a voter replaces no orphan. So it refuses that key's writes for good, and no answer is wrong.
-This cause is from reading the trace. A later put used to outrank such an orphan.
+[A schedule](second-reading-of-fault-tests.md#the-seed-that-did-not-converge) has since shown it. A later put used to outrank such an orphan.
 
 ## What else got worse
 

@@ -1,0 +1,113 @@
+# A second reading of the tests that 0.4.0 changed
+
+A fault test's limits, timing, workload and seed are never changed to make it pass. A reviewer, a model that wrote none of the changes, read every test, oracle, script and mutant that
+was changed or removed between 0.3.0 (`9b5a03a`) and `3512c00`. Changes that only follow a renamed type or helper have no row.
+
+Where the product no longer meets an old limit, that limit is back as a `known_issue` test. Each is expected to fail, and stands beside a test that passes.
+
+## Looser, and repaired
+
+| Test | What had changed | Now |
+|---|---|---|
+| `puts_at_five_times_capacity…` | Both the load and the goodput fell by a third | It has the old load of 3,750 puts a second. The old goodput is a known issue |
+| `a_burst_that_fits_its_deadline…` | 2,250 puts became 1,350, though 1,500 would be as much work | 2,250 is a known issue. Neither size may leave an outcome unknown |
+| `a_put_in_doubt_is_not_sent_again…` | Its wait of 15 s became 25 s | 15 s is a known issue |
+| `a_large_value_that_is_arriving…` | Its wait of 1 s became 3 s | Its author had kept 1 s as a known issue |
+| `fill` in `space.rs` | It took a jam for a refusal, in all three tests of full disks | It is strict again. Only the test of eviction ever jammed, so that passes with one put at a time. The known issue runs it with the old ten and then with fifty, and checks the eviction each time |
+| `a_quota_refuses_growth…`, and the probes in `a_quota_spreads…` | Ten puts fit where nine had | Nine is a known issue |
+| `from_afar_flapping_liars_cost_no_round_trip` | Two round trips became three, and four at p99 | Two is a known issue |
+| `nearby_slow_liars…` | Its bounds of 10 and 7 requests became 11.4 and 8 | The 7 is back, since that figure is 5.6. The other is 10.9, so 10 is a known issue |
+| The schedule `put-with-a-slow-clock` | It gave the put 3 s more | The old timing is a known issue |
+| `a_key_that_was_removed_after_an_unknown_put…` | Its update always deleted, where it had kept an absent key | The old update is a known issue, since the key comes back |
+| Twelve schedules and a known issue that leave a put on one server | The put was now chosen by a quorum first, so the unsaved record that they are about was gone. They passed, and their text had not changed | They leave a put of an earlier release, and check that it was stored |
+| `it_keeps_the_mark…`, and the mutant `update-drops-the-mark` | Both were deleted, though expiry and backups still rely on marks | `an_update_keeps_the_mark…` is new, and the mutant is back |
+| `a_snapshot_takes_no_pass_around…` | It was unchanged, but snapshots had left the code that its mutant breaks | The same scenario also runs on a reader's transaction, which still uses that code |
+
+On a busy machine, bursts of ten jammed the disks in none of 21 runs, those of fifty in both of two, and those of 150 in one of two. The change's author had seen ten do so in two of five.
+An earlier warning of a shortage would only move the size of burst that jams, so it was not built.
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `reads_go_on_with_most_disks_full…` | Proposals leave garbage, so compaction freed room after the one ballast. The disks are now kept full, and every read is still checked |
+| `a_peers_segment_never_helps…` | Its fillers only sealed a segment, which it now does directly |
+| `a_retired_segment_that_is_put_back…` | Its set-up raced with compaction. The fault and the verdict are the same |
+| `large_updates_that_wait_for_their_turns…` | The small put needs a prepare now, so only the large ones' are lost |
+| The oracle of unknown writes | Any client's write now ends any unknown one. Only the case of an update that keeps its value is gone, and it has a row above |
+| The oracle of certificates | It covers puts too, and under a rotation it excuses only a thief's or an old put's record |
+| The calm's "unknown puts are finished", `unknown-put-is-finished`, and the bound on puts in doubt | The table is gone. The schedule now demands the record on all four disks, and open proposals must drain |
+| `unknown-put-outlives-its-rotation`, and the stage's `sign_put` where only votes matter | A put signs one batch more before the same moment |
+| The overtaken pursuit, the model's puts, `hot_reads.rs` and `merging.rs` | Each keeps its scenario with a put of an earlier release. The stand-in for a new put skips a locked key, which happens in only four tests, none of them an old scenario |
+| The void put, the loader's put, another client's settle, and `large_unknown_puts…` | The verdict is that a later write or settle stands, and that a put succeeds only if it is stored |
+| The tests of probes in `commits`, `damage`, `passes`, `rivals` and `shares` | A prepare takes the probe's place, with the same verdict. The rule for a put's counter and its test are gone together |
+| `lines.rs` | The rivals answer notices, where they were of an old release. The times are the same, and a forged put is now refused |
+| The partial delete | It must delete nothing, where it might end as unknown |
+| The bank's multi-get | It is one atomic read in the history, where only tears were looked for |
+| The tests of old peers, outdated clients and upgraded servers, and two scripts with 0.2.0's programs | No such program can connect. A new test checks the refusal |
+| The rotation without a sweep | It was a known issue, and no such rotation is made any more |
+| A replayed ceiling | It must block nothing in every case. The README and the list of bugs still had the old exception |
+| The two scripts of exports | Each is a test with a mutant |
+| `reruns.rs`, `bulk.rs` and `bulk/resuming.rs` | An import stops in more cases, and each test still checks that no later write is lost. Two rotations are a case of the merged test |
+| `cut_off_library_client…` | It was wrong, as [its author says](no-blind-puts.md#a-test-that-was-wrong): the put had not returned, so it overlapped the increments |
+| The other two scripts of unknown puts | `an_unknown_put_undoes_no_later_command…` and `put-after-anothers-unknown-put` have their scenarios |
+| The cut-off replica and the disk that 0.1.0 filled | The Rust tests expect the same failures |
+| The scripts that repeat their trigger, or moved to `by-hand/` | Their sizes and verdicts are the same. CI could not fail on any of them before |
+| The gateway's scripted store | It keeps a key's updates in order, as a client does. With that turned off five tests fail, each because a write is refused, and none by a lost write |
+| `a_set_that_is_sent_with_quit…` and `a_set_finds_one_close…` | The earlier writes now overtake on purpose, and the last value is checked after a timeout |
+| `an_overwrite_is_saved_although_a_later_one_fails` | It allows the later value only if that write's outcome is unknown |
+| The gateway's refusals, failed `EXEC`s and stock frameworks | They follow the new replies, and none accepts a false answer |
+| The operator's tests of overrides, offline maps, markers and restores | The map is never saved, the marker's effect is checked, and salvage has its own test |
+| The three known issues of checkups, and those of forwarding and half-closed crowds | They are fixed, and pass with the same scenarios |
+
+## Promises that were withdrawn
+
+These tests follow a change that the manual or the changelog states. None allows a wrong answer.
+
+| Test | What no longer holds |
+|---|---|
+| `a_stranded_write_is_lost…` | A put that a rotation catches ends as unknown beneath a higher record, where it succeeded |
+| `a_resumed_import_stops_at_a_begun_key…` | An expiry, a settle or a rotation stops a resumed import |
+| `short_pipelines_of_go_redis…` | Only a go-redis that gives its name is answered within its timeout |
+| `a_liar_is_found_before_a_rotation…` | That liar is called behind, since an honest laggard looks the same. `--strict` fails |
+| A proxy's held write, a Redis library's retry, and a restored group behind a cut | The threat model lists them as beyond any design. The last has a test only of its first second |
+
+In `differential.py` the older commands now make up three in ten of the same number of commands.
+
+## The mutants
+
+They did not build, since `adopter-carries` called a function that had gone with blind puts. `cargo test` checks only that each edit applies, so nothing had shown that.
+
+382 were then run: 213 against their tests, and 169 on the simulator. Those of the new register, its passes, its store and its commits were not, nor two that were added meanwhile.
+The machine was too busy for every schedule to meet every mutant, which takes most of a CPU-minute each. So a script tried likely schedules first, and then seeds, on the build that `quorate-lab mutants` had made.
+
+| Mutant | Why it escaped | Now |
+|---|---|---|
+| `adopter-carries` | Its schedule had lost its unsaved put | It is caught |
+| `two-keys-may-change` | Its test no longer reached its code | A new test catches it |
+| `snapshot-by-late-clocks` | It changed times that no longer judge deadlines | It moves the instant, and is caught |
+| `snapshot-by-stale-clocks` | It made its test hang | It stops the clock only between held rounds, and is caught |
+| `barrier-overtakes` | The command before the script ended too soon | Its test also puts the script behind twenty transactions, and catches it |
+| `salvage-ignores-leftovers` | Its test did not check the wait | Its author had added that meanwhile, and it is caught |
+| `mend-within-an-attempt` | Its rule guarded a comparison of marks. Multi-gets now compare versions, and read again after a lock | It is deleted |
+
+`orphan-stays` escaped 600 seeds, and `a_saved_record_replaces_an_orphan` catches it. `one-pass-from-everyone` and `declaration-outlives-its-wait` escaped 600 seeds too, and remain unconfirmed. The command's usual budget is 20,000.
+
+Of the twenty mutants that this release had deleted, nineteen broke rules that are gone or have other mutants.
+
+## The upgrade in the middle of a rotation
+
+`upgrade.py --mid-rotation` waited in vain for the old segments to go. With 0.3.0 on both sides it did the same, for the 40 s that it was given, and they went at once after one more rotation.
+The script only finished the interrupted rotation. That rotation's generation had begun before the upgrade, so old segments held its live records, and nothing has to move those. From 0.1.0 it had passed because that format is always rewritten.
+
+The script now makes a whole rotation too, keeps its limit, and passed from 0.3.0. The manual had the same gap: a put that an old client signed in that generation outlives the end of its rotation. It now says to rotate again.
+
+## The seed that did not converge
+
+Seed 701891 passes on later builds, so its cause was written out as `known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining`, which fails the same check.
+
+Two first tries converged. A member of a new group does not vote while it copies, so it replaces its orphan. So does a recovering member that hears the old owners during its merge.
+It takes a member that already votes on other slots, and whose merge ends before the old owners answer. It then votes, and a voter lets no record go down.
+
+No write is lost, and no answer is wrong. Nobody can check the orphan, so no get returns it. The replica refuses that key's writes, so they are saved on 2f+1 others. The checks of quorums count an orphan as no copy, and they held.
+The key has one member fewer until that replica next merges. It also needs a record whose credential no server has. It was left open, since the new register replaces this repair.
