@@ -37,18 +37,37 @@ That was the worst gap to Valkey, and a burst of 500 library calls on a large li
 A cache of the last decoded collection would have saved only the indexing, and none of the copies. So `collections/combiner.rs` makes one update of the commands that wait, with one cell. Its first version [gave stale answers](bug-command-joins-an-update-that-has-begun.md).
 Merged transactions and scripts still decode once each.
 
-These are single runs of the library on three cores of a busy machine, with f = 1. The machine was quieter for the second, as the lone write shows, so about 1.6 times of each gain is noise. [The manual](../docs/collections.md#what-a-collection-costs) has the figures of the final code.
+These are writes a second by 50 callers on one key, with f = 3 and three liars, on a quiet 32-core machine. Each cell is the median of three runs, and their range.
 
-| A hash of 40,000 fields | A lone write | 50 writers | A burst of 500 |
-|---|---|---|---|
-| Each caller decodes | 26 ms | 390 a second | 530 a second |
-| The first combiner | 16 ms | 2,800 a second | 32,000 a second |
+| Key | Each caller decodes | With the combiner |
+|---|---|---|
+| A hash of 40,000, through a gateway | 563 (488 to 610) | 1,107 (979 to 1,149) |
+| A list of 40,000 | 840 (818 to 876) | 1,196 (1,033 to 1,204) |
+| A set of 40,000 | 644 (567 to 658) | 1,147 (1,082 to 1,171) |
+| A sorted set of 40,000 | 356 (351 to 370) | 962 (934 to 1,099) |
+| A hash of 10 | 8,220 (7,487 to 8,740) | 7,712 (7,312 to 9,340) |
+| A hash of 10, through the library | 8,250 (7,541 to 8,559) | 13,549 (12,742 to 14,357) |
+
+A lone write was unchanged, at about 3 ms for 10 entries and 24 ms for 40,000, and so was a gateway's pipeline. The library's burst of 500 on a hash of 40,000 went from 530 to 4,700 a second, in single runs on a busy machine.
+The first combiner was faster still, since a burst needed only one update, but it was wrong.
 
 A lone write is bounded by its rounds and two fsyncs while the collection is small, and by sending the record to every replica once it is large. Only lists of several records can change the second.
 
 ## What Valkey's suite says
 
-953 pass.
+966 of the 1,358 pass. The others were sorted by their messages, with a script.
+
+| Cause | Tests |
+|---|---|
+| `FUNCTION` and `FCALL`, with which the suite repeats its tests of scripts | 154 |
+| Commands that block | 151 |
+| Other commands that are missing, such as `DUMP` and subcommands of `CLIENT` | 38 |
+| Scripts: `BUSY` and `SCRIPT KILL`, memory and replica settings, `INFO`'s counters, and Luau's wording of errors | 24 |
+| `MULTI`: `BUSY`, `CLIENT` or `AUTH` inside it, and the refusal of commands after an unknown one | 10 |
+| Limits, such as that on a value's length | 3 |
+| They depend on an earlier test that failed, on import mode or on `INFO`'s counters | 6 |
+| `MEMORY USAGE` counts no overhead, and an `SMOVE` that adds nothing disturbs a `WATCH` of its target | 2 |
+| They hung, or were not reached | 4 |
 
 ## What the differential test found
 
