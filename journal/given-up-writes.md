@@ -105,7 +105,7 @@ A transaction waits for no running one, so the client merges the whole crowd. Bo
 |---|---|
 | Count a write behind its own `ERASE` as received only once that has ended | It is 0.3.0's exception. A caller that gave up such a pipeline could have its next `ERASE` undone |
 | Slow the open callers, as the half-closed ones are | Their 48 turns take several timeouts, and they would give up |
-| Let the transaction read the time for a carried `SET` with `EX` | It was built first. Such transactions seem to reach the client out of order, and 25 of 299 half-closed pipelines were refused. The command now brings its own reading |
+| Let the transaction read the time for a carried `SET` with `EX` | It was built first. Such transactions reached the client out of order, and 25 of 299 half-closed pipelines were refused. The command now brings its own reading |
 | Always carry | A command that has nothing to wait for would then share the transaction's locks and its unknown outcome |
 
 The load is that of the table above, with one run of a test build for each cell.
@@ -119,6 +119,9 @@ The load is that of the table above, with one run of a test build for each cell.
 | `MSET`, half-closed | 2 | 603 and 47 | 699 and 23 |
 
 Carrying has no part in the last row, whose difference is noise.
+
+Any transaction that set a lifetime had the same fault: it counted as running while it read the time, so a later one could pass it. Of a half-closed crowd's `MSETEX`s on one gateway, 12 of 1,009 were refused, and of its `EXEC`s 3 to 23 of 1,057.
+It now reads the time in its lane, as an update does: `a_transaction_keeps_its_place_while_it_reads_the_time`. Two runs then had no refusal. They served 865 to 913 of either, which is about a seventh fewer, on a machine that was also building.
 
 Some crowds still take turns, and are refused in part: `known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns`. A carried write must fail a `WATCH` of its key, and a script has several runs. An `EXEC` of a caller that is not named, or a pipeline that may wait out a stall, could keep a carried reply past its timeout.
 The two commands must also have been read together, with under 16 keys and no other transaction or `MGET` between them.

@@ -15,7 +15,6 @@ use crate::budget::Reservation;
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
-use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::scripts;
 use crate::store::{Done, Failure, Found};
@@ -85,16 +84,13 @@ impl Call {
             room.grow(bytes, true)
         };
         let reply = match self {
-            Self::Transact(mut transaction) => {
+            Self::Transact(transaction) => {
                 let Some(keys) = transaction.declare() else {
                     return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
                 };
                 if transaction.scripts().next().is_some() {
                     let (started, fits) = ((*transaction, keys), Box::new(fits));
                     return scripts::run(started, untimed, (deadline, latest), fits).await;
-                }
-                if let Some(key) = transaction.timed_key() {
-                    transaction.set_time(by(latest, Reading::take(client(), key.clone())).await??);
                 }
                 if keys.is_empty() {
                     transaction.run(&mut [], &mut [], fits)

@@ -166,6 +166,9 @@ impl<S: Store> Lanes<S> {
                     is_written.then(|| self.sender.enter(&step.key, step.received).into());
             }
         }
+        // It keeps its place in the line while it reads the time. A script's runs read that themselves.
+        self.steps[first].needs_time =
+            matches!(&call, Call::Transact(it) if it.needs_time() && it.scripts().next().is_none());
         self.barriers.extend(call.is_likely_to_stray().then_some(first));
         let (call, (riders, carried)) = (Some(call), Default::default());
         self.joins.insert(first, Join { call, may_write, end, missing, riders, carried });
@@ -390,6 +393,7 @@ impl<S: Store> Lanes<S> {
             let can_ride =
                 step.key == first.key && shares_reading && step.method().can_ride_on(method);
             if !can_ride
+                || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
                 || is_patient && step.may_write && !step.is_patient
                 || method != Method::Clock && self.must_stay_behind(&self.steps[last], step)
@@ -437,6 +441,7 @@ impl<S: Store> Lanes<S> {
                         kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
                     }
                     self.load(id, transaction);
+                    reading.into_iter().for_each(|reading| transaction.set_time(reading));
                     transaction.order = Some((judge(), received));
                     transaction.must_write = must_write;
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
@@ -528,7 +533,7 @@ impl<S: Store> Lanes<S> {
         if is_overdue {
             self.deadlines.timed_out(self.steps.ids().end);
         }
-        if run.method == Method::Call {
+        if self.steps[first].action == Action::Join {
             return self.end_call(first, Err(failure));
         }
         let step = &self.steps[first];

@@ -192,14 +192,9 @@ impl Transaction {
         self.push(Command::Answered(reply), bytes);
     }
 
-    /// A key whose group can give the time, if a command needs it.
-    pub(crate) fn timed_key(&self) -> Option<&Bytes> {
-        self.commands.iter().find_map(|command| match command {
-            Command::Data(places, effect) if effect.needs_time() => {
-                Some(&self.keys[places[0]].name)
-            }
-            _ => None,
-        })
+    /// Whether a command other than a script needs the time.
+    pub(crate) fn needs_time(&self) -> bool {
+        self.commands.iter().any(|it| matches!(it, Command::Data(_, effect) if effect.needs_time()))
     }
 
     pub(crate) fn set_time(&mut self, reading: Reading) {

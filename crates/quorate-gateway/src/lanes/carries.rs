@@ -44,7 +44,7 @@ impl<S: Store> Lanes<S> {
         let fits = |&id: &StepId| {
             (&self.steps[id].key, self.steps[id].received)
                 == (&self.steps[own].key, self.steps[own].received)
-                // Transactions that read the time reach the client out of order, and refuse each other.
+                // It brings the time, if it needs that.
                 && (self.steps[id].reading.is_some() || !self.steps[id].action.needs_time())
                 && self.limit(call) <= self.limit(id)
                 && self.obstacle(id, hurried).is_none()

@@ -22,21 +22,23 @@ impl<S: Store> Lanes<S> {
     }
 
     fn blocker(&self, step: &Step) -> Option<Blocker> {
-        let reach = self.reach(step).filter(|_| step.method() != Method::Clock)?;
-        let is_transaction = step.method() == Method::Call;
+        let (reach, is_transaction) = (self.reach(step)?, step.method() == Method::Call);
         self.sender.blocker((&step.key, step.received, reach), is_transaction, &self.waker)
     }
 
     /// Whether a step should stay off the operation of the step `ahead` of it.
     pub(super) fn must_stay_behind(&self, ahead: &Step, step: &Step) -> bool {
         let is_covered = step.received == ahead.received && step.reach <= ahead.reach;
-        !is_covered && self.blocker(step).is_some()
+        !is_covered && step.method() != Method::Clock && self.blocker(step).is_some()
     }
 
     /// Whether a lane's first step, or its call, waits. It does so for half of its timeout, or for as long
     /// as a transaction is running. A peer that has closed can't send again, so its timeout begins anew
     /// whenever the line moves.
     pub(super) fn waits(&mut self, first: StepId, now: Instant) -> bool {
+        if self.steps[first].method() == Method::Clock {
+            return false;
+        }
         let end = self.joins.get(&first).map_or(first + 1, |join| join.end);
         let Some(blocker) = (first..end).find_map(|id| self.blocker(&self.steps[id])) else {
             return false;

@@ -60,8 +60,8 @@ pub(crate) async fn run(
         let reading = Reading::take(client.with_timeout(deadline - Instant::now()), key);
         Ok::<_, Failure>(Clock::Read(by(latest, reading).await??))
     };
-    let needs_time = transaction.timed_key().is_some()
-        || transaction.scripts().any(|eval| eval.habits.needs_time.get());
+    let needs_time =
+        transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
     let mut clock = if needs_time { read_clock(&keys).await? } else { Clock::Unread };
     let function = Arc::new(Mutex::new(Function {
         runner: runner(&keys, clock),

@@ -227,8 +227,7 @@ impl Queue for Calls {
                         }
                     }
                     Operation::Clock => return Done::Reading(reading()),
-                    Operation::Call(Call::Transact(mut transaction), _) => {
-                        transaction.set_time(reading());
+                    Operation::Call(Call::Transact(transaction), _) => {
                         let read = |key| values.get(key).cloned().flatten().map(convert);
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
