@@ -21,7 +21,7 @@ PIPELINES = 150
 # A script can't call these, and Valkey words that otherwise.
 SESSION = b"AUTH CLIENT COMMAND CONFIG DISCARD EXEC HELLO MULTI UNWATCH WATCH".split()
 SESSION += b"DBSIZE FLUSHALL FLUSHDB KEYS SCAN".split()
-UNSTABLE = [*families.RANDOM, *families.UNORDERED, b"MEMORY"]
+UNSTABLE = [*families.RANDOM, *families.UNORDERED, b"LCS", b"MEMORY"]
 # Only the first leaves a reply in the shape that `results` can put in order.
 WRAPPERS = [
     b"return redis.call(unpack(ARGV))",

@@ -120,8 +120,11 @@ class Scripts(unittest.TestCase):
         self.assertFalse(other.has_key("report"))
 
     def test_laravels_limiter_and_lock(self) -> None:
-        hits = together(16, lambda: int(laravel('echo $limiter->hit("login", 600)')))
-        self.assertEqual(sorted(hits), [*range(1, 17)])
+        def hit() -> int:
+            return int(laravel('echo $limiter->hit("login", 600)'))
+
+        # The first goes alone. Laravel sets the count to 1 if another caller's increment overtakes it.
+        self.assertEqual([hit(), *sorted(together(15, hit))], [*range(1, 17)])
         for call, result in [
             (
                 '$limiter->tooManyAttempts("login", 16), $limiter->remaining("login", 20)',

@@ -107,6 +107,7 @@ fn a_limit_applies_nothing_and_a_scripts_own_error_keeps_its_writes() {
     for (rest, cause) in [
         ("pcall(string.rep, 'x', 1e9)", "more than 64 MiB"),
         ("redis.pcall('SET', KEYS[1], string.rep('x', 2e6))", "bytes"),
+        ("for i = 1, 900 do redis.call('SETRANGE', i, 1e6, 'x') end", "more than 64 MiB"),
         ("for i = 1, 2000 do redis.call('GET', i) end", "1024 keys"),
         ("redis.call('PUBLISH', 'paid', 1)", "Unknown command called from script: 'PUBLISH'"),
         ("redis.call('GET', string.rep('k', 2000))", "1024"),
