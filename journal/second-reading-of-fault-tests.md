@@ -23,7 +23,7 @@ Where the product no longer meets an old limit, that limit is back as a `known_i
 | `it_keeps_the_mark…`, and the mutant `update-drops-the-mark` | Both were deleted, though expiry and backups still rely on marks | `an_update_keeps_the_mark…` is new, and the mutant is back |
 | `a_snapshot_takes_no_pass_around…` | It was unchanged, but snapshots had left the code that its mutant breaks | The same scenario also runs on a reader's transaction, which still uses that code |
 
-On a busy machine, bursts of ten jammed the disks in none of 21 runs, those of fifty in both of two, and those of 150 in one of two. The change's author had seen ten do so in two of five.
+On a busy machine, bursts of ten jammed the disks in none of 21 runs, those of fifty in both of two, and those of 150 in one of two. The change's author had seen ten do so in two of five. The known issue showed in five of five runs, which took 58 to 137 s.
 An earlier warning of a shortage would only move the size of burst that jams, so it was not built.
 
 ## As strict, or stricter
@@ -91,7 +91,7 @@ The machine was too busy for every schedule to meet every mutant, which takes mo
 | `salvage-ignores-leftovers` | Its test did not check the wait | Its author had added that meanwhile, and it is caught |
 | `mend-within-an-attempt` | Its rule guarded a comparison of marks. Multi-gets now compare versions, and read again after a lock | It is deleted |
 
-`orphan-stays` escaped 600 seeds, and `a_saved_record_replaces_an_orphan` catches it. `one-pass-from-everyone` and `declaration-outlives-its-wait` escaped 600 seeds too, and remain unconfirmed. The command's usual budget is 20,000.
+`orphan-stays` escaped 600 seeds, and `a_saved_record_replaces_an_orphan` catches it. The simulator caught all its others. The last was `one-pass-from-everyone`, at seed 5353 and only by a merge that never ended, so its rule still lacks a test of safety.
 
 Of the twenty mutants that this release had deleted, nineteen broke rules that are gone or have other mutants.
 
