@@ -144,11 +144,15 @@ def commands(chance: random.Random) -> list[list[bytes]]:
     if (
         chance.random() < 0.15
         and not form.startswith(b"ZADD lex")
-        and not re.search(rb"DB|EXAT", form)
+        and not re.search(rb"DB|EXAT|EXPIRE", form)
     ):
         place, junk = chance.randint(2, len(words)), chance.choice(JUNK)
         words[place : place + chance.randrange(2)] = [junk] * chance.randrange(2)
     if words[0] == b"MEMORY" and len(words) > 2:
         # Valkey counts a key that has expired until some other command looks at it.
         return [[b"EXISTS", words[2]], words]
+    if words[0] == b"LCS":
+        # INCRBYFLOAT can leave thousands of digits, which is past the gateway's limit for LCS.
+        texts = [[b"SET", key, bytes(chance.choices(b"abc", k=12))] for key in words[1:3]]
+        return [*texts, words]
     return [words, [b"DEL", words[1]]] if words[0] == b"SPOP" else [words]
