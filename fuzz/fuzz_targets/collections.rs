@@ -25,7 +25,10 @@ fn is_sound(value: &Value) -> bool {
     true
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, &[u8], Vec<(u8, Vec<Word>)>)| {
+/// Picks a command, and gives its arguments.
+type Call = (u8, Vec<Word>);
+
+libfuzzer_sys::fuzz_target!(|input: (u8, &[u8], Vec<Call>)| {
     let (kind, stored, commands) = input;
     let kind = KINDS[usize::from(kind) % KINDS.len()];
     let value = Value { kind, deadline: None, bytes: Bytes::copy_from_slice(stored) };
