@@ -21,6 +21,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
+| Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bug-repeated-flush-never-ends.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | Large writes | A write can fetch three copies of the large value that it replaces. | [known_issue_a_prepare_that_leaves_its_lookup_fetches_a_large_value_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Three rounds | A put takes three round trips where 0.3.0's took two. So an overloaded group saves fewer, a burst that 0.3.0 saved can be partly refused, and one that was given up holds a slow link for longer. | [known_issue_a_put_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_of_two_rounds](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_overloaded_group_saves_fewer_puts_than_two_rounds_allow](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_burst_that_fits_its_deadline_is_partly_refused](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_put_that_was_given_up_takes_the_link_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
@@ -42,6 +43,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
+- In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
+- One of 33 recorded loads had a cycle in its order. It is [probably fixed](bug-merged-script-overtakes-its-pipeline.md).
 - K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bug-rotation-outlasts-the-check.md).
 
 ## Limits that stay

@@ -26,7 +26,7 @@ fn is_sound(value: &Value) -> bool {
 }
 
 /// Picks a command, and gives its arguments.
-type Call = (u8, Vec<Word>);
+type Call<'a> = (u8, Vec<Word<'a>>);
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8], Vec<Call>)| {
     let (kind, stored, commands) = input;

@@ -34,7 +34,7 @@ pub(crate) struct Transaction {
     /// Whether it is one command, whose reply is not put in an array.
     is_bare: bool,
     /// Whether its commands were sent one by one.
-    is_merged: bool,
+    pub(crate) is_merged: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
     /// error or lost connection for a transaction that did not run.
     pub(crate) must_resolve: bool,

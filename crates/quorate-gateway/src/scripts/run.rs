@@ -62,6 +62,7 @@ impl Scope {
             replaced: BTreeSet::new(),
             given: self.keys.len(),
             declared: self.declared,
+            is_merged: self.transaction.is_merged,
             times,
             has_told_time: false,
             guesses: 0,
@@ -120,6 +121,8 @@ struct Run {
     replaced: BTreeSet<usize>,
     given: usize,
     declared: usize,
+    /// Whether its scripts were sent one by one. Each is then in order only on the keys that it declares.
+    is_merged: bool,
     times: Option<Times>,
     has_told_time: bool,
     guesses: usize,
@@ -241,6 +244,10 @@ impl Commands<'_> {
 
     fn place(&mut self, key: &Bytes) -> Option<usize> {
         let run = &mut *self.run;
+        if run.is_merged && !self.eval.keys().contains(key) {
+            self.eval.habits.strays.set(true);
+            return run.end(Ran::Refused("a merged script must run alone".into()));
+        }
         let place = run.places.get(key).copied().unwrap_or(self.cells.len());
         if place < run.declared || run.used.contains_key(&place) {
             return Some(place);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use redis::{Connection, InfoDict, cmd, pipe};
 
+use crate::fixture::PATIENCE;
 use crate::scripts::{connect, error, patient};
 
 const KEYS: usize = 3500;
@@ -84,4 +85,19 @@ fn a_flush_deletes_no_key_that_was_settled_after_it_began() {
     rewrite.exec(&mut other).unwrap();
     _ = flusher.recv_response();
     assert_eq!(cmd("EXISTS").arg(&names).query(&mut other), Ok(KEYS));
+}
+
+/// Once that alone takes a timeout, sending it again gets no further.
+#[test]
+#[should_panic(expected = "it reads the deleted keys again")]
+fn known_issue_a_repeated_flush_starts_from_the_beginning() {
+    let (mut cluster, address) = patient();
+    let mut connection = connect(address).unwrap();
+    fill(&mut connection);
+    let mut lookups_after_a_flush = || {
+        cmd("FLUSHDB").exec(&mut connection).unwrap();
+        cluster.statuses(PATIENCE).values().map(|(_, status)| status.counters.lookups).sum::<u64>()
+    };
+    let (first, second) = (lookups_after_a_flush(), lookups_after_a_flush());
+    assert!(second - first < KEYS as u64, "it reads the deleted keys again");
 }

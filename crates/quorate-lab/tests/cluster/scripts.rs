@@ -179,6 +179,24 @@ fn a_script_that_first_strays_in_a_pipeline_keeps_the_order_or_is_refused() {
 }
 
 #[test]
+fn a_merged_script_does_not_take_its_neighbours_key_for_its_own() {
+    let (_cluster, address) = patient();
+    let mut connection = connect(address).unwrap();
+    let both = "redis.call('INCR', KEYS[1]) redis.call('APPEND', KEYS[2], '1')";
+    eval(both, &["a", "warm"]).exec(&mut connection).unwrap();
+    for round in 0..5 {
+        let strays = format!(
+            "redis.call('INCR', KEYS[1]) if ARGV[1] then redis.call('APPEND', ARGV[1], '3') end -- {round}"
+        );
+        eval(&strays, &["a"]).exec(&mut connection).unwrap();
+        let (mut all, log) = (pipe(), format!("log{round}"));
+        all.add_command(eval(both, &["a", &log])).append(&log, "2");
+        all.add_command(eval(&strays, &["a"])).arg(&log).exec(&mut connection).unwrap();
+        assert_eq!(get(&mut connection, &log).unwrap(), "123");
+    }
+}
+
+#[test]
 fn a_script_in_a_transaction_sees_its_writes_and_obeys_its_watch() {
     let (_cluster, address) = patient();
     let [mut connection, mut other] = [(); 2].map(|()| connect(address).unwrap());
