@@ -220,8 +220,11 @@ impl<S: Store> Lanes<S> {
         for (tag, found) in ended.drain(..) {
             let (id, method) = (tag / METHODS, Method::ALL[(tag % METHODS) as usize]);
             let run = self.steps.take_run(id, |_| true);
-            self.window.ended(method, run.as_ref().map(|run| now - run.began));
+            let took = run.as_ref().map(|run| now - run.began);
+            let is_put_off = self.is_put_off(method, took, &found);
+            self.window.ended(method, took.filter(|_| !is_put_off));
             match (run, found) {
+                (Some(_), _) if is_put_off => self.resume(Some(id)),
                 (Some(run), found) if self.merges.has(id) => self.end_merged(id, run, found, now),
                 (Some(run), Ok(Done::Value(value, provenance))) => {
                     self.succeed(id, run, (value, provenance), account)
@@ -242,6 +245,16 @@ impl<S: Store> Lanes<S> {
         }
         self.ended = ended;
         true
+    }
+
+    /// Whether an operation of a long pipeline has only waited in the client's queue, until that shed it.
+    /// The window was then too wide, so it narrows, and the operation starts again if it has time left. One
+    /// that was refused at once would only be refused again.
+    fn is_put_off(&self, method: Method, took: Option<Duration>, found: &Found) -> bool {
+        found.as_ref().is_err_and(|failure| failure.is_overload && !failure.outcome_unknown)
+            && method != Method::Call
+            && self.deadlines.is_long()
+            && took >= Some(self.deadlines.margin())
     }
 
     /// Starts the idle lanes' operations, oldest first. The steps before `oldest_end` belong to the

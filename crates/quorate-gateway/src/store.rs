@@ -69,12 +69,14 @@ pub(crate) struct Failure {
     pub(crate) outcome_unknown: bool,
     /// Whether too many replicas were down. A client then fails a call after a second, whatever its deadline.
     pub(crate) is_outage: bool,
+    /// Whether the client refused it for having too much to do.
+    pub(crate) is_overload: bool,
     pub(crate) cause: Arc<str>,
 }
 
 impl Failure {
     pub(crate) fn not_applied(cause: &str) -> Self {
-        Self { outcome_unknown: false, is_outage: false, cause: cause.into() }
+        Self { outcome_unknown: false, is_outage: false, is_overload: false, cause: cause.into() }
     }
 
     pub(crate) fn unknown(cause: &str) -> Self {
@@ -99,7 +101,8 @@ impl From<Error> for Failure {
         let advice = error.transaction().map(|id| format!("{RESOLVE} {id}")).unwrap_or_default();
         let cause = format!("{}{advice}", error.reason()).into();
         let is_outage = error.kind() == ErrorKind::Unavailable;
-        Self { outcome_unknown: error.is_outcome_unknown(), is_outage, cause }
+        let is_overload = error.kind() == ErrorKind::Overloaded;
+        Self { outcome_unknown: error.is_outcome_unknown(), is_outage, is_overload, cause }
     }
 }
 

@@ -77,6 +77,8 @@ enum Fate {
     NotApplied,
     /// It fails after a second, since too many replicas are down.
     Outage,
+    /// The client refuses it as too much, after this many milliseconds in its queue.
+    Shed(u64),
     /// It takes effect, and is reported as unknown.
     Unknown,
     /// It is reported as unknown at its deadline.
@@ -143,7 +145,7 @@ impl Memory {
         let operation = tokio::spawn(async move {
             let _ended = ended.drop_guard();
             match fate {
-                Fate::After(delay) | Fate::Overtaken(delay) => {
+                Fate::After(delay) | Fate::Overtaken(delay) | Fate::Shed(delay) => {
                     sleep(Duration::from_millis(delay)).await
                 }
                 Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
@@ -162,6 +164,7 @@ impl Memory {
             match fate {
                 Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) => Ok(apply()),
                 Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
+                Fate::Shed(_) => Err(Failure { is_overload: true, ..Failure::not_applied("busy") }),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();

@@ -52,3 +52,16 @@ async fn an_update_that_may_renew_its_key_counts_as_the_transaction_that_it_beco
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
+    for (keys, wait, refused) in [(10_000, 1000, 0), (10_000, 0, 8), (20, 1000, 8)] {
+        let gateway = Gateway::new();
+        gateway.state().fates.extend([Fate::Shed(wait); 8]);
+        let mut peer = gateway.connect();
+        peer.send(each("INCR", keys)).await;
+        let replies = peer.first_lines(keys).await;
+        let applied = replies.iter().filter(|reply| reply.starts_with(":1")).count();
+        assert_eq!(keys - applied, refused, "{keys} keys, shed after {wait} ms");
+    }
+}
