@@ -389,7 +389,7 @@ impl Client {
     }
 
     pub(crate) fn write(&self, envelope: Envelope) -> Pending<Certificate> {
-        let prepare = || (Operation::put(envelope.encode()), Finish::put());
+        let prepare = || (Operation::replace(envelope.encode()), Finish::put());
         self.start(envelope.name, [envelope.value()], prepare)
     }
 

@@ -80,7 +80,7 @@ impl Queue {
         content: Option<Content<&[u8]>>,
     ) {
         let envelope = Envelope { content, ..Envelope::plain(name, None) };
-        let put = || Operation::put(envelope.encode());
+        let put = || Operation::replace(envelope.encode());
         self.note((tag, Finish::blind()), deadline, name, envelope.value(), put);
     }
 

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::certificate::{Certificate, Vote};
+use crate::certificate::{RecordCertificate as Certificate, Vote};
 use crate::crypto::{Digest, HashDomain, Signed, Statement};
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::{Id, Key, Stamp};

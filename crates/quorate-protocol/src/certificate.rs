@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Claim, Digest, HashDomain, Signature, Statement};
+pub use crate::formats::certificate::Certificate;
 use crate::incarnation::Incarnation;
 use crate::map::{Epoch, Map, NodeId};
 use crate::merkle::{MAX_DEPTH, Path, Tree};
@@ -99,9 +100,9 @@ impl Vote {
     }
 }
 
-/// Shows that a write is saved. Anyone with the map of its epoch can check it offline.
+/// Shows that a release before 0.4.0 saved a record. Anyone with the map of its epoch can check it offline.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Certificate {
+pub struct RecordCertificate {
     /// The epoch of the votes.
     pub epoch: Epoch,
     /// The record's key.
@@ -112,9 +113,6 @@ pub struct Certificate {
     pub path: Path,
     /// For that batch.
     pub votes: Arc<[Vote]>,
-    /// See [`Certificate::map`].
-    #[borsh(skip)]
-    pub map: AttachedMap,
 }
 
 /// A map that comes with a certificate. It is no part of the certificate's format or identity.
@@ -153,12 +151,7 @@ pub enum CertificateError {
     TooFew { found: usize, needed: usize },
 }
 
-impl Certificate {
-    /// The map of its epoch. A certificate that a client has made has it, and a decoded one does not.
-    pub fn map(&self) -> Option<&Map> {
-        self.map.0.as_ref()
-    }
-
+impl RecordCertificate {
     /// The root of the writer's batch.
     pub fn batch_root(&self) -> Option<Digest> {
         self.path.root(self.stamp.leaf(&self.key))

@@ -92,7 +92,7 @@ pub enum ErrorKind {
     Unavailable,
     /// This client, or the key's group, has too much work.
     Overloaded,
-    /// Other clients or a rotation got in the write's way, and hid how it ended.
+    /// Other clients got in the write's way, and hid how it ended.
     Conflict,
     /// A quota or a disk is full.
     NoRoom,
@@ -175,17 +175,16 @@ impl Reason {
             Self::Malformed => ErrorKind::BadRecord,
             Self::System(_) | Self::Stopped => ErrorKind::System,
             Self::Protocol(cause) => match cause {
-                Cause::Deadline { .. } | Cause::Locked => ErrorKind::Timeout,
+                Cause::Deadline { .. } | Cause::Locked | Cause::Unfinished => ErrorKind::Timeout,
                 Cause::Unavailable { .. } => ErrorKind::Unavailable,
                 Cause::Overloaded => ErrorKind::Overloaded,
                 Cause::ClockSkew { .. } => ErrorKind::Clock,
-                Cause::Forgotten | Cause::Rotated => ErrorKind::Conflict,
+                Cause::Forgotten => ErrorKind::Conflict,
                 Cause::NoRoom { .. } | Cause::Denied(Denial::DiskFull) => ErrorKind::NoRoom,
                 Cause::Denied(_) | Cause::ReadOnly | Cause::LeftBehind(_) => ErrorKind::Denied,
-                Cause::Undecryptable(_)
-                | Cause::VersionExhausted
-                | Cause::Restored(_)
-                | Cause::BadStatus => ErrorKind::BadRecord,
+                Cause::Undecryptable(_) | Cause::VersionExhausted | Cause::BadStatus => {
+                    ErrorKind::BadRecord
+                }
             },
         }
     }

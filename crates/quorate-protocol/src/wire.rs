@@ -2,31 +2,35 @@
 //!
 //! A frame is a 32-bit little-endian length and a message in Borsh encoding. A session delivers
 //! frames in order or ends; replies need not come in the order of their requests.
+//!
+//! Promises are the exception. A replica takes in a session's prepares, hand-backs and leaves of one key
+//! in order, also if the prepare is in a column. It sends that key's promises and verdicts in order too.
 
 mod lookup;
-mod packed;
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
-pub use lookup::{
-    Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, Prepares, follow_up, split_follow_up,
-};
+pub use lookup::{Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, OpenTop};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
-use crate::batch::Batch;
 use crate::credential::Credential;
-use crate::crypto::{PublicKey, Signature, Signed};
+use crate::crypto::{Digest, Signature, Signed};
 use crate::fact::{Fact, Topic};
+use crate::formats::ballot::Ballot;
+use crate::formats::batch::Batch;
+use crate::formats::bounds::{Bounds, Ceiling};
+use crate::formats::era::EraCertificate;
+use crate::formats::messages::{Ask, Tell};
+use crate::formats::pass;
+use crate::formats::votes::{BatchVotes, Bitmap};
+use crate::formats::write::Write;
 use crate::incarnation::{Incarnation, Override, Standing};
 use crate::map::{Draft, Epoch, SignedMap, SlotSet};
 use crate::merkle::Path;
-use crate::proposal::{Ballot, Bid, Proposal};
 use crate::quota::{NamespaceUsage, Order};
-use crate::record::{Fingerprint, Id, Key, Namespace, Record, Stamp, Version};
-use crate::rotation::{Carried, Checkpoint, Decree, Ticket};
+use crate::record::{Fingerprint, Id, Namespace};
 use crate::status::Status;
 use crate::storage::Position;
 use crate::time::Micros;
@@ -41,41 +45,37 @@ pub const MAX_FRAME: usize = 8 << 20;
 /// Senders stop adding to a message once it is this long.
 pub const FRAME_BUDGET: usize = 1 << 20;
 
-/// The most keys in a fetch, and the most receipts in [`Scope::Missed`].
-pub const MAX_FETCH: usize = 1024;
-
-/// The most pages' worth in [`Scope::Records`].
-pub const MAX_SPAN: u8 = 8;
+/// The most keys in a [`Reply::Offer`].
+pub const MAX_OFFER: usize = 256;
 
 /// Pairs a reply with its request. The requester never reuses one for another question.
 pub type RequestId = u64;
-
-/// The id of a [`Request::Write`] that asks for no vote, and is sent to a member that is catching up.
-/// The member stores the records as it would from a peer, and ignores the proposals.
-pub const COPY: RequestId = 0;
 
 /// What a client, a peer or the operator sends.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs)]
 pub enum Request {
     /// Opens every session. Peers and the operator are known by their keys, and show no credential.
-    /// The replica sends its map if that is newer than `epoch`, then its standing.
+    /// The replica sends its map if that is newer than `epoch`, then its standing. A client also gets its
+    /// namespace's era certificates and bounds, ahead of any answer.
     Hello { credential: Option<Box<Credential>>, epoch: Epoch },
     /// Offers a newer map. The replica's standing changes once that is on disk.
     Map(SignedMap),
     /// Offers a fact. It has no reply.
     Learn(Fact),
-    /// Asks what the replica holds. Answered by [`Reply::Holds`].
-    Read { request: RequestId, id: Id, want: Want },
-    /// Stores records and accepts proposals.
+    /// Offers an era's certificate, ahead of any ballot of that era. It has no reply, but a client is
+    /// sent it as a [`Reply::Era`] once it is on disk, if it was news.
+    Era(EraCertificate),
+    /// From a writer: its own ceiling, ahead of any ballot under it. It has no reply.
+    Ceiling(Box<Signed<Ceiling>>),
+    /// From a client, about one key. Answered by [`Reply::Tell`] or [`Reply::Declined`].
+    Ask(Id, Ask),
+    /// From a writer: asks for votes. Each write is answered by [`Reply::Voted`], a verdict or
+    /// [`Reply::Declined`], unless the whole batch is refused. A member that is catching up refuses it, but
+    /// keeps it for its merge.
     Write { request: RequestId, batch: Arc<Batch> },
-    /// Stores a record that a read found. Answered by [`Reply::Holds`] once durable: with the
-    /// fingerprint if it holds this record, else with the higher one.
-    WriteBack { request: RequestId, record: Box<Record> },
-    /// Asks for a promise. Replicas serve one proposer of a key at a time, oldest ballot first.
-    Prepare { request: RequestId, prepare: Prepare },
-    /// Gives up the turn, or the place in line, that a prepare took. It has no reply.
-    Release { id: Id, ballot: Ballot },
+    /// From a writer: answers [`Reply::WantVotes`]. It has no reply.
+    Votes(Arc<BatchVotes>),
     /// From a peer: records its new incarnation. Answered by [`Reply::Done`], after the standing
     /// that shows whether it was taken.
     Fence { request: RequestId, incarnation: Signed<Incarnation> },
@@ -83,10 +83,8 @@ pub enum Request {
     /// proposals, which only a merge needs. It may leave out the lasting facts that it had when it
     /// gave `since` in [`Page::facts`].
     Facts { request: RequestId, after: Option<Topic>, lasting: bool, since: Option<Cursor> },
-    /// From a peer: lists the change feed, for the slots that both keep.
-    Pull { request: RequestId, cursor: Cursor, scope: Scope },
-    /// From a peer: fetches records. Each key comes with the fingerprint of the peer's own record.
-    Fetch { request: RequestId, keys: Vec<(Key, Option<Fingerprint>)> },
+    /// From a peer: a request of its pass over these slots. Answered by [`Reply::Pass`].
+    Pass { slots: SlotSet, request: Box<pass::Request> },
     /// Asks for a report.
     Status { request: RequestId },
     /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
@@ -96,17 +94,9 @@ pub enum Request {
     List { request: RequestId, slots: SlotSet, cursor: Cursor, with_fingerprints: bool },
     /// Has the replica sign what it holds, for keys that it voted on.
     Audit { request: RequestId, challenges: Vec<Challenge> },
-    /// From a peer that adopts slots: lists the proposals on their superseded bases with ballots
-    /// later than `since`, after a key and base.
-    Superseded { request: RequestId, since: Micros, after: Option<(Key, Version)> },
-    /// The first round of many gets and puts. It also asks for the values of the reads numbered from
+    /// The first round of many gets or writes. It also asks for the values of the reads numbered from
     /// `values.0` up to `values.1`. Answered by [`Reply::Found`].
     Lookup { request: RequestId, lookup: Arc<Lookup>, values: (u16, u16) },
-    /// Asks for its [`Reply::Checkpoint`] of a namespace. The owner may report progress with it.
-    Checkpoint { namespace: Namespace, carried: Option<Carried> },
-    /// From a client: asks whether any of these keys of its namespace has been revoked. Answered by
-    /// [`Reply::Facts`], with one such revocation or none.
-    Revoked { request: RequestId, keys: Vec<PublicKey> },
     /// From a client: asks for a commit soon, even an empty one, so that later reports show whether
     /// the disk works. It has no reply.
     Sync,
@@ -120,9 +110,6 @@ pub enum Request {
     Hold { request: RequestId, is_on: bool },
     /// From a client: asks for the replica's [`Reply::Clock`].
     Clock { request: RequestId },
-    /// From a writer: answers a [`Notice::Moving`], so that the ballot keeps its place in line. It has
-    /// no reply.
-    Waiting { id: Id, ballot: Ballot },
     /// From the operator: reserves the epoch after the replica's for this draft. Answered by
     /// [`Reply::Done`] once that is on disk, or by [`Reply::Reserved`]. A trial only asks, and has no
     /// signature, so that a liar can't pass its draft off as a reserved one.
@@ -138,23 +125,18 @@ impl Request {
             Self::Hello { .. }
             | Self::Map(_)
             | Self::Learn(_)
-            | Self::Release { .. }
-            | Self::Waiting { .. }
-            | Self::Checkpoint { .. }
+            | Self::Era(_)
+            | Self::Ceiling(_)
+            | Self::Ask(..)
+            | Self::Votes(_)
+            | Self::Pass { .. }
             | Self::Ping
             | Self::Sync => None,
-            Self::Read { request, .. }
-            | Self::Lookup { request, .. }
+            Self::Lookup { request, .. }
             | Self::Write { request, .. }
-            | Self::WriteBack { request, .. }
-            | Self::Prepare { request, .. }
             | Self::Fence { request, .. }
             | Self::Audit { request, .. }
-            | Self::Superseded { request, .. }
             | Self::Facts { request, .. }
-            | Self::Pull { request, .. }
-            | Self::Fetch { request, .. }
-            | Self::Revoked { request, .. }
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
@@ -167,41 +149,6 @@ impl Request {
     }
 }
 
-/// How much of a record to show. A replica may show more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Want {
-    /// [`Answer::Fingerprint`].
-    Fingerprint,
-    /// [`Answer::Value`].
-    Value,
-    /// [`Answer::Record`].
-    Record,
-}
-
-/// Paxos's first phase, which is also an update's read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Prepare {
-    /// The key.
-    pub id: Id,
-    /// The ballot to promise. A ceiling that covers it must precede it.
-    pub ballot: Ballot,
-    /// How much of the record to show.
-    pub want: Want,
-    /// How long the proposer needs its turn, in microseconds.
-    pub turn: u32,
-    /// Present if the proposer must learn how an earlier instance ended.
-    pub pursuit: Option<Pursuit>,
-}
-
-/// An instance in which a proposer's own proposal may have been accepted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Pursuit {
-    /// The instance.
-    pub base: Version,
-    /// The ballot of the proposer's first accept in it. Only later proposals matter.
-    pub since: Ballot,
-}
-
 /// A place in a replica's feed, or in the order in which it learned its facts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
@@ -211,26 +158,19 @@ pub struct Cursor {
     pub position: Position,
 }
 
-/// What to list of a feed.
+/// A vote, but for the incarnations, which are those of the session's last [`Reply::Standing`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Scope {
-    /// Its records, this many pages' worth at once.
-    Records(u8),
-    /// A receipt for each writer's batch of which it has committed records. If it no longer has
-    /// those, it lists records.
-    Receipts,
-    /// The records that it committed under these of those receipts. It may list more, or refuse.
-    Missed(Vec<Fingerprint>),
-}
-
-/// What a replica holds for a key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
-pub enum Answer {
-    Absent,
-    Fingerprint(Fingerprint),
-    Value { version: Version, ciphertext: Bytes },
-    Record(Box<Record>),
+pub struct Voted {
+    /// The root of the writer's batch.
+    pub root: Digest,
+    /// The writes that are accepted and durable. Others may get a later vote.
+    pub accepted: Bitmap,
+    /// Those of them for whose keys a rival waits, each with the key's tail.
+    pub tails: Vec<(u16, Ballot)>,
+    /// From the [subject](crate::formats::votes::AcceptedTree::subject) to the root that is signed.
+    pub path: Path,
+    /// Over the [`VoteRoot`](crate::certificate::VoteRoot).
+    pub signature: Signature,
 }
 
 /// What a replica sends.
@@ -245,53 +185,48 @@ pub enum Reply {
     Writer(Box<Credential>),
     /// The session is not allowed, and ends.
     Denied(Denial),
-    Holds {
-        request: RequestId,
-        answer: Answer,
+    /// To a client: a certificate of its namespace that is on disk. All of them come, the charter first,
+    /// ahead of any bounds or ballot of a new era.
+    Era(EraCertificate),
+    /// To a client: its namespace's bounds in each set of slots that the replica votes on. They apply to
+    /// every later answer, so changed ones precede the next answer, even that to an empty lookup.
+    Bounds(Arc<[(SlotSet, Bounds)]>),
+    /// To a writer: the highest signed ceiling, after its signer's credential. It precedes a verdict of
+    /// preemption, unless the session has carried it.
+    Ceiling(Box<Signed<Ceiling>>),
+    /// About one key, with the replica's time of day. A proof follows its signer's credential.
+    Tell {
+        id: Id,
+        tell: Tell,
+        clock: Micros,
     },
-    /// The batch is durable, and this is the vote for its records. Its proposals are accepted,
-    /// except those listed by index with the higher ballot that was promised.
-    Written {
-        request: RequestId,
-        path: Path,
-        signature: Signature,
-        outbid: Vec<(u16, Ballot)>,
+    /// Refuses a read of one key, or its prepare or write at `ballot`.
+    Declined {
+        id: Id,
+        ballot: Option<Ballot>,
+        why: Refusal,
     },
-    /// The promise. `proposals` are those accepted on the record shown or later bases, and on the
-    /// base pursued. `forgotten` says that it may have dropped one that the pursuit needs.
-    /// `accepted` names one that it has voted for, on a base that its record does not exceed.
-    Promised {
+    Voted(Box<Voted>),
+    /// Asks the writer of the batch with this root to forward its votes.
+    WantVotes(Digest),
+    /// Asks a writer to decide these keys, which are at most [`MAX_OFFER`].
+    Offer(Vec<Id>),
+    /// Asks a writer to sign its clock, in a ceiling.
+    WantClock,
+    /// The value of the lookup's key with this number, or `None` if the replica can't give it.
+    Deferred {
         request: RequestId,
-        answer: Answer,
-        proposals: Vec<Proposal>,
-        forgotten: bool,
-        accepted: Option<Bid>,
+        number: u16,
+        write: Option<Box<Write>>,
     },
-    /// It has promised this higher ballot. Its ceiling shows that the ballot is not made up.
-    Outbid {
-        request: RequestId,
-        promised: Ballot,
-        ceiling: Option<Box<Fact>>,
+    Pass {
+        slots: SlotSet,
+        reply: Box<pass::Reply>,
     },
     Facts {
         request: RequestId,
         facts: Vec<Fact>,
         more: bool,
-    },
-    Page {
-        request: RequestId,
-        page: Box<Page>,
-    },
-    /// The records that it holds among the first `covered` keys asked for, unless the peer has
-    /// the same.
-    Fetched {
-        request: RequestId,
-        #[borsh(
-            serialize_with = "packed::write_records",
-            deserialize_with = "packed::read_records"
-        )]
-        records: Vec<Record>,
-        covered: u32,
     },
     Status {
         request: RequestId,
@@ -320,42 +255,15 @@ pub enum Reply {
         #[borsh(deserialize_with = "read_testimonies")]
         testimonies: Vec<Option<Signed<Testimony>>>,
     },
-    /// The namespace's latest rotation, before any reply that is given under it. With `frozen`, the
-    /// replica has taken no record of an older generation since it learned of this one.
-    Rotation {
-        decree: Decree,
-        frozen: bool,
-    },
-    /// Only the last page has `gaps`: the namespaces in which it may have dropped such a proposal.
-    Superseded {
-        request: RequestId,
-        proposals: Vec<Proposal>,
-        gaps: Option<Vec<Namespace>>,
-    },
-    /// News for a prepare, whose answer is still to come.
-    Notice {
-        request: RequestId,
-        notice: Notice,
-    },
-    /// Asks a writer to finish these proposals, which have long been open. The oldest is first. It
-    /// replaces the replica's last offer.
-    Abandoned(Vec<Proposal>),
-    /// How far the namespace's rotations have got on its disk. A client gets it after each
-    /// [`Reply::Rotation`], and whenever it changes.
-    Checkpoint {
-        namespace: Namespace,
-        ticket: Ticket,
-        checkpoint: Checkpoint,
-    },
     /// To a peer, before any reply that lacks the evicted namespace's records.
     Evicted(Signed<Order>),
-    /// To a proposer, when it changes: why the namespace's records can't grow, if they can't.
+    /// To a writer, ahead of a promise, when it has changed: why the namespace's records can't grow, if they can't.
     Shortage(Option<Refusal>),
     Usage {
         request: RequestId,
         namespaces: Vec<NamespaceUsage>,
     },
-    /// Answers a lookup. Deferred values follow it, each as a [`Reply::Holds`] or a refusal.
+    /// Answers a lookup. Deferred values follow it, each as a [`Reply::Deferred`].
     Found {
         request: RequestId,
         found: Box<Found>,
@@ -365,14 +273,6 @@ pub enum Reply {
         request: RequestId,
         time: Micros,
     },
-    /// Precedes the refusal of a batch. It names the items whose keys' records it can't use, or that it has no room for.
-    Unreadable {
-        request: RequestId,
-        items: Vec<u16>,
-    },
-    /// Precedes the answer to a fence. In this incarnation it counts as lost, but has lost only the
-    /// records of these keys.
-    Discarded(Vec<Key>),
     /// It has reserved the epoch for another draft.
     Reserved {
         request: RequestId,
@@ -382,15 +282,6 @@ pub enum Reply {
     Draft(Arc<Signed<Draft>>),
     /// Shows that the session is alive. It also comes unasked, while a long request is arriving.
     Pong,
-}
-
-/// What a replica tells a proposer that waits in line.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Notice {
-    /// An older ballot has just been given its turn.
-    Moving,
-    /// It has stored this successor of the base pursued.
-    Decided(Stamp),
 }
 
 /// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
@@ -412,55 +303,30 @@ impl Reply {
             | Self::Denied(_)
             | Self::Evicted(_)
             | Self::Shortage(_)
-            | Self::Checkpoint { .. }
-            | Self::Abandoned(_)
-            | Self::Discarded(_)
+            | Self::Era(_)
+            | Self::Bounds(_)
+            | Self::Ceiling(_)
+            | Self::Tell { .. }
+            | Self::Declined { .. }
+            | Self::Voted(_)
+            | Self::WantVotes(_)
+            | Self::Offer(_)
+            | Self::WantClock
+            | Self::Pass { .. }
             | Self::Draft(_)
-            | Self::Pong
-            | Self::Rotation { .. } => None,
-            Self::Holds { request, .. }
+            | Self::Pong => None,
+            Self::Deferred { request, .. }
             | Self::Found { request, .. }
-            | Self::Written { request, .. }
-            | Self::Promised { request, .. }
-            | Self::Outbid { request, .. }
-            | Self::Notice { request, .. }
             | Self::Facts { request, .. }
-            | Self::Page { request, .. }
             | Self::Audited { request, .. }
-            | Self::Superseded { request, .. }
-            | Self::Fetched { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }
             | Self::Usage { request, .. }
             | Self::Clock { request, .. }
-            | Self::Unreadable { request, .. }
             | Self::Reserved { request, .. }
             | Self::Done { request }
             | Self::Refused { request, .. } => Some(request),
         }
-    }
-}
-
-/// A stretch of a replica's change feed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Page {
-    /// Of the records listed.
-    pub fingerprints: Vec<Fingerprint>,
-    /// Their keys, in the same order. Empty if it lists receipts.
-    #[borsh(serialize_with = "packed::write_keys", deserialize_with = "packed::read_keys")]
-    pub keys: Vec<Key>,
-    /// Where the next page starts.
-    pub next: Cursor,
-    /// How much of the feed lies after that. At 0, everything that it holds has been listed.
-    pub remaining: u64,
-    /// Counts its lasting facts, so that a follower lists only the new ones.
-    pub facts: Cursor,
-}
-
-impl Page {
-    /// Whether it has a key for each fingerprint.
-    pub fn lists_records(&self) -> bool {
-        self.keys.len() == self.fingerprints.len()
     }
 }
 
@@ -511,8 +377,6 @@ pub enum Refusal {
     TooManyWriters,
     #[error("the namespace has reached its quota")]
     OverQuota,
-    #[error("it has not accepted a value that the batch leaves out")]
-    LacksValue,
 }
 
 impl Refusal {

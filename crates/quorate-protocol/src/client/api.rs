@@ -1,29 +1,29 @@
 //! What goes into a client and what comes out.
 
-use std::task::Poll;
+use std::num::NonZeroU32;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::certificate::Certificate;
+use super::operation::Success;
 use crate::credential::Credential;
 use crate::crypto::SecretKey;
+use crate::formats::ballot::Ballot;
+use crate::formats::era::Charter;
 use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
 use crate::offence::Offence;
-use crate::record::{Key, Version};
+use crate::record::Key;
 pub use crate::rules::clock::{CLOCK_TOLERANCE, Times};
-use crate::time::{MILLISECOND, Micros, Now};
+use crate::rules::eras::Eras;
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Denial, Refusal, Reply, Request};
 
 /// Encrypts and decrypts. The protocol treats a plaintext as opaque: names, values and deletes are
 /// the caller's business.
 pub trait Cipher {
-    /// The key generation that new records use.
-    fn generation(&self) -> u32;
-
-    /// Encrypts under a fresh random nonce and the version's generation, bound to the key and
-    /// version.
-    fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes;
+    /// Encrypts under a fresh random nonce and the current data key, bound to the key and `origin`.
+    fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes;
 
     /// How much longer a ciphertext is than its plaintext.
     fn overhead(&self) -> usize {
@@ -31,108 +31,20 @@ pub trait Cipher {
     }
 
     /// Decrypts, or returns `None` if it can't.
-    fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>>;
+    fn open(&mut self, key: &Key, origin: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>>;
 
-    /// Takes this client's share of a rotation. If the share opens, it has the keys of the previous
-    /// and the current generation, and new records use the current one.
-    fn rekey(&mut self, _generations: [u32; 2], _share: &[u8]) {}
-}
+    /// A keyed hash that all of the namespace's clients share, in every era. It masks writes' flags, and
+    /// offsets their discard times.
+    fn keyed_hash(&self, block: &[u8; 16]) -> u32;
 
-/// Maps the current plaintext, if any, to a new one, or to `None` to write nothing. It may be
-/// called many times, and only the last call counts.
-pub type UpdateFn = Box<dyn FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send>;
-
-/// Like [`UpdateFn`], but it may have no answer yet. The update then keeps its turn for a moment, and
-/// calls it again at each [`Operation::Wake`]. After that moment, no answer means to write nothing.
-pub type PollFn = Box<dyn FnMut(Option<&[u8]>) -> Poll<Option<Vec<u8>>> + Send>;
-
-/// Something to do to one key.
-pub enum Operation {
-    /// Read the plaintext.
-    Get,
-    /// Read, and write directly after the value read, at most once.
-    Update(UpdateFn),
-    /// An update whose result does not depend on the value before it. So it also replaces a record
-    /// that does not decrypt, which its function is given as an empty plaintext. The number is about
-    /// how many bytes it writes.
-    Overwrite(usize, UpdateFn),
-    /// Read, and write the same plaintext directly after it, so that no earlier proposal can be
-    /// chosen there. If the key has no record, write this plaintext, which stands for an absent key.
-    Settle(Vec<u8>),
-    /// An update that calls its function only if it finds this [version](Success::version).
-    Swap(Box<(Version, UpdateFn)>),
-    /// An update that writes nothing. Like any other, it carries its key into the current generation.
-    Carry,
-    /// An update whose function may take time.
-    Poll(PollFn),
-    /// Call again the function for which the key's updates wait, if any. It ends at once.
-    Wake,
-    /// Give the [times](Success::times), by clocks that were read at this moment or later.
-    Clock(Now),
-    /// Do nothing, and fail at the deadline.
-    Sleep,
-    /// A later step of work that has begun. It is neither refused nor held back for overload.
-    Admitted(Box<Operation>),
-    /// An update that finishes or frees earlier work, and so may use a full namespace's overdraft.
-    Overdraw(Growth, Box<Operation>),
-    /// Fail with [`Cause::NoRoom`] if the key's group was full at the last prepare. It ends at once.
-    CheckRoom,
-}
-
-impl Operation {
-    /// An [overwrite](Self::Overwrite) with this plaintext.
-    pub fn put(plaintext: Vec<u8>) -> Self {
-        Self::Overwrite(plaintext.len(), Box::new(move |_| Some(plaintext.clone())))
+    /// Takes this client's data keys from a later charter. Returns whether it has the current one.
+    fn rekey(&mut self, _charter: &Charter) -> bool {
+        true
     }
-
-    /// The operation inside, without what it is allowed, and how far that lets it grow its record.
-    pub fn bare(self) -> (Self, Growth) {
-        match self {
-            Self::Admitted(operation) => operation.bare(),
-            Self::Overdraw(growth, operation) => (*operation, growth),
-            operation => (operation, Growth::None),
-        }
-    }
-}
-
-/// What an update may do to a record in a full namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Growth {
-    /// It may only replace the record.
-    None,
-    /// It may make the record larger.
-    Enlarge,
-    /// It may also give a key its first record.
-    Create,
 }
 
 /// The caller's name for an operation.
 pub type Token = u64;
-
-/// How an operation succeeded.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Success {
-    /// What a get read, or what an update's function was last given. `None` for an absent key.
-    pub found: Option<Vec<u8>>,
-    /// The version of that, which no other value of the key ever has. An absent key's names the
-    /// generation, since a rotation may drop the delete of a value that came meanwhile. `None` for
-    /// an update that was applied on another's result before that was saved.
-    pub version: Option<Version>,
-    /// The result of [`Operation::Clock`].
-    pub times: Option<Box<Times>>,
-    /// Present if it wrote. Updates that were applied together share the certificate of their
-    /// combined result.
-    pub certificate: Option<Certificate>,
-    /// The length of a plaintext that it read first, and that `found` has replaced, as when a key has expired.
-    pub replaced_bytes: u32,
-}
-
-impl Success {
-    /// The length of the longest plaintext that it read. Whoever paces reads by their size needs this.
-    pub fn bytes_read(&self) -> usize {
-        self.found.as_ref().map_or(0, Vec::len).max(self.replaced_bytes as usize)
-    }
-}
 
 /// How an operation failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -165,26 +77,44 @@ pub enum Cause {
     ReadOnly,
     #[error("too many operations are in flight")]
     Overloaded,
-    #[error("the replicas no longer remember which proposal was chosen")]
+    #[error("the replicas no longer remember whether the write took effect")]
     Forgotten,
     #[error("the record is under key generation {0}, and this client's keys do not open it")]
     Undecryptable(u32),
-    #[error("the key's version can't be raised any further")]
+    #[error("a writer has used up the namespace's ballots; its owner must revoke that credential")]
     VersionExhausted,
     #[error("the data key was rotated to generation {0}, and this credential was not given it")]
     LeftBehind(u32),
-    #[error(
-        "the servers do not show the rotation to generation {0} as carried out, as when their disks \
-         are restored from before it, so the key can't be read until the owner runs `quorate \
-         namespace rotate` again"
-    )]
-    Restored(u32),
-    #[error("a rotation of the data key caught the write, and another client moved the key first")]
-    Rotated,
+    #[error("a write of the key is unfinished, and only a writer's credential can finish it")]
+    Unfinished,
     #[error("the deadline passed while other transactions held or kept changing the keys")]
     Locked,
     #[error("a record that holds the decisions of transactions can't be read")]
     BadStatus,
+}
+
+impl Cause {
+    /// The credential's refusal if more than f members give the same one, and otherwise an outage.
+    pub(crate) fn no_quorum(
+        group: GroupId,
+        faults: usize,
+        obstacles: Vec<(String, Obstacle)>,
+    ) -> Self {
+        let is_agreed =
+            |obstacle| obstacles.iter().filter(|(_, other)| other == obstacle).count() > faults;
+        let denial = obstacles.iter().find_map(|(_, obstacle)| match obstacle {
+            Obstacle::Denied(why) if is_agreed(obstacle) => Some(*why),
+            _ => None,
+        });
+        denial.map_or(Self::Unavailable { group, obstacles }, Self::Denied)
+    }
+
+    /// Gives `left_behind`, if there is one and a member's refusal may be due to it.
+    pub(crate) fn unless_left_behind(self, left_behind: Option<Self>) -> Self {
+        let is_refusal = |(_, it): &(String, _)| *it == Obstacle::Refused(Refusal::Inapplicable);
+        let is_refused = matches!(&self, Self::Unavailable { obstacles, .. } if obstacles.iter().any(is_refusal));
+        left_behind.filter(|_| is_refused).unwrap_or(self)
+    }
 }
 
 /// Why a named replica is no help.
@@ -239,6 +169,8 @@ pub struct Tuning {
     pub large_lookup: usize,
     /// Operations beyond this many in flight are refused.
     pub max_in_flight: usize,
+    /// Discard times are rounded up to a multiple of this many seconds.
+    pub discard_grain: NonZeroU32,
     /// The bounds on what it holds.
     pub limits: Limits,
 }
@@ -250,6 +182,7 @@ impl Default for Tuning {
             batch_items: crate::batch::MAX_ITEMS,
             large_lookup: 256,
             max_in_flight: 1 << 17,
+            discard_grain: NonZeroU32::new(24 * 3600).expect("a day is not zero"),
             limits: Limits::default(),
         }
     }
@@ -280,6 +213,8 @@ pub enum Output {
     Done(Token, Result<Success, Failure>),
     /// It has moved to a newer map.
     NewMap(Map),
+    /// It has learned a certificate of its namespace.
+    NewEras(Arc<Eras>),
 }
 
 /// What a client thinks of a replica.
@@ -306,7 +241,7 @@ pub struct Counters {
     pub read_rounds: [u64; 3],
     /// Batches signed.
     pub batches: u64,
-    /// Records and proposals in them.
+    /// The writes in them.
     pub items: u64,
     /// Prepare rounds begun.
     pub prepares: u64,

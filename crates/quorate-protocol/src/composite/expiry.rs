@@ -58,7 +58,7 @@ fn tombstone(found: &[u8]) -> Option<Vec<u8>> {
 /// The times of the key's group, by clocks that were read at `since` or later.
 pub(super) async fn times(handle: &Handle, key: Id, since: Now) -> Result<Times, Error> {
     let success = handle.start(key, Operation::Admitted(Box::new(Operation::Clock(since)))).await?;
-    Ok(*success.times.expect("that operation gives times"))
+    Ok(success.times.expect("that operation gives times"))
 }
 
 /// Deletes the key if it has expired by `times`, which were taken before this update's prepare.

@@ -105,6 +105,11 @@ impl Ballot {
         }
     }
 
+    /// TO BE DELETED with `Success::version`.
+    pub fn as_version(self) -> Version {
+        Version { generation: self.era.0, counter: self.counter, tag: self.writer, step: self.step }
+    }
+
     /// The version of the stored record that has this ballot, if it is a record's.
     pub fn record_version(self) -> Option<Version> {
         let Self { era: Era(generation), form, counter, writer: tag, step } = self;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::ballot::Rank;
 use super::votes::acceptance;
 use super::write::Link;
-use crate::certificate::{CertificateError, Vote, verify_quorum};
+use crate::certificate::{AttachedMap, CertificateError, Vote, verify_quorum};
 use crate::crypto::Digest;
 use crate::map::{Epoch, Map};
 use crate::merkle::Path;
@@ -36,9 +36,22 @@ pub struct Certificate {
     pub ancestors: Vec<Link>,
     /// For the chosen write.
     pub votes: Vec<VoteSet>,
+    /// See [`Certificate::map`].
+    #[borsh(skip)]
+    pub map: AttachedMap,
 }
 
 impl Certificate {
+    /// The certificate of the `chosen` write itself.
+    pub fn new(epoch: Epoch, key: Key, chosen: Link, votes: Vec<VoteSet>) -> Self {
+        Self { epoch, key, chosen, ancestors: Vec::new(), votes, map: AttachedMap::default() }
+    }
+
+    /// The map of its epoch. A certificate that a client has made has it, and a decoded one does not.
+    pub fn map(&self) -> Option<&Map> {
+        self.map.0.as_ref()
+    }
+
     /// The rank of the write that the votes are for.
     pub fn rank(&self) -> Rank {
         self.chosen.rank(&self.key)

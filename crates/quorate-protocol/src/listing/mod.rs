@@ -288,7 +288,7 @@ impl Listing {
                     Err(_) => member.allowance.forged(now),
                 }
             }
-            Event::Reply(_, Reply::Rotation { decree, .. })
+            Event::Reply(_, Reply::Era(crate::formats::era::EraCertificate::Decree(decree)))
                 if Some(decree.rank()) > rank && !member.allowance.is_forging(now) =>
             {
                 let is_own = decree.namespace == self.pass.credential.holder().namespace;

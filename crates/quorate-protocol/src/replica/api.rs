@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-pub use super::sync::check::{Check, Checked};
+pub use super::pass::{Check, Checked};
 use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
 use crate::incarnation::Condition;

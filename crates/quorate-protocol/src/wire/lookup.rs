@@ -1,4 +1,4 @@
-//! A lookup: the first round of many gets, or of many updates, in one message.
+//! A lookup: the first round of many gets, or of many writes, in one message.
 //!
 //! The request is a column of ids, and the reply a column of fingerprints in the same order. What
 //! only some keys have, such as a value, is in a sparse list of *cells*.
@@ -6,17 +6,18 @@
 use std::io::{Error, ErrorKind, Read, Result};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 
-use super::{Answer, Prepare, Reply, RequestId, Want};
-use crate::proposal::Ballot;
-use crate::record::{Fingerprint, Id, MAX_CIPHERTEXT, Record, Version};
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::State;
+use crate::formats::messages::Prepare;
+use crate::formats::write::Write;
+use crate::record::{Fingerprint, Id};
 use crate::time::Micros;
 
 /// The most keys in one lookup.
 pub const MAX_LOOKUP: usize = 1024;
 /// With this many reads, a lookup comes from a busy client. Such a client gains more by having fewer
-/// whole records sent than by sparing a rare read its third round.
+/// values sent unasked than by sparing a rare read its second round.
 pub const MANY_READS: usize = 128;
 
 /// The part of a lookup that is the same for every member. Keys are numbered from 0.
@@ -28,35 +29,22 @@ pub struct Lookup {
     /// How many microseconds it may wait for the writes ahead of it to commit. Its reply then shares
     /// a packet with their votes, and finds the members less often split by a write.
     pub patience: u32,
-    /// If present, every read is a prepare too.
-    pub prepares: Option<Prepares>,
-}
-
-/// Makes a lookup's reads the first phase of Paxos, under one ballot.
-///
-/// A replica gives a key's fingerprint only if it has promised the ballot and holds no open proposal
-/// for the key. Otherwise it gives no answer, and the client sends that key a [`Prepare`] of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Prepares {
-    /// See [`Prepare::ballot`].
-    pub ballot: Ballot,
-    /// See [`Prepare::turn`].
-    pub turn: u32,
-}
-
-impl Prepares {
-    /// The same question for one key.
-    pub fn alone(self, id: Id) -> Prepare {
-        Prepare { id, ballot: self.ballot, want: Want::Fingerprint, turn: self.turn, pursuit: None }
-    }
+    /// If present, every read is this prepare too.
+    ///
+    /// A replica then gives a key's fingerprint only if it has promised the ballot. For any other key it
+    /// sends a verdict or a refusal after the column, as if that key had been prepared alone.
+    pub prepare: Option<Prepare>,
 }
 
 /// A replica's answer to a lookup.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Found {
-    /// One for each read: its record's, [`Fingerprint::ABSENT`] or [`Fingerprint::NO_ANSWER`].
+    /// One for each read: its top's, [`Fingerprint::ABSENT`] or [`Fingerprint::NO_ANSWER`].
     #[borsh(deserialize_with = "read_fingerprints")]
     pub fingerprints: Vec<Fingerprint>,
+    /// The tops that are not final, in rising order of their keys' numbers.
+    #[borsh(deserialize_with = "read_column")]
+    pub open: Vec<OpenTop>,
     /// By the key's number, in rising order.
     #[borsh(deserialize_with = "read_column")]
     pub cells: Vec<(u16, Cell)>,
@@ -64,15 +52,23 @@ pub struct Found {
     pub clock: Micros,
 }
 
+/// What a replica knows of a top that is not final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenTop {
+    /// The key's number.
+    pub number: u16,
+    /// The top's ballot, or an upper bound.
+    pub ballot: Ballot,
+    /// Its state.
+    pub state: State,
+}
+
 /// What a replica shows of one key, beyond its fingerprint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs)]
 pub enum Cell {
-    /// A read's value, which was asked for.
-    Value { version: Version, ciphertext: Bytes },
-    /// A read's whole record, which is so new that other members may lack it.
-    Record(Box<Record>),
-    /// A read's value is on the disk or does not fit, and follows under its [`follow_up`] id.
+    /// The top, which was asked for, or is so new that the member which was asked may hold another.
+    Value(Write),
+    /// The top is on the disk or does not fit, and follows in a [`Reply::Deferred`](super::Reply::Deferred).
     Deferred,
 }
 
@@ -98,50 +94,24 @@ impl Lookup {
 impl Found {
     /// Whether it has the shape of an answer to `lookup`.
     pub fn fits(&self, lookup: &Lookup) -> bool {
-        let is_read =
-            |number, value: &Bytes| number < lookup.reads.len() && value.len() <= MAX_CIPHERTEXT;
-        let suits = |(number, cell): &(u16, Cell)| {
-            let number = usize::from(*number);
-            match cell {
-                Cell::Value { ciphertext, .. } => is_read(number, ciphertext),
-                Cell::Record(record) => is_read(number, &record.ciphertext),
-                Cell::Deferred => number < lookup.len(),
-            }
-        };
-        self.fingerprints.len() == lookup.reads.len()
+        let is_read = |number: u16| usize::from(number) < lookup.len();
+        self.fingerprints.len() == lookup.len()
             && self.cells.is_sorted_by(|a, b| a.0 < b.0)
-            && self.cells.iter().all(suits)
+            && self.cells.last().is_none_or(|(number, _)| is_read(*number))
+            && self.open.is_sorted_by(|a, b| a.number < b.number)
+            && self.open.last().is_none_or(|top| is_read(top.number))
     }
 
-    /// What it says of the key with this number and `cell`, as the reply to a request of its own.
-    pub fn alone(&self, request: RequestId, number: usize, cell: Option<Cell>) -> Option<Reply> {
-        let answer = match (self.fingerprints.get(number), cell) {
-            (_, Some(Cell::Value { version, ciphertext })) => Answer::Value { version, ciphertext },
-            (_, Some(Cell::Record(record))) => Answer::Record(record),
-            (None | Some(&Fingerprint::NO_ANSWER), _) => return None,
-            (Some(&Fingerprint::ABSENT), _) => Answer::Absent,
-            (Some(&fingerprint), _) => Answer::Fingerprint(fingerprint),
-        };
-        Some(Reply::Holds { request, answer })
+    /// The top of the key with this number, unless that is final.
+    pub fn open_top(&self, number: usize) -> Option<&OpenTop> {
+        let at = self.open.binary_search_by_key(&number, |top| top.number.into()).ok()?;
+        Some(&self.open[at])
     }
 
     /// Where in `cells` the key with this number is.
     pub fn position(&self, number: usize) -> Option<usize> {
         self.cells.binary_search_by_key(&number, |cell| cell.0.into()).ok()
     }
-}
-
-/// A lookup's own id leaves the bits above these clear.
-const ID_BITS: u32 = 48;
-
-/// The request id under which a lookup's deferred value is sent.
-pub fn follow_up(lookup: RequestId, number: u16) -> RequestId {
-    lookup | (RequestId::from(number) + 1) << ID_BITS
-}
-
-/// The request that a reply with this id belongs to, and the key's number if it is a follow-up.
-pub fn split_follow_up(id: RequestId) -> (RequestId, Option<usize>) {
-    (id & ((1 << ID_BITS) - 1), ((id >> ID_BITS) as usize).checked_sub(1))
 }
 
 /// An item may be far larger in memory than in a frame, so the frame's limit is not enough.

@@ -638,7 +638,7 @@ impl Attempt {
                 true => intent_of(&now) == Some(id),
                 false => claim.seen.as_ref().is_some_and(|seen| seen.version == now.version),
             };
-            let locked = certificate.as_ref().map(|it| it.stamp.version);
+            let locked = certificate.as_ref().map(|it| it.subject().header.ballot.as_version());
             let before = locked.or_else(|| claim.seen.as_ref()?.version);
             match put_of(now.version) != put_of(before) {
                 _ if is_valid => Ok(()),

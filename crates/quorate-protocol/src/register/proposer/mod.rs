@@ -183,7 +183,7 @@ impl Proposer {
     ) {
         let certify = |write: &HashedWrite| {
             let (key, chosen) = (*write.key(), write.link().clone());
-            Certificate { epoch, key, chosen, ancestors: Vec::new(), votes }
+            Certificate::new(epoch, key, chosen, votes)
         };
         let latest = match &self.phase {
             Phase::Accepting(latest, found) if latest.rank().fingerprint == write => {

@@ -348,8 +348,7 @@ impl Acceptor {
             }
             let write = Held::Batched(batch.clone(), index);
             let (key, chosen) = (*write.key(), write.link().clone());
-            let certificate =
-                Certificate { epoch: votes.epoch, key, chosen, ancestors: Vec::new(), votes: sets };
+            let certificate = Certificate::new(votes.epoch, key, chosen, sets);
             let mut served = Vec::new();
             self.change(key.id, |active, _, _| {
                 active.watches.get_or_insert_default().certify(certificate, &write, &mut served);
