@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Digest, HashDomain, Signed, Statement};
-use crate::map::{Epoch, Map, NodeId};
+use crate::map::{Epoch, GroupId, Map, NodeId, SlotSet};
 
 /// One life of a replica, from one merge to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,14 +107,17 @@ pub struct Standing {
     pub adopting: bool,
     /// Whether it votes but has much to fetch, so that reads are better sent elsewhere.
     pub behind: bool,
-    /// Whether it still holds keys that it has given away.
-    pub has_leftovers: bool,
+    /// The slots that it has given away and still holds, if there are any.
+    pub leftovers: Option<SlotSet>,
+    /// Whether its group is in an [`Emergency`], so that writers must take the highest current parent.
+    pub is_overridden: bool,
     /// Those that it has on disk of its group's members, its own included.
     pub incarnations: Vec<Signed<Incarnation>>,
 }
 
 impl Standing {
-    pub(crate) fn of(map: &Map, condition: Condition) -> Self {
+    /// That of a replica that has nothing else to say.
+    pub fn of(map: &Map, condition: Condition) -> Self {
         let (epoch, map) = (map.epoch(), map.digest());
         Self {
             epoch,
@@ -122,7 +125,8 @@ impl Standing {
             condition,
             adopting: false,
             behind: false,
-            has_leftovers: false,
+            leftovers: None,
+            is_overridden: false,
             incarnations: Vec::new(),
         }
     }
@@ -173,4 +177,22 @@ pub struct Override {
 
 impl Statement for Override {
     const DOMAIN: &'static str = "quorate/1/override";
+}
+
+/// The operator's word on whether some member of a group votes by an override.
+///
+/// A peer that it did not merge from may then hold a write's last copy. So until the emergency ends, no
+/// member endorses or lowers a top, and every member compares all its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Emergency {
+    /// The group.
+    pub group: GroupId,
+    /// A higher one replaces a lower one. It follows the operator's clock, so no restore makes it repeat.
+    pub serial: u64,
+    /// Whether the emergency lasts.
+    pub is_on: bool,
+}
+
+impl Statement for Emergency {
+    const DOMAIN: &'static str = "quorate/1/emergency";
 }

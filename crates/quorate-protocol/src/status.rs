@@ -5,10 +5,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, NodeId};
 use crate::offence::Offence;
+use crate::record::{Id, Namespace};
 use crate::time::{Micros, SECOND};
 
 /// A disk counts as stalled once a commit has been in flight for this long.
 pub const STALLED_COMMIT: Micros = 2 * SECOND;
+
+/// The most namespaces in [`Status::stuck`].
+pub const MAX_STUCK: usize = 16;
 
 /// A replica's report.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,16 +21,19 @@ pub struct Status {
     pub standing: Standing,
     /// Present while it merges.
     pub wait: Option<Wait>,
-    /// The peers whose feeds it follows.
+    /// The peers that it follows.
     pub feeds: Vec<FeedStatus>,
-    /// Whether it has, in this epoch, once reached the end of 2f+1 feeds of each group that it
-    /// copies slots from.
+    /// The namespaces whose watermarks are stuck, longest first. A client sees only its own.
+    pub stuck: Vec<Stuck>,
+    /// For a client, how many keys of its namespace are in the index, dead ones included.
+    pub records: Option<u64>,
+    /// Whether it has, in this epoch, once caught up with each group that it copies slots from.
     pub copied: bool,
     /// A guess at the seconds until it has caught up, if it is behind and making progress.
     pub seconds_left: Option<u64>,
     /// Whether its disk is too full for writes that grow a record.
     pub disk_full: bool,
-    /// Whether it has passed over records of its peers, because their namespace has no room.
+    /// Whether its disk has no room for writes or credentials that its peers hold.
     pub lacks_room: bool,
     /// What is free on its disk, apart from the store's reserve.
     pub free_bytes: u64,
@@ -51,6 +58,8 @@ impl Status {
             standing: Standing::of(map, Condition::Voting),
             wait: None,
             feeds: Vec::new(),
+            stuck: Vec::new(),
+            records: None,
             copied: true,
             seconds_left: None,
             disk_full: false,
@@ -99,6 +108,36 @@ pub struct Wait {
     pub needs_salvage: bool,
 }
 
+/// A namespace whose merge, watermark or horizon has not moved for much longer than is usual.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stuck {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// How long it has been held back.
+    pub age: Micros,
+    /// By what.
+    pub cause: Cause,
+}
+
+/// Why a namespace's merge, watermark or horizon does not move.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Cause {
+    /// This key has a write that only a writer can decide.
+    Undecided(Id),
+    /// The disk has no room for the writes that it lacks.
+    Full,
+    /// It is comparing every key with its peers.
+    Comparing,
+    /// It is fetching what it missed, or too few of these members answer and vote.
+    Following(Vec<NodeId>),
+    /// These members have lost their disks. That is too many, unless the operator salvages the group.
+    Lost(Vec<NodeId>),
+    /// These members have not claimed the watermark, so nobody endorses it.
+    Unclaimed(Vec<NodeId>),
+    /// An override, a salvage or a move forbids endorsements.
+    Suspended,
+}
+
 /// How far a replica has followed one peer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedStatus {
@@ -106,7 +145,7 @@ pub struct FeedStatus {
     pub peer: NodeId,
     /// Whether they have a session.
     pub connected: bool,
-    /// The length of feed left, in the peer's positions and by the peer's word.
+    /// About how many of the peer's keys it has yet to list or look up, by the peer's word.
     pub lag: u64,
     /// How many invalid things the peer has sent.
     pub lies: u64,

@@ -79,12 +79,11 @@ pub enum Request {
     /// From a peer: records its new incarnation. Answered by [`Reply::Done`], after the standing
     /// that shows whether it was taken.
     Fence { request: RequestId, incarnation: Signed<Incarnation> },
-    /// From a peer: lists facts after a topic. With `lasting`, it leaves out ceilings and
-    /// proposals, which only a merge needs. It may leave out the lasting facts that it had when it
-    /// gave `since` in [`Page::facts`].
-    Facts { request: RequestId, after: Option<Topic>, lasting: bool, since: Option<Cursor> },
-    /// From a peer: a request of its pass over these slots. Answered by [`Reply::Pass`].
-    Pass { slots: SlotSet, request: Box<pass::Request> },
+    /// From a peer: lists facts after a topic. It may leave out those that it had when it gave `since`
+    /// as its `latest`.
+    Facts { request: RequestId, after: Option<Topic>, since: Option<Cursor> },
+    /// From a peer: a request of its pass over the set of slots that has `slot`. Answered by [`Reply::Pass`].
+    Pass { request: RequestId, slot: u16, message: Box<pass::Request> },
     /// Asks for a report.
     Status { request: RequestId },
     /// Delivers the operator's override. Answered by [`Reply::Done`] if it applies.
@@ -129,7 +128,6 @@ impl Request {
             | Self::Ceiling(_)
             | Self::Ask(..)
             | Self::Votes(_)
-            | Self::Pass { .. }
             | Self::Ping
             | Self::Sync => None,
             Self::Lookup { request, .. }
@@ -137,6 +135,7 @@ impl Request {
             | Self::Fence { request, .. }
             | Self::Audit { request, .. }
             | Self::Facts { request, .. }
+            | Self::Pass { request, .. }
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
@@ -220,13 +219,15 @@ pub enum Reply {
         write: Option<Box<Write>>,
     },
     Pass {
-        slots: SlotSet,
-        reply: Box<pass::Reply>,
+        request: RequestId,
+        message: Box<pass::Reply>,
     },
     Facts {
         request: RequestId,
         facts: Vec<Fact>,
         more: bool,
+        /// Covers every fact that it holds now.
+        latest: Cursor,
     },
     Status {
         request: RequestId,
@@ -312,12 +313,12 @@ impl Reply {
             | Self::WantVotes(_)
             | Self::Offer(_)
             | Self::WantClock
-            | Self::Pass { .. }
             | Self::Draft(_)
             | Self::Pong => None,
             Self::Deferred { request, .. }
             | Self::Found { request, .. }
             | Self::Facts { request, .. }
+            | Self::Pass { request, .. }
             | Self::Audited { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::replica;
+use quorate_protocol::formats::pass::MAX_ASKED;
+use quorate_protocol::replica::{self, acceptor, pass};
+use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::MAX_FRAME;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -42,12 +44,16 @@ pub struct Tuning {
     /// Under load, the least time from the start of one commit to the start of the next. It is
     /// tripled while many batches share each commit.
     pub commit_interval_us: u64,
-    /// How often it pulls a feed whose end it has reached.
+    /// How often it asks each peer what that has accepted.
     pub pull_interval_us: u64,
-    /// How many records a page of the feed covers.
+    /// How many keys a page of a listing covers. A page for a peer covers a quarter as many, up to 1,024.
     pub page_records: usize,
-    /// How long it keeps promises, and proposals on superseded bases.
+    /// How long it keeps batches, and the headers of replaced writes.
     pub proposal_memory_us: u64,
+    /// How long a watermark that all members have claimed waits to be endorsed.
+    pub grace_seconds: u64,
+    /// See [`pass::Settings::drops_dead_keys`], which says why it is off.
+    pub drop_dead_keys: bool,
     /// Writes are refused while this many bytes wait for the disk. More than 240 MiB counts as that.
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
@@ -93,6 +99,7 @@ impl Config {
             ("pull_interval_us", tuning.pull_interval_us, 1_000..=3_600_000_000),
             ("page_records", tuning.page_records as u64, 1..=65_536),
             ("proposal_memory_us", tuning.proposal_memory_us, 1_000..=3_600_000_000),
+            ("grace_seconds", tuning.grace_seconds, 1..=365 * 24 * 3600),
             ("max_staged_bytes", tuning.max_staged_bytes as u64, 16 << 20..=64 << 30),
             ("value_cache_bytes", tuning.value_cache_bytes as u64, 0..=64 << 30),
         ] {
@@ -129,9 +136,11 @@ impl Default for Tuning {
         let machine = replica::Tuning::default();
         Self {
             commit_interval_us: machine.commit_interval,
-            pull_interval_us: machine.pull_interval,
+            pull_interval_us: machine.passes.period,
             page_records: machine.page_records,
-            proposal_memory_us: machine.proposal_memory,
+            proposal_memory_us: machine.passes.acceptor.memory,
+            grace_seconds: machine.passes.grace / SECOND,
+            drop_dead_keys: machine.passes.drops_dead_keys,
             max_staged_bytes: machine.max_staged_bytes,
             value_cache_bytes: machine.value_cache_bytes,
             scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
@@ -143,9 +152,18 @@ impl From<Tuning> for replica::Tuning {
     fn from(tuning: Tuning) -> Self {
         Self {
             commit_interval: tuning.commit_interval_us,
-            pull_interval: tuning.pull_interval_us,
             page_records: tuning.page_records,
-            proposal_memory: tuning.proposal_memory_us,
+            passes: pass::Settings {
+                acceptor: acceptor::Settings {
+                    memory: tuning.proposal_memory_us,
+                    ..Default::default()
+                },
+                period: tuning.pull_interval_us,
+                page: tuning.page_records.div_ceil(4).min(MAX_ASKED),
+                grace: tuning.grace_seconds * SECOND,
+                drops_dead_keys: tuning.drop_dead_keys,
+                ..Default::default()
+            },
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),
             value_cache_bytes: tuning.value_cache_bytes,
             ..Self::default()

@@ -124,6 +124,8 @@ pub struct Page {
     pub entries: Vec<Entries>,
     /// Whether the listing has reached the log's end. Every change of stance has then been reported.
     pub ends_listing: bool,
+    /// About how many tops the listing has yet to pass. It only informs the operator.
+    pub remaining: u64,
     /// Whether receipts or reports were left for the next page.
     pub has_more: bool,
 }

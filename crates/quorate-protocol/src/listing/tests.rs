@@ -73,7 +73,8 @@ impl Stage {
             condition: Condition::Voting,
             adopting: false,
             behind: false,
-            has_leftovers: false,
+            leftovers: None,
+            is_overridden: false,
             incarnations: vec![self.incarnation(member, 1)],
         };
         alter(&mut standing);

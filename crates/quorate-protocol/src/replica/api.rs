@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::pass;
 pub use super::pass::{Check, Checked};
 use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
@@ -59,12 +60,10 @@ pub struct Tuning {
     /// Under load, the least time from the start of one commit to the start of the next. It is
     /// tripled while many batches share each commit.
     pub commit_interval: Micros,
-    /// How often it pulls a feed whose end it has reached.
-    pub pull_interval: Micros,
-    /// How many records a page of the feed covers.
+    /// How many keys a page of a client's listing covers, and at most how many facts a page has.
     pub page_records: usize,
-    /// How long it keeps promises, and proposals on superseded bases.
-    pub proposal_memory: Micros,
+    /// Those of its passes and acceptors.
+    pub passes: pass::Settings,
     /// Writes are refused while this many bytes wait for the disk. One session gets a quarter.
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
@@ -77,9 +76,8 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             commit_interval: MILLISECOND,
-            pull_interval: 500 * MILLISECOND,
             page_records: 2048,
-            proposal_memory: 10_000 * MILLISECOND,
+            passes: pass::Settings::default(),
             max_staged_bytes: 128 << 20,
             value_cache_bytes: 64 << 20,
             limits: Limits::default(),

@@ -306,7 +306,8 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         condition: Condition::Unproven,
         adopting: true,
         behind: false,
-        has_leftovers: false,
+        leftovers: None,
+        is_overridden: false,
         incarnations: vec![incarnation()],
     };
     let status = Status {

@@ -10,6 +10,7 @@ use crate::map::{Epoch, NodeId};
 use crate::offence::Offence;
 use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::{self, Notice, Top};
+pub use crate::status::Cause;
 use crate::storage::writes::{Update, WriteStore};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -43,6 +44,12 @@ pub struct Settings {
     pub longest_pause: Micros,
     /// How long a watermark that all members have claimed waits to be endorsed.
     pub grace: Micros,
+    /// Whether endorsements carry a clock. Without one, no horizon ever reaches a discard time.
+    ///
+    /// It gains the memory and disk of deleted and expired keys. It is off because this is the only code that
+    /// destroys records on purpose. Turn it on once the core has passed an independent record of faults, and
+    /// the simulator finds the mutant of each rule for drops. See journal/replica-and-passes.md.
+    pub drops_dead_keys: bool,
     /// How long a hurried era waits for all members' claims.
     pub hurried_wait: Micros,
     /// How often every key is compared while an override lasts.
@@ -70,6 +77,7 @@ impl Default for Settings {
             lateness: SECOND,
             longest_pause: 16 * SECOND,
             grace: 24 * 3600 * SECOND,
+            drops_dead_keys: false,
             hurried_wait: 5 * SECOND,
             comparison_pause: 600 * SECOND,
             page: 512,
@@ -151,25 +159,6 @@ pub enum Output {
     WantClock(Namespace),
     /// A peer has sent what no honest one would.
     Offence(NodeId, Offence),
-}
-
-/// Why a namespace's merge, watermark or horizon does not move.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Cause {
-    /// This key has a write that only a writer can decide.
-    Undecided(Id),
-    /// The disk has no room for the writes that it lacks.
-    Full,
-    /// It is comparing every key with its peers.
-    Comparing,
-    /// It is fetching what it missed, or too few of these members answer and vote.
-    Following(Vec<NodeId>),
-    /// These members have lost their disks. That is too many, unless the operator salvages the group.
-    Lost(Vec<NodeId>),
-    /// These members have not claimed the watermark, so nobody endorses it.
-    Unclaimed(Vec<NodeId>),
-    /// An override, a salvage or a move forbids endorsements.
-    Suspended,
 }
 
 /// How a namespace's pass stands.

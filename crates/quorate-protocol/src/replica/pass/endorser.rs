@@ -49,7 +49,7 @@ impl Endorser {
     pub(super) fn wants_clock(&mut self, now: Now, view: &View, books: &Books) -> bool {
         let step = view.settings.grace / STEPS;
         let is_old = books.latest().signed_clock.saturating_add(step) <= now.wall;
-        let is_due = is_old && self.ask_at <= now.steady;
+        let is_due = view.settings.drops_dead_keys && is_old && self.ask_at <= now.steady;
         if is_due {
             self.ask_at = now.steady + step;
         }
@@ -71,11 +71,13 @@ impl Endorser {
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;
         }
+        let signed_clock =
+            if view.settings.drops_dead_keys { books.durable().signed_clock } else { 0 };
         let new = Endorsement {
             scope: view.scope(),
             namespace: books.namespace(),
             watermark,
-            clock: now.wall.min(books.durable().signed_clock),
+            clock: now.wall.min(signed_clock),
             incarnations: view.durable_numbers(),
         };
         let is_news = |old: &Endorsement| {

@@ -113,7 +113,7 @@ impl Peer {
         (reports, page): (Vec<Report>, Page),
         is_fenced: bool,
     ) {
-        let Page { receipts, entries, ends_listing, has_more } = page;
+        let Page { receipts, entries, ends_listing, has_more, .. } = page;
         let rest = REST_PER_REPORT * reports.len() as Micros
             + REST_PER_RECEIPT * receipts.len() as Micros
             + REST_PER_PAGE * Micros::from(entries.is_empty());
