@@ -89,7 +89,6 @@ impl Lists for Worker {
         let access = self.client.access();
         let pass = Pass {
             credential: access.credential.clone(),
-            rotation: self.client.rotation(),
             first,
             wanted: wanted.clone(),
             slack: SLACK,

@@ -13,7 +13,6 @@ use quorate_protocol::client;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::listing::{Ending, Listing, Page, Pass, Witnesses};
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request, RequestId};
 
@@ -41,7 +40,6 @@ pub(super) struct State {
     /// Why a thread has ended.
     pub(super) breakdown: Option<Reason>,
     pub(super) newer_map: Option<Map>,
-    pub(super) rotation: Option<Decree>,
     /// How many ids a member may list in this round, beyond twice what an honest one has. A page
     /// that has more waits, so that a liar can't make every round long.
     pub(super) spare: u64,
@@ -92,7 +90,6 @@ impl Feeds {
             failure: None,
             breakdown: None,
             newer_map: None,
-            rotation: None,
             spare: u64::MAX,
         }));
         let (shared, (sorter, notes), (giver, taken)) =
@@ -240,7 +237,7 @@ fn follow(
             let mut state = lock(state);
             (state.round, state.lists.finished, state.failure) = (round, finished, None);
             state.has_stragglers = listing.has_stragglers(now);
-            (state.listed, state.rotation) = (listing.attested(), listing.rotation().cloned());
+            state.listed = listing.attested();
             match ending {
                 Some(Ending::Moved(map)) => state.newer_map = Some(map),
                 Some(Ending::Failed(cause)) => state.failure = Some(Reason::Protocol(cause)),

@@ -32,9 +32,6 @@ use crate::error::Error;
 use crate::roll::Merge;
 
 const TICK: Duration = Duration::from_millis(1);
-/// How often a copy begins again for a decree. A rotation has two, and the client may first learn
-/// of an earlier one.
-const MAX_RESTARTS: usize = 5;
 
 /// Why a namespace can't be copied as it was at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,8 +50,6 @@ pub enum Unavailable {
         "transactions stay undecided; if their clients crashed, a gateway or `sweep` ends them"
     )]
     Undecided,
-    #[error("the namespace's key was rotated again and again")]
-    Rotations,
 }
 
 /// What a copy may use.
@@ -114,26 +109,21 @@ impl Cut {
     pub fn take(
         client: &Client,
         settings: &Settings,
-        mut progress: impl FnMut(u64, f64),
+        progress: impl FnMut(u64, f64),
     ) -> Result<Result<Self, Unavailable>, Error> {
         let timeout = Duration::from_micros(client.timeout_micros());
         let patience = Patience { began: Instant::now(), timeout };
-        let mut known = (client.map(), client.rotation());
-        for _ in 0..=MAX_RESTARTS {
-            let rounds = Rounds::new(client, known, settings, patience);
-            match rounds.and_then(|mut rounds| rounds.run(&mut progress).map(|()| rounds)) {
-                Ok(Rounds { table, gets, times, .. }) => {
-                    let rows = table.into_rows().map_err(failed)?;
-                    let (client, last) = (client.clone(), Id([0; _]));
-                    return Ok(Ok(Self { client, rows, gets, clock_error: times.err(), last }));
-                }
-                Err(Stop::Rotated(map, rotation)) => known = (map, rotation),
-                Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
-                Err(Stop::Unavailable(why)) => return Ok(Err(why)),
-                Err(Stop::Failed(error)) => return Err(error),
+        let rounds = Rounds::new(client, settings, patience);
+        match rounds.and_then(|mut rounds| rounds.run(progress).map(|()| rounds)) {
+            Ok(Rounds { table, gets, times, .. }) => {
+                let rows = table.into_rows().map_err(failed)?;
+                let (client, last) = (client.clone(), Id([0; _]));
+                Ok(Ok(Self { client, rows, gets, clock_error: times.err(), last }))
             }
+            Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
+            Err(Stop::Unavailable(why)) => Ok(Err(why)),
+            Err(Stop::Failed(error)) => Err(error),
         }
-        Ok(Err(Unavailable::Rotations))
     }
 
     /// The share of the records that it has given, from 0 to 1.

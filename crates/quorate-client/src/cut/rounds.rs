@@ -10,7 +10,6 @@ use quorate_protocol::client::{Operation, Times};
 use quorate_protocol::composite::{Copied, Runtime};
 use quorate_protocol::listing::{Pass, Witnesses};
 use quorate_protocol::map::{GroupId, Map, SlotSet};
-use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::{Micros, Now};
 
 use super::feeds::Feeds;
@@ -45,8 +44,6 @@ const LEAST_SETBACKS: u32 = 8;
 pub(super) enum Stop {
     /// Every list must begin again. The copies stay, since a fingerprint names one record in any group.
     Moved(Map),
-    /// The copy must begin again. A decree can change what a get finds, though no list shows it.
-    Rotated(Map, Option<Decree>),
     Unavailable(Unavailable),
     Failed(Error),
 }
@@ -57,13 +54,12 @@ impl<E: Into<Reason>> From<E> for Stop {
     }
 }
 
-/// One attempt, under one state of the namespace's rotation.
+/// A copy that is being taken.
 pub(super) struct Rounds<'a> {
     client: &'a Client,
     settings: &'a Settings,
     patience: Patience,
     map: Map,
-    rotation: Option<Decree>,
     groups: BTreeMap<GroupId, Feeds>,
     /// Counts the lists that have begun.
     age: Arc<AtomicU32>,
@@ -85,7 +81,6 @@ fn read_clocks(client: &Client) -> Result<Times, Error> {
 impl<'a> Rounds<'a> {
     pub(super) fn new(
         client: &'a Client,
-        (map, rotation): (Map, Option<Decree>),
         settings: &'a Settings,
         patience: Patience,
     ) -> Result<Self, Stop> {
@@ -93,8 +88,7 @@ impl<'a> Rounds<'a> {
             client,
             settings,
             patience,
-            map,
-            rotation,
+            map: client.map(),
             groups: BTreeMap::new(),
             age: Arc::default(),
             time_per_get: LEAST_TIME_PER_GET,
@@ -131,7 +125,6 @@ impl<'a> Rounds<'a> {
             }
             let pass = Pass {
                 credential: access.credential.clone(),
-                rotation: self.rotation.clone(),
                 first,
                 wanted: SlotSet::from_fn(|_| true),
                 slack: SLACK,
@@ -263,24 +256,16 @@ impl<'a> Rounds<'a> {
     }
 
     fn check(&self) -> Result<(), Stop> {
-        let (mut map, mut known) = (&self.map, vec![self.client.rotation()]);
+        let mut map = &self.map;
         let states = Vec::from_iter(self.groups.values().map(Feeds::state));
         for state in &states {
             state.breakdown.clone().map_or(Ok(()), Err)?;
             map = state.newer_map.as_ref().filter(|it| it.epoch() > map.epoch()).unwrap_or(map);
-            known.push(state.rotation.clone());
-        }
-        let rank = |decree: &Option<Decree>| decree.as_ref().map(|decree| decree.rank());
-        let rotation = known.into_iter().max_by_key(rank).flatten();
-        // A decree that only shares the key moves and voids no record.
-        let stage = |decree| rank(decree).map(|(generation, complete, _)| (generation, complete));
-        if stage(&rotation) > stage(&self.rotation) {
-            return Err(Stop::Rotated(map.clone(), rotation));
         }
         if map.epoch() > self.map.epoch() { Err(Stop::Moved(map.clone())) } else { Ok(()) }
     }
 
-    /// Fails if the copy must begin again, or if a group has lacked a quorum until `give_up`.
+    /// Fails if the lists must begin again, or if a group has lacked a quorum until `give_up`.
     fn check_quorums(&self, round: u64, give_up: &mut Option<Instant>) -> Result<(), Stop> {
         self.check()?;
         let failure = self.groups.values().find_map(|feeds| {

@@ -16,11 +16,10 @@ use std::sync::Arc;
 use crate::allowance::Allowance;
 use crate::client::{Cause, Event, Obstacle};
 use crate::credential::Credential;
-use crate::fact::Fact;
+use crate::formats::bounds::Bounds;
 use crate::incarnation::{Condition, Incarnations, Standing};
 use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
 use crate::record::{Fingerprint, Id};
-use crate::rotation::Decree;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, Refusal, Reply, Request, RequestId};
 
@@ -38,8 +37,6 @@ pub type Witnesses = u64;
 pub struct Pass {
     /// The caller's.
     pub credential: Credential,
-    /// Offered first, so that no list ends before its replica has closed the old generation.
-    pub rotation: Option<Decree>,
     /// The pass covers this slot, and the later ones of `wanted` that are in the same group.
     pub first: usize,
     /// It includes `first`.
@@ -109,7 +106,12 @@ struct Member {
     /// Since when it has owed a page.
     heard: Micros,
     obstacle: Option<Obstacle>,
+    /// Its latest bounds, and those from when its list began or last reached the end of its feed.
+    bounds: Option<AllBounds>,
+    listed_under: Option<AllBounds>,
 }
+
+type AllBounds = Arc<[(SlotSet, Bounds)]>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -137,7 +139,19 @@ impl Member {
             is_outdated: false,
             heard: now,
             obstacle,
+            bounds: None,
+            listed_under: None,
         }
+    }
+
+    /// Whether a key that it has listed may since have been deleted and dropped, which no feed shows.
+    fn may_have_dropped(&self) -> bool {
+        let (Some(now), Some(then)) = (&self.bounds, &self.listed_under) else { return false };
+        let has_passed = |(now, then): (&(SlotSet, Bounds), &(SlotSet, Bounds))| {
+            let Bounds { watermark, horizon, .. } = now.1;
+            now.0 != then.0 || horizon.clock > 0 && watermark.min(horizon.ballot) > then.1.watermark
+        };
+        now.iter().zip(then.iter()).any(has_passed)
     }
 
     fn is_finished(&self) -> bool {
@@ -154,8 +168,6 @@ impl Member {
 pub struct Listing {
     map: Map,
     newer: Option<Map>,
-    /// A rotation that is newer than the pass's.
-    shown: Option<Decree>,
     pass: Pass,
     group: GroupId,
     slots: SlotSet,
@@ -190,7 +202,6 @@ impl Listing {
             group,
             map,
             newer: None,
-            shown: None,
             pass,
             incarnations: Incarnations::default(),
             requests: Vec::new(),
@@ -241,11 +252,6 @@ impl Listing {
         self.attested
     }
 
-    /// The newest rotation that the pass began with, or that a member has shown.
-    pub fn rotation(&self) -> Option<&Decree> {
-        self.shown.as_ref().or(self.pass.rotation.as_ref())
-    }
-
     /// The group that it asks.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied()
@@ -260,7 +266,6 @@ impl Listing {
     /// Like [`Listing::handle`], with all of the page.
     #[must_use]
     pub fn handle_page(&mut self, now: Micros, event: Event) -> Option<Page> {
-        let rank = self.rotation().map(|known| known.rank());
         let (Event::Connected(node) | Event::Disconnected(node, _) | Event::Reply(node, _)) = event;
         let member = self.members.get_mut(&node)?;
         match event {
@@ -269,8 +274,6 @@ impl Listing {
                 self.requests.retain(|(to, _)| *to != node);
                 let credential = Some(Box::new(self.pass.credential.clone()));
                 self.requests.push((node, Request::Hello { credential, epoch: self.map.epoch() }));
-                let offer = self.pass.rotation.clone().map(Fact::Rotation).map(Request::Learn);
-                self.requests.extend(offer.map(|offer| (node, offer)));
             }
             Event::Disconnected(_, why) => {
                 if !matches!(member.obstacle, Some(Obstacle::Denied(_))) {
@@ -288,15 +291,8 @@ impl Listing {
                     Err(_) => member.allowance.forged(now),
                 }
             }
-            Event::Reply(_, Reply::Era(crate::formats::era::EraCertificate::Decree(decree)))
-                if Some(decree.rank()) > rank && !member.allowance.is_forging(now) =>
-            {
-                let is_own = decree.namespace == self.pass.credential.holder().namespace;
-                if is_own && decree.is_valid(&self.map.cluster) {
-                    self.shown = Some(decree);
-                } else {
-                    member.allowance.forged(now);
-                }
+            Event::Reply(_, Reply::Bounds(bounds)) if self.with_fingerprints => {
+                member.bounds = Some(bounds);
             }
             Event::Reply(_, Reply::Standing(standing)) => self.take_standing(now, node, standing),
             Event::Reply(_, Reply::Refused { request, why })
@@ -308,6 +304,13 @@ impl Listing {
             Event::Reply(_, Reply::Listed { request, mut ids, mut fingerprints, next, more })
                 if member.state == State::Asked(request) =>
             {
+                if !member.is_at_start && member.may_have_dropped() {
+                    member.state = State::Start(now);
+                    return None;
+                }
+                if member.is_at_start || !more {
+                    member.listed_under = member.bounds.clone();
+                }
                 let mut is_wanted = ids.iter().map(|id| self.slots.contains(slot(id)));
                 fingerprints.retain(|_| is_wanted.next() == Some(true));
                 ids.retain(|id| self.slots.contains(slot(id)));
@@ -439,14 +442,6 @@ impl Listing {
             return is_over.then(census).map(Box::new).map(Ending::Listed);
         }
         self.quorate_at = None;
-        let is_refusing =
-            |it: &&Member| it.obstacle == Some(Obstacle::Refused(Refusal::Inapplicable));
-        if let Some(decree) = self.rotation()
-            && !decree.permits(&self.pass.credential.holder().key, decree.generation)
-            && self.members.values().filter(is_refusing).count() > self.map.faults()
-        {
-            return Some(Ending::Failed(Cause::LeftBehind(decree.generation)));
-        }
         // While more than f are sending, one of them is honest and will finish or be held.
         if sending().count() > self.map.faults() {
             self.progressed_at = now;

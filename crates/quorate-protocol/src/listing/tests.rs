@@ -50,7 +50,7 @@ impl Stage {
             grant: Signed::new(&cluster, &key(9), grant),
         };
         let (wanted, timeout) = (SlotSet::from_fn(|_| true), SECOND);
-        let pass = Pass { credential, rotation: None, first: 0, wanted, slack: SLACK, timeout };
+        let pass = Pass { credential, first: 0, wanted, slack: SLACK, timeout };
         let (listing, (asked, roll)) = (Listing::new(0, map.clone(), pass), Default::default());
         let mut stage = Self { listing, map, now: 0, asked, roll, result: None };
         (0..4).for_each(|member| stage.stand(member, |_| {}));
@@ -312,4 +312,25 @@ fn known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout() {
     stage.wait(2 * SECOND);
     (0..4).for_each(|member| stage.page(member, [id(1, 0)], false));
     assert_eq!(stage.listed(), [id(1, 0)]);
+}
+
+#[test]
+fn a_list_of_fingerprints_begins_again_once_a_delete_may_have_been_dropped_unlisted() {
+    use crate::formats::ballot::{Ballot, Era};
+    use crate::formats::bounds::Horizon;
+
+    let show = |stage: &mut Stage, watermark, horizon, clock| {
+        let [watermark, ballot] = [watermark, horizon].map(|it| Ballot::at(Era::FIRST, it));
+        let bounds = Bounds { watermark, horizon: Horizon { ballot, clock }, ..Bounds::default() };
+        stage.reply(0, Reply::Bounds([(SlotSet::from_fn(|_| true), bounds)].into()));
+    };
+    for (horizon, clock, begins_again) in [(10, 1, false), (11, 0, false), (11, 1, true)] {
+        let mut stage = Stage::new();
+        stage.listing.with_fingerprints = true;
+        show(&mut stage, 10, 5, clock);
+        stage.page(0, [id(1, 0)], true);
+        show(&mut stage, 20, horizon, clock);
+        stage.page(0, [], true);
+        assert_eq!(stage.asked[&stage.node(0)].1, begins_again, "{horizon} at {clock}");
+    }
 }
