@@ -23,6 +23,7 @@ mod ordinary;
 mod quorums;
 mod sampler;
 mod tap;
+mod tops;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::certificate::Certificate;
+use quorate_protocol::certificate::{Certificate, RecordCertificate};
 use quorate_protocol::map::{Epoch, Map, SignedMap};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
@@ -14,7 +14,9 @@ const MAX_BYTES: u64 = 8 << 20;
 /// Past a second's burst it keeps one certificate in this time. A sample is enough to catch a liar.
 const GAP: Micros = MILLISECOND;
 
-const CERTIFICATE: &str = "logged-certificate";
+const CERTIFICATE: &str = "logged-write-certificate";
+/// What releases before 0.4.0 logged.
+const RECORD_CERTIFICATE: &str = "logged-certificate";
 
 fn old(path: &Path) -> PathBuf {
     path.with_added_extension("old")
@@ -99,9 +101,11 @@ impl CertificateLog {
 pub struct Logged {
     /// Oldest first.
     pub certificates: Vec<Certificate>,
+    /// Those that a release before 0.4.0 logged, oldest first.
+    pub record_certificates: Vec<RecordCertificate>,
     /// The maps of their epochs.
     pub maps: Vec<SignedMap>,
-    /// Lines that are neither, as after a crash in the middle of one.
+    /// Lines that are none of those, as after a crash in the middle of one.
     pub unreadable: usize,
 }
 
@@ -116,6 +120,8 @@ pub fn read_certificate_log(path: &Path) -> Result<Logged, quorate_files::Error>
     for line in texts.iter().flat_map(|text| text.lines()).filter(|line| !line.trim().is_empty()) {
         if let Ok(certificate) = quorate_files::parse_public_line(CERTIFICATE, line) {
             logged.certificates.push(certificate);
+        } else if let Ok(older) = quorate_files::parse_public_line(RECORD_CERTIFICATE, line) {
+            logged.record_certificates.push(older);
         } else if let Ok(map) = quorate_files::parse_public_line(quorate_files::MAP, line) {
             logged.maps.push(map);
         } else {

@@ -1,19 +1,23 @@
 //! `audit`: challenges replicas with their own votes, and writes a proof against any that lied.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use borsh::BorshSerialize;
 use quorate_client::admin::{Admin, Problem};
 use quorate_client::keys::Access;
 use quorate_client::{Certificate, ClientConfig, read_certificate_log};
-use quorate_protocol::audit::{Challenge, Finding, MAX_CHALLENGES, weigh};
-use quorate_protocol::crypto::encode;
+use quorate_protocol::audit::records::weigh_logged;
+use quorate_protocol::audit::{Challenge, Finding, MAX_CHALLENGES, Testimony, weigh};
+use quorate_protocol::certificate::{RecordCertificate, Vote};
+use quorate_protocol::crypto::{Signed, encode};
 use quorate_protocol::map::{Epoch, Map, NodeId};
+use quorate_protocol::record::Key;
 use serde::Serialize;
 
-use crate::certificate::{PROOF, map_in_history};
+use crate::certificate::{PROOF, Proof, map_in_history};
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::output::{count, note, say, table};
@@ -33,6 +37,7 @@ pub(crate) struct Args {
 struct Tally {
     server: String,
     kept: usize,
+    dropped: usize,
     perjured: usize,
     excused: usize,
     invalid: usize,
@@ -41,7 +46,46 @@ struct Tally {
     proof: Option<PathBuf>,
 }
 
-type Case<'a> = (Challenge, &'a Certificate, &'a Map);
+/// A logged certificate, of this release or an earlier one.
+#[derive(Clone, Copy, BorshSerialize)]
+enum Logged<'a> {
+    Write(&'a Certificate),
+    Record(&'a RecordCertificate),
+}
+
+/// A valid certificate, and what its voters have testified.
+struct Case<'a> {
+    certificate: Logged<'a>,
+    map: &'a Map,
+    key: Key,
+    votes: BTreeMap<NodeId, &'a Vote>,
+    testimonies: Vec<Signed<Testimony>>,
+}
+
+impl<'a> Case<'a> {
+    /// Returns `None` for a damaged certificate, which must not make its voters look bad.
+    fn new(certificate: Logged<'a>, maps: &'a BTreeMap<Epoch, Map>) -> Option<Self> {
+        let by_node = |vote: &'a Vote| (vote.node, vote);
+        let (map, key, votes) = match certificate {
+            Logged::Write(it) => {
+                let map = maps.get(&it.epoch).filter(|map| it.verify(map).is_ok())?;
+                (map, it.key, it.all_votes().map(by_node).collect())
+            }
+            Logged::Record(it) => {
+                let map = maps.get(&it.epoch).filter(|map| it.verify(map).is_ok())?;
+                (map, it.key, it.votes.iter().map(by_node).collect())
+            }
+        };
+        Some(Self { certificate, map, key, votes, testimonies: Vec::new() })
+    }
+
+    fn weigh(&self, testimony: &Signed<Testimony>) -> Finding {
+        match self.certificate {
+            Logged::Write(it) => weigh(self.map, it, testimony, &self.testimonies),
+            Logged::Record(it) => weigh_logged(self.map, it, testimony),
+        }
+    }
+}
 
 impl Args {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
@@ -57,20 +101,13 @@ impl Args {
         let maps: BTreeMap<Epoch, Map> = known.map(|map| (map.epoch(), map)).collect();
 
         let namespace = access.credential.holder().namespace;
-        let (mut cases, mut skipped) = (BTreeMap::<NodeId, Vec<Case>>::new(), logged.unreadable);
-        let mut seen = HashSet::new();
-        for certificate in logged.certificates.iter().filter(|&each| seen.insert(encode(each))) {
-            // A damaged certificate must not make its voters look bad.
-            let is_usable = |map: &&Map| {
-                certificate.key.namespace == namespace && certificate.verify(map).is_ok()
-            };
-            let Some(map) = maps.get(&certificate.epoch).filter(is_usable) else {
-                skipped += 1;
-                continue;
-            };
-            for vote in certificate.votes.iter() {
-                let case = (Challenge::new(certificate, vote), certificate, map);
-                cases.entry(vote.node).or_default().push(case);
+        let (mut cases, mut skipped, mut seen) = (Vec::new(), logged.unreadable, HashSet::new());
+        let records = logged.record_certificates.iter().map(Logged::Record);
+        let all = records.chain(logged.certificates.iter().map(Logged::Write));
+        for certificate in all.filter(|each| seen.insert(encode(each))) {
+            match Case::new(certificate, &maps).filter(|case| case.key.namespace == namespace) {
+                Some(case) => cases.push(case),
+                None => skipped += 1,
             }
         }
         ensure!(
@@ -85,14 +122,16 @@ impl Args {
         }
 
         let (mut admin, timeout) = (Admin::as_client(trusted, &access)?, config.options().timeout);
-        let examine =
-            |(node, cases): (NodeId, Vec<Case>)| self.examine(&mut admin, timeout, node, &cases);
-        let tallies = cases.into_iter().map(examine).collect::<anyhow::Result<Vec<Tally>>>()?;
+        let voters = BTreeSet::from_iter(cases.iter().flat_map(|case| case.votes.keys().copied()));
+        let examine = |node| (node, examine(&mut admin, timeout, node, &mut cases));
+        let mut tallies = BTreeMap::from_iter(voters.into_iter().map(examine));
+        cases.iter().try_for_each(|case| self.judge(case, &mut tallies))?;
+        let tallies = Vec::from_iter(tallies.into_values());
         if global.json { say(serde_json::to_string(&tallies)?) } else { say(render(&tallies)) }?;
         if tallies.iter().any(|tally| tally.proof.is_some()) {
             return Ok(Exit::No);
         }
-        let has_answered = |tally: &Tally| tally.kept + tally.excused + tally.invalid > 0;
+        let has_answered = |it: &Tally| it.kept + it.dropped + it.excused + it.invalid > 0;
         if !tallies.is_empty() && !tallies.iter().any(has_answered) {
             note("error: nothing was audited, since no server answered");
             return Ok(Exit::Unavailable);
@@ -100,58 +139,71 @@ impl Args {
         Ok(Exit::Success)
     }
 
-    fn examine(
-        &self,
-        admin: &mut Admin,
-        timeout: Duration,
-        node: NodeId,
-        cases: &[Case],
-    ) -> anyhow::Result<Tally> {
-        let server =
-            cases.first().map(|(_, _, map)| map.nodes[&node].name.clone()).unwrap_or_default();
-        let mut tally = Tally { server, unanswered: cases.len(), ..Tally::default() };
-        for cases in cases.chunks(MAX_CHALLENGES) {
-            let challenges = cases.iter().map(|(challenge, ..)| *challenge).collect();
-            let testimonies = match admin.audit(node, challenges, timeout) {
-                Ok(testimonies) => testimonies,
-                Err(problem) => {
-                    tally.problem = Some(problem.to_string());
-                    if matches!(problem, Problem::Refused(_)) { continue } else { break }
-                }
-            };
-            for (&(_, certificate, map), testimony) in cases.iter().zip(testimonies) {
-                let Some(testimony) = testimony else { continue };
-                // A liar could otherwise hide behind an honest server's testimony.
-                let is_own = testimony.body.node == node;
-                let finding =
-                    if is_own { weigh(map, certificate, &testimony) } else { Finding::Invalid };
-                tally.unanswered -= 1;
-                *match finding {
-                    Finding::Kept => &mut tally.kept,
-                    Finding::Excused => &mut tally.excused,
-                    Finding::Perjured => &mut tally.perjured,
-                    Finding::Invalid => &mut tally.invalid,
-                } += 1;
-                if finding == Finding::Perjured && tally.proof.is_none() {
-                    let path =
-                        self.proofs.join(format!("server-{}-{}.proof", node.0, certificate.key.id));
-                    quorate_files::write_public(
-                        &path,
-                        PROOF,
-                        &(certificate, map.signed(), &testimony),
-                    )?;
-                    tally.proof = Some(path);
-                }
+    /// Counts a case's findings, and writes the first proof against each server.
+    fn judge(&self, case: &Case, tallies: &mut BTreeMap<NodeId, Tally>) -> anyhow::Result<()> {
+        for testimony in &case.testimonies {
+            let (node, finding) = (testimony.body.node, case.weigh(testimony));
+            let tally = tallies.entry(node).or_default();
+            *match finding {
+                Finding::Kept => &mut tally.kept,
+                Finding::Dropped => &mut tally.dropped,
+                Finding::Excused => &mut tally.excused,
+                Finding::Perjured => &mut tally.perjured,
+                Finding::Invalid => &mut tally.invalid,
+            } += 1;
+            if let (Finding::Perjured, None, Logged::Write(certificate)) =
+                (finding, &tally.proof, case.certificate)
+            {
+                let path = self.proofs.join(format!("server-{}-{}.proof", node.0, case.key.id));
+                let (map, witnesses) = (case.map.signed().clone(), case.testimonies.clone());
+                let proof: Proof = (certificate.clone(), map, testimony.clone(), witnesses);
+                quorate_files::write_public(&path, PROOF, &proof)?;
+                tally.proof = Some(path);
             }
         }
-        Ok(tally)
+        Ok(())
     }
 }
 
+/// Challenges one server with each of its votes, and adds its testimonies to the cases.
+fn examine(admin: &mut Admin, timeout: Duration, node: NodeId, cases: &mut [Case]) -> Tally {
+    let mut cases = Vec::from_iter(cases.iter_mut().filter(|case| case.votes.contains_key(&node)));
+    let server = cases.first().map(|case| case.map.nodes[&node].name.clone()).unwrap_or_default();
+    let mut tally = Tally { server, unanswered: cases.len(), ..Tally::default() };
+    for cases in cases.chunks_mut(MAX_CHALLENGES) {
+        let challenges = cases.iter().map(|it| Challenge::new(&it.key, it.votes[&node])).collect();
+        let testimonies = match admin.audit(node, challenges, timeout) {
+            Ok(testimonies) => testimonies,
+            Err(problem) => {
+                tally.problem = Some(problem.to_string());
+                if matches!(problem, Problem::Refused(_)) { continue } else { break }
+            }
+        };
+        for (case, testimony) in cases.iter_mut().zip(testimonies) {
+            let Some(testimony) = testimony else { continue };
+            tally.unanswered -= 1;
+            // A liar could otherwise hide behind an honest server's testimony.
+            match testimony.body.node == node {
+                true => case.testimonies.push(testimony),
+                false => tally.invalid += 1,
+            }
+        }
+    }
+    tally
+}
+
 fn render(tallies: &[Tally]) -> String {
-    let heading = ["SERVER", "KEPT", "PERJURED", "EXCUSED", "INVALID", "UNANSWERED", "NOTES"];
+    let heading =
+        ["SERVER", "KEPT", "DROPPED", "PERJURED", "EXCUSED", "INVALID", "UNANSWERED", "NOTES"];
     let row = |tally: &Tally| {
-        let counts = [tally.kept, tally.perjured, tally.excused, tally.invalid, tally.unanswered];
+        let counts = [
+            tally.kept,
+            tally.dropped,
+            tally.perjured,
+            tally.excused,
+            tally.invalid,
+            tally.unanswered,
+        ];
         let proof = tally.proof.as_ref().map(|path| format!("LIED: see {}", path.display()));
         let mut row = vec![tally.server.clone()];
         row.extend(counts.map(|count| count.to_string()));

@@ -2,21 +2,59 @@
 //!
 //! A file holds the map of the certificate's epoch too, so any map of the cluster can check it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use quorate_client::{Certificate, ClientConfig};
+use quorate_files::Cause;
+use quorate_protocol::audit::records::{RecordTestimony, weigh_proof};
 use quorate_protocol::audit::{Finding, Testimony, weigh};
-use quorate_protocol::crypto::Signed;
-use quorate_protocol::map::{Map, MapError, SignedMap};
-use serde_json::{Value, json};
+use quorate_protocol::certificate::RecordCertificate;
+use quorate_protocol::crypto::{Digest, Signed};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::map::{Epoch, Map, MapError, NodeId, SignedMap};
+use quorate_protocol::record::Key;
+use serde::Serialize;
+use serde_json::json;
 
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::output::say;
 use crate::status::names;
 
-const KIND: &str = "certificate";
-pub(crate) const PROOF: &str = "proof";
+const CERTIFICATE: &str = "write-certificate";
+pub(crate) const PROOF: &str = "write-proof";
+/// The kinds that releases before 0.4.0 wrote.
+const RECORD_CERTIFICATE: &str = "certificate";
+const RECORD_PROOF: &str = "proof";
+
+/// A certificate and its map, the testimony of a voter that denies it, and any witnesses against that.
+pub(crate) type Proof = (Certificate, SignedMap, Signed<Testimony>, Vec<Signed<Testimony>>);
+
+/// A file that `verify` checks.
+enum File {
+    Certificate((Certificate, SignedMap)),
+    Proof(Box<Proof>),
+    RecordCertificate((RecordCertificate, SignedMap)),
+    RecordProof(Box<(RecordCertificate, SignedMap, Signed<RecordTestimony>)>),
+}
+
+/// What a valid file shows.
+enum Shown {
+    Saved(Summary),
+    Lied { liar: String, key: Key },
+}
+
+/// A certificate, as `--json` prints it.
+#[derive(Serialize)]
+pub(crate) struct Summary {
+    epoch: Epoch,
+    namespace: String,
+    id: String,
+    version: String,
+    digest: String,
+    pub signers: Vec<String>,
+}
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
@@ -30,22 +68,21 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<Exit> {
         let trusted = trusted_map(self.map.as_deref(), global)?;
-        if let Ok(proof) = quorate_files::read_public(&self.certificate, PROOF) {
-            return verify_proof(proof, &trusted, global);
-        }
-        let (certificate, enclosed): (Certificate, SignedMap) =
-            quorate_files::read_public(&self.certificate, KIND)?;
-        let verdict = verify(&certificate, enclosed, &trusted);
+        let verdict = File::read(&self.certificate)?.verify(&trusted);
         match &verdict {
-            Ok(map) if global.json => {
-                say(json!({"valid": true, "certificate": summary(&certificate, map)}))
+            Ok(Shown::Saved(summary)) if global.json => {
+                say(json!({"valid": true, "certificate": summary}))
             }
-            Ok(map) => say(format_args!(
-                "valid: in epoch {}, record {} of namespace {} was signed by {}",
-                certificate.epoch,
-                certificate.key.id,
-                certificate.key.namespace,
-                signers(&certificate, map).join(", "),
+            Ok(Shown::Saved(Summary { epoch, id, namespace, signers, .. })) => say(format_args!(
+                "valid: in epoch {epoch}, record {id} of namespace {namespace} was signed by {}",
+                signers.join(", "),
+            )),
+            Ok(Shown::Lied { liar, .. }) if global.json => {
+                say(json!({"valid": true, "liar": liar}))
+            }
+            Ok(Shown::Lied { liar, key }) => say(format_args!(
+                "valid: {liar} lied. It voted for record {}, and then signed that it held less",
+                key.id
             )),
             Err(why) if global.json => say(json!({"valid": false, "cause": why.to_string()})),
             Err(why) => say(format_args!("invalid: {why}")),
@@ -66,27 +103,35 @@ pub(crate) fn trusted_map(path: Option<&Path>, global: &Global) -> anyhow::Resul
 pub(crate) fn save(path: &Path, certificate: &Certificate, map: &Map) -> anyhow::Result<()> {
     // A slip of the shell must not cost a key or a map.
     if path.symlink_metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
-        quorate_files::read_public::<(Certificate, SignedMap)>(path, KIND)?;
+        let is_certificate =
+            matches!(File::read(path)?, File::Certificate(_) | File::RecordCertificate(_));
+        anyhow::ensure!(is_certificate, "{path:?} holds a proof, and not a certificate");
     }
-    Ok(quorate_files::write_public(path, KIND, &(certificate, map.signed()))?)
+    Ok(quorate_files::write_public(path, CERTIFICATE, &(certificate, map.signed()))?)
 }
 
-pub(crate) fn summary(certificate: &Certificate, map: &Map) -> Value {
-    let version = &certificate.stamp.version;
-    json!({
-        "epoch": certificate.epoch,
-        "namespace": certificate.key.namespace.to_string(),
-        "id": certificate.key.id.to_string(),
-        "version": format!(
-            "{}.{}.{:016x}.{}", version.generation, version.counter, version.tag, version.step
-        ),
-        "digest": certificate.stamp.digest.to_string(),
-        "signers": signers(certificate, map),
-    })
+pub(crate) fn summary(certificate: &Certificate, map: &Map) -> Summary {
+    let (write, voters) = (certificate.subject(), certificate.all_votes().map(|vote| vote.node));
+    Summary::new(map, &certificate.key, (write.header.ballot, write.digest), voters)
 }
 
-fn signers(certificate: &Certificate, map: &Map) -> Vec<String> {
-    names(map, certificate.votes.iter().map(|vote| vote.node))
+impl Summary {
+    fn new(
+        map: &Map,
+        key: &Key,
+        (ballot, digest): (Ballot, Digest),
+        voters: impl Iterator<Item = NodeId>,
+    ) -> Self {
+        let Ballot { era, counter, writer, step, .. } = ballot;
+        Self {
+            epoch: map.epoch(),
+            namespace: key.namespace.to_string(),
+            id: key.id.to_string(),
+            version: format!("{}.{counter}.{writer:016x}.{step}", era.0),
+            digest: digest.to_string(),
+            signers: names(map, BTreeSet::from_iter(voters)),
+        }
+    }
 }
 
 /// `enclosed`, if it is `trusted` or one of its ancestors or descendants.
@@ -100,40 +145,63 @@ pub(crate) fn map_in_history(enclosed: SignedMap, trusted: &Map) -> Result<Map, 
     }
 }
 
-/// Returns the map under which `certificate` is valid.
-fn verify(certificate: &Certificate, enclosed: SignedMap, trusted: &Map) -> anyhow::Result<Map> {
-    let map = map_in_history(enclosed, trusted)?;
-    certificate.verify(&map)?;
-    Ok(map)
-}
+impl File {
+    fn read(path: &Path) -> Result<Self, quorate_files::Error> {
+        use quorate_files::read_public;
+        read_public(path, RECORD_CERTIFICATE).map(Self::RecordCertificate).or_else(|error| {
+            let Cause::WrongKind { found, .. } = &error.cause else { return Err(error) };
+            match found.as_str() {
+                CERTIFICATE => read_public(path, found).map(Self::Certificate),
+                PROOF => read_public(path, found).map(Self::Proof),
+                RECORD_PROOF => read_public(path, found).map(Self::RecordProof),
+                _ => Err(error),
+            }
+        })
+    }
 
-fn verify_proof(
-    (certificate, enclosed, testimony): (Certificate, SignedMap, Signed<Testimony>),
-    trusted: &Map,
-    global: &Global,
-) -> anyhow::Result<Exit> {
-    let liar = verify(&certificate, enclosed, trusted).and_then(|map| {
-        match weigh(&map, &certificate, &testimony) {
-            Finding::Perjured => {}
-            Finding::Excused => anyhow::bail!(
-                "the server denies its vote, but nothing shows that it made both statements in one \
-                 epoch and incarnation, so it may have lost its disk honestly. No proof about a vote \
-                 of release 0.2.0 or earlier shows that"
-            ),
-            Finding::Kept | Finding::Invalid => {
-                anyhow::bail!("the two statements do not contradict each other")
+    fn verify(self, trusted: &Map) -> anyhow::Result<Shown> {
+        match self {
+            Self::Certificate((certificate, enclosed)) => {
+                let map = map_in_history(enclosed, trusted)?;
+                certificate.verify(&map)?;
+                Ok(Shown::Saved(summary(&certificate, &map)))
+            }
+            Self::RecordCertificate((certificate, enclosed)) => {
+                let map = map_in_history(enclosed, trusted)?;
+                certificate.verify(&map)?;
+                let RecordCertificate { key, stamp, votes, .. } = certificate;
+                let (record, voters) = ((stamp.version.into(), stamp.digest), votes.iter());
+                Ok(Shown::Saved(Summary::new(&map, &key, record, voters.map(|vote| vote.node))))
+            }
+            Self::Proof(proof) => {
+                let (certificate, enclosed, testimony, witnesses) = *proof;
+                let map = map_in_history(enclosed, trusted)?;
+                certificate.verify(&map)?;
+                let finding = weigh(&map, &certificate, &testimony, &witnesses);
+                convict(&map, finding, testimony.body.node, certificate.key)
+            }
+            Self::RecordProof(proof) => {
+                let (certificate, enclosed, testimony) = *proof;
+                let map = map_in_history(enclosed, trusted)?;
+                certificate.verify(&map)?;
+                let finding = weigh_proof(&map, &certificate, &testimony);
+                convict(&map, finding, testimony.body.node, certificate.key)
             }
         }
-        Ok(map.nodes[&testimony.body.node].name.clone())
-    });
-    match &liar {
-        Ok(liar) if global.json => say(json!({"valid": true, "liar": liar})),
-        Ok(liar) => say(format_args!(
-            "valid: {liar} lied. It voted for record {}, and then signed that it held less",
-            certificate.key.id
-        )),
-        Err(why) if global.json => say(json!({"valid": false, "cause": why.to_string()})),
-        Err(why) => say(format_args!("invalid: {why}")),
-    }?;
-    Ok(if liar.is_ok() { Exit::Success } else { Exit::No })
+    }
+}
+
+fn convict(map: &Map, finding: Finding, accused: NodeId, key: Key) -> anyhow::Result<Shown> {
+    match finding {
+        Finding::Perjured => Ok(Shown::Lied { liar: map.nodes[&accused].name.clone(), key }),
+        Finding::Excused => anyhow::bail!(
+            "the server denies its vote, but nothing shows that it made both statements in one \
+             epoch and incarnation with no restore between, so it may have lost the write honestly. \
+             No proof about a vote of release 0.2.0 or earlier shows that"
+        ),
+        Finding::Dropped => anyhow::bail!("the key may have been deleted or expired, and dropped"),
+        Finding::Kept | Finding::Invalid => {
+            anyhow::bail!("the two statements do not contradict each other")
+        }
+    }
 }

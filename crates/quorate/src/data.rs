@@ -281,10 +281,11 @@ fn report_saved(
     if let Some(path) = &target.certificate {
         certificate::save(path, certificate, &map)?;
     }
+    let summary = certificate::summary(certificate, &map);
     if global.json {
-        say(json!({"saved": true, "certificate": certificate::summary(certificate, &map)}))?;
+        say(json!({"saved": true, "certificate": summary}))?;
     } else {
-        say(format_args!("saved, and signed by {} replicas", certificate.votes.len()))?;
+        say(format_args!("saved, and signed by {} replicas", summary.signers.len()))?;
     }
     Ok(())
 }
@@ -343,7 +344,7 @@ fn a_certificate_is_saved_with_its_own_map_though_newer_ones_have_arrived() {
     for certificate in certificates {
         report_saved(&client, &target, &certificate, &Global { config: None, json: true }).unwrap();
         let (saved, map): (Certificate, SignedMap) =
-            quorate_files::read_public(&path, "certificate").unwrap();
+            quorate_files::read_public(&path, "write-certificate").unwrap();
         assert_eq!(saved.verify(&Map::verify(map).unwrap()), Ok(()));
     }
 }

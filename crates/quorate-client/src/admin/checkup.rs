@@ -1,17 +1,20 @@
-//! Judges each replica by what it does: it must show real records of real keys, and finish a commit.
+//! Judges each replica by what it does: it must show real writes of real keys, and finish a commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::map::{GroupId, Map, NodeId};
-use quorate_protocol::record::{Id, Key, Namespace, Stamp};
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::messages::{Ask, Round, Tell};
+use quorate_protocol::map::{GroupId, Map, Node, NodeId};
+use quorate_protocol::record::Id;
+use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::status::Status;
-use quorate_protocol::verifier::Verifier;
-use quorate_protocol::wire::{Answer, Lookup, Reply, Request, RequestId, Want};
+use quorate_protocol::wire::{Lookup, Reply, Request, RequestId};
 use rand::RngExt;
 
 use super::ordinary::{Shown, lasting_dissents};
 use super::sampler::{SAMPLE, Sampler};
+use super::tops::{Preamble, Tops};
 use super::{Admin, Answers, Excuse, Fault, Finding, Heard, Problem, RETRY, Step, status_in, tap};
 use crate::Client;
 
@@ -48,63 +51,17 @@ impl Admin {
             return Checkup { statuses: self.statuses(timeout), ..Checkup::default() };
         };
         loop {
-            // A session is shown each credential and rotation only once.
+            // A session is shown each credential only once.
             self.unlock();
             let map = self.map.clone();
-            let verifier = Verifier::new(map.cluster, rand::random());
-            let signers = Signers { map: &map, namespace, verifier, oldest: 0, latest: None };
-            let found = Checkup::default();
-            let checkup = Exam { admin: self, map: &map, timeout, signers, found }.run(live);
+            let preamble = Preamble::new(map.cluster, namespace);
+            let (found, stored, times) = Default::default();
+            let checkup =
+                Exam { admin: self, map: &map, timeout, preamble, found, stored, times }.run(live);
             // Only the operator can make an epoch, so this ends.
             if self.map.epoch() == map.epoch() {
                 return checkup;
             }
-        }
-    }
-}
-
-/// What it takes to check the namespace's records.
-struct Signers<'a> {
-    map: &'a Map,
-    namespace: Namespace,
-    verifier: Verifier,
-    /// The oldest generation that counts. Records of an older one are void, so replicas may differ
-    /// on those.
-    oldest: u32,
-    /// The generation of the latest rotation, and whether that is complete.
-    latest: Option<(u32, bool)>,
-}
-
-impl Signers<'_> {
-    fn hear(&mut self, reply: &Reply) {
-        match reply {
-            Reply::Writer(credential) if credential.holder().namespace == self.namespace => {
-                self.verifier.learn_writer(credential);
-            }
-            Reply::Rotation { decree, .. }
-                if decree.namespace == self.namespace
-                    && Some((decree.generation, decree.complete)) > self.latest
-                    && decree.is_valid(&self.map.cluster) =>
-            {
-                self.oldest = self.oldest.max(decree.generations().oldest());
-                self.latest = Some((decree.generation, decree.complete));
-            }
-            _ => {}
-        }
-    }
-
-    /// The stamp of what `reply` shows for `id`, if an honest replica could have sent it.
-    fn check(&mut self, id: Id, reply: &Reply) -> Option<Stamp> {
-        let key = Key { namespace: self.namespace, id };
-        match reply {
-            Reply::Holds { answer: Answer::Absent, .. } => Some(Stamp::ABSENT),
-            Reply::Holds { answer: Answer::Record(record), .. } if record.key == key => {
-                let stamp = record.stamp();
-                self.verifier
-                    .signed(key.namespace, stamp.leaf(&key), &record.proof)
-                    .then_some(stamp)
-            }
-            _ => None,
         }
     }
 }
@@ -115,21 +72,43 @@ struct Exam<'a> {
     admin: &'a mut Admin,
     map: &'a Map,
     timeout: Duration,
-    signers: Signers<'a>,
+    preamble: Preamble,
     found: Checkup,
+    /// The keys that were read, and that f+1 members hold.
+    stored: BTreeSet<Id>,
+    /// How long each replica's reads took.
+    times: BTreeMap<NodeId, Vec<Duration>>,
 }
 
-/// For each replica, the keys of which it showed too old a record, with the least that would do.
-type Arrears = BTreeMap<NodeId, Vec<(Id, Stamp)>>;
+/// The keys on which replicas lag, each with the rank that was chosen and those that lacked it.
+type Arrears = BTreeMap<Id, (Rank, Vec<NodeId>)>;
+
+fn lookup(request: RequestId, reads: Vec<Id>) -> Request {
+    Request::Lookup {
+        request,
+        lookup: Lookup { reads, ..Lookup::default() }.into(),
+        values: (0, 0),
+    }
+}
+
+/// Whether `reply` answers `asked`.
+fn answers(asked: &Request, reply: &Reply) -> bool {
+    match (asked, reply) {
+        (
+            Request::Ask(_, Ask::Read { round, .. }),
+            Reply::Tell { tell: Tell::Shown(it, _), .. },
+        ) => round == it,
+        (Request::Ask(asked, _), Reply::Declined { id, .. }) => asked == id,
+        _ => asked.id().is_some() && asked.id() == reply.request(),
+    }
+}
 
 impl Exam<'_> {
     fn run(mut self, live: Option<&Client>) -> Checkup {
         let request = self.admin.next_request();
-        let (nodes, requests) = (self.map.nodes.clone(), [Request::Status { request }]);
-        self.found.statuses = self.admin.ask(nodes.clone(), &requests, self.timeout, |reply| {
-            self.signers.hear(&reply);
-            status_in(reply, request).map_or(Step::Ignore, Step::Finish)
-        });
+        let nodes = self.map.nodes.clone();
+        self.found.statuses =
+            self.open(nodes.clone(), Request::Status { request }, |it| status_in(it, request));
         self.admin.mark_forks(nodes, &mut self.found.statuses, self.timeout);
         for (&node, status) in &self.found.statuses {
             if let Ok(Status { standing, .. }) = status
@@ -145,13 +124,31 @@ impl Exam<'_> {
         let (arrears, undisputed) = self.read(sample);
         self.await_commits();
         self.await_repair(arrears);
-        self.read_as_a_client(&undisputed);
+        self.reopen_as_a_client();
+        self.compare(&undisputed, Self::look_up);
         if let Some(client) = live {
-            let (ids, timeout) = (tap::sample(client, self.timeout), self.timeout);
-            let read = |ids: &[Id]| tap::read(client, ids, timeout);
-            self.blame_dissents(lasting_dissents(&ids, self.map.quorum(), timeout, read));
+            let ids = tap::sample(client, self.timeout);
+            self.compare(&ids, |exam, ids| tap::read(client, ids, exam.timeout));
         }
-        self.found
+        for (node, mut times) in self.times {
+            times.sort_unstable();
+            self.found.findings.entry(node).or_default().read_time = Some(times[times.len() / 2]);
+        }
+        Checkup { keys: self.stored.len(), ..self.found }
+    }
+
+    /// Sends the first request of each session, and returns what `judge` first makes of the replies.
+    fn open<T>(
+        &mut self,
+        nodes: BTreeMap<NodeId, Node>,
+        request: Request,
+        judge: impl Fn(Reply) -> Option<T>,
+    ) -> Answers<T> {
+        let hear = |node, reply| {
+            self.preamble.hear(node, &reply);
+            judge(reply).map_or(Step::Ignore, Step::Finish)
+        };
+        self.admin.ask_until(nodes, &[request], self.timeout, hear, |_| false)
     }
 
     /// The replicas that have passed so far.
@@ -180,58 +177,65 @@ impl Exam<'_> {
     }
 
     fn excuse(&self, node: NodeId) -> Option<Excuse> {
-        let (all, is_rotating) =
-            (&self.found.statuses, matches!(self.signers.latest, Some((_, false))));
-        Excuse::of(all[&node].as_ref().ok()?, all, is_rotating)
+        let all = &self.found.statuses;
+        Excuse::of(all[&node].as_ref().ok()?, all)
     }
 
-    fn blame_dissents(&mut self, dissents: BTreeMap<NodeId, usize>) {
-        let sound = self.sound();
-        for (node, keys) in dissents.into_iter().filter(|(node, _)| sound.contains(node)) {
-            self.blame_unless_behind(node, keys, Fault::Inconsistent);
+    /// Blames the replicas whose `ordinary` answers keep differing from their peers'.
+    ///
+    /// A fingerprint can't tell a lie from a write that is undecided or dead. So it reads those keys in
+    /// full, and blames only where all members then agree and the ordinary answers still differ.
+    fn compare(&mut self, ids: &[Id], ordinary: impl Fn(&mut Self, &[Id]) -> Shown) {
+        let (quorum, mut sample) = (self.map.quorum(), BTreeMap::<GroupId, Vec<Id>>::new());
+        let dissents = lasting_dissents(ids, quorum, self.timeout, |ids| ordinary(self, ids));
+        if dissents.is_empty() {
+            return;
         }
+        for id in BTreeSet::from_iter(dissents.iter().map(|(_, id)| *id)) {
+            sample.entry(self.map.layout.group_of(&id)).or_default().push(id);
+        }
+        let (arrears, undisputed) = self.read(sample);
+        let again =
+            lasting_dissents(&undisputed, quorum, self.timeout / 4, |ids| ordinary(self, ids));
+        for node in self.sound() {
+            let keys = again.iter().filter(|it| it.0 == node && dissents.contains(it)).count();
+            if keys > 0 {
+                self.blame_unless_behind(node, keys, Fault::Inconsistent);
+            }
+        }
+        self.await_repair(arrears);
     }
 
-    /// Reads keys again, over new sessions that make only the requests of gets.
-    fn read_as_a_client(&mut self, ids: &[Id]) {
-        let lookup = |request, reads| Request::Lookup {
-            request,
-            lookup: Lookup { reads, ..Lookup::default() }.into(),
-            values: (0, 0),
-        };
+    /// Opens new sessions, which make only the requests of gets.
+    fn reopen_as_a_client(&mut self) {
         self.admin.unlock();
-        let (map, request) = (self.map, self.admin.next_request());
-        let nodes = self.sound().into_iter().map(|id| (id, map.nodes[&id].clone())).collect();
-        let is_found = |reply| match reply {
-            Reply::Found { .. } => Step::Finish(()),
-            _ => Step::Ignore,
-        };
-        for (node, answer) in
-            self.admin.ask(nodes, &[lookup(request, Vec::new())], self.timeout, is_found)
-        {
+        let probe = lookup(self.admin.next_request(), Vec::new());
+        let nodes = self.sound().into_iter().map(|id| (id, self.map.nodes[&id].clone())).collect();
+        let is_found = |reply| matches!(reply, Reply::Found { .. }).then_some(());
+        for (node, answer) in self.open(nodes, probe, is_found) {
             answer.unwrap_or_else(|why| self.blame(node, Fault::Failed(why)));
         }
-        let dissents = lasting_dissents(ids, map.quorum(), self.timeout, |ids| {
-            let own = |node| {
-                let group = map.layout.group_with(node);
-                Vec::from_iter(
-                    ids.iter().copied().filter(|id| Some(map.layout.group_of(id)) == group),
-                )
-            };
-            let mut shown = Shown::new();
-            for (node, (reply, _)) in self.round(self.sound(), |node, id| lookup(id, own(node))) {
-                match (reply, own(node)) {
-                    (Reply::Found { found, .. }, ids) if found.fingerprints.len() == ids.len() => {
-                        for (id, answer) in ids.into_iter().zip(found.fingerprints) {
-                            shown.entry(id).or_default().insert(node, answer);
-                        }
+    }
+
+    /// Asks for these keys' fingerprints, as a get does.
+    fn look_up(&mut self, ids: &[Id]) -> Shown {
+        let layout = &self.map.layout;
+        let own = |node| {
+            let is_own = |id: &Id| Some(layout.group_of(id)) == layout.group_with(node);
+            Vec::from_iter(ids.iter().copied().filter(is_own))
+        };
+        let mut shown = Shown::new();
+        for (node, (reply, _)) in self.round(self.sound(), |node, id| lookup(id, own(node))) {
+            match (reply, own(node)) {
+                (Reply::Found { found, .. }, ids) if found.fingerprints.len() == ids.len() => {
+                    for (id, answer) in ids.into_iter().zip(found.fingerprints) {
+                        shown.entry(id).or_default().insert(node, answer);
                     }
-                    _ => self.blame(node, Fault::Invalid),
                 }
+                _ => self.blame(node, Fault::Invalid),
             }
-            shown
-        });
-        self.blame_dissents(dissents);
+        }
+        shown
     }
 
     /// Picks each group's keys from every member's listing, so that liars can't pick them all.
@@ -276,55 +280,55 @@ impl Exam<'_> {
 
     /// Reads one key of each group at a time, from all its members. Also returns the keys on which all agreed.
     fn read(&mut self, sample: BTreeMap<GroupId, Vec<Id>>) -> (Arrears, Vec<Id>) {
-        let mut undisputed = Vec::new();
-        let (layout, began) = (&self.map.layout, Instant::now());
-        let (mut arrears, mut times) = (Arrears::new(), BTreeMap::<NodeId, Vec<Duration>>::new());
+        let (mut arrears, mut undisputed, began) = (Arrears::new(), Vec::new(), Instant::now());
         for n in 0..=SAMPLE {
-            let ids = || sample.iter().filter_map(|(&group, ids)| Some((group, *ids.get(n)?)));
-            let sound = self.sound();
-            let asks =
-                ids().flat_map(|(group, id)| layout.members(group).iter().map(move |&m| (m, id)));
-            let shown = self.read_round(asks.filter(|(node, _)| sound.contains(node)).collect());
-            shown.iter().for_each(|(&node, &(_, time))| times.entry(node).or_default().push(time));
-            for (group, id) in ids() {
-                let members = layout.members(group).iter();
-                let mut stamps: Vec<_> =
-                    members.filter_map(|m| Some((shown.get(m)?.0, *m))).collect();
-                stamps.sort_unstable();
-                // An honest member holds this or better, so repair will take it to the others. During
-                // a rotation, a member that lacks an old record stays behind until the key is carried.
-                let Some(&(least, _)) = stamps.iter().rev().nth(self.map.faults()) else {
-                    continue;
-                };
-                undisputed.extend(stamps.iter().all(|(stamp, _)| *stamp == least).then_some(id));
-                if least.version.generation >= self.signers.oldest {
-                    self.found.keys += usize::from(least > Stamp::ABSENT);
-                    for &(_, node) in stamps.iter().filter(|(stamp, _)| *stamp < least) {
-                        arrears.entry(node).or_default().push((id, least));
-                    }
+            for (id, tops) in self.read_round(sample.values().filter_map(|ids| ids.get(n))) {
+                undisputed.extend(tops.is_undisputed().then_some(id));
+                self.stored.extend(tops.is_stored().then_some(id));
+                self.blame_forgers(id, &tops);
+                if let Some(chosen) = tops.chosen() {
+                    let lagging = tops.by_node.keys().copied().filter(|it| tops.lacks(*it, chosen));
+                    arrears.insert(id, (chosen, lagging.collect()));
                 }
             }
             if began.elapsed() > self.timeout / 2 && n > self.map.faults() {
                 break;
             }
         }
-        for (node, mut times) in times {
-            times.sort_unstable();
-            self.found.findings.entry(node).or_default().read_time = Some(times[times.len() / 2]);
-        }
         (arrears, undisputed)
     }
 
-    fn read_round(&mut self, asks: BTreeMap<NodeId, Id>) -> BTreeMap<NodeId, (Stamp, Duration)> {
-        let read = |node, request| Request::Read { request, id: asks[&node], want: Want::Record };
-        let mut shown = BTreeMap::new();
-        for (node, (reply, time)) in self.round(asks.keys().copied().collect(), read) {
-            match self.signers.check(asks[&node], &reply) {
-                Some(stamp) => _ = shown.insert(node, (stamp, time)),
-                None => self.blame(node, Fault::Invalid),
+    /// A write that no known writer signed must have been chosen, which a later round would show.
+    fn blame_forgers(&mut self, id: Id, tops: &Tops) {
+        let doubtful = tops.doubtful();
+        for (_, later) in self.read_round(doubtful.first().map(|_| &id)) {
+            for &(node, _) in doubtful.iter().filter(|(_, rank)| later.refutes(*rank)) {
+                self.blame(node, Fault::Invalid);
             }
         }
-        shown
+    }
+
+    /// Reads the last of `ids` in each group, from all its sound members.
+    fn read_round<'i>(&mut self, ids: impl IntoIterator<Item = &'i Id>) -> Vec<(Id, Tops)> {
+        let (layout, faults) = (&self.map.layout, Faults(self.map.faults()));
+        let ids = BTreeMap::from_iter(ids.into_iter().map(|id| (layout.group_of(id), *id)));
+        let ask = |node| Some((node, *ids.get(&layout.group_with(node)?)?));
+        let asks = BTreeMap::from_iter(self.sound().into_iter().filter_map(ask));
+        let read = |node, request| {
+            Request::Ask(asks[&node], Ask::Read { round: Round(request), wants_value: true })
+        };
+        let mut shown = BTreeMap::<Id, BTreeMap<_, _>>::new();
+        for (node, (reply, time)) in self.round(asks.keys().copied().collect(), read) {
+            if let Reply::Tell { tell: Tell::Shown(_, top), .. } = reply
+                && let Some(top) = self.preamble.check(node, asks[&node], *top)
+            {
+                shown.entry(asks[&node]).or_default().insert(node, top);
+                self.times.entry(node).or_default().push(time);
+            } else {
+                self.blame(node, Fault::Invalid);
+            }
+        }
+        shown.into_iter().map(|(id, tops)| (id, Tops::new(faults, tops))).collect()
     }
 
     /// Waits for each replica to report the commit that `Sync` asked for. Reads work without one.
@@ -359,23 +363,21 @@ impl Exam<'_> {
         let began = Instant::now();
         loop {
             let (sound, is_late) = (self.sound(), began.elapsed() >= self.timeout);
-            arrears.retain(|node, owed| sound.contains(node) && !owed.is_empty());
-            let next = arrears.iter().filter_map(|(&node, owed)| Some((node, owed.last()?.0)));
-            let shown = self.read_round(next.collect());
-            if shown.is_empty() {
+            arrears.retain(|_, (_, nodes)| {
+                nodes.retain(|node| sound.contains(node));
+                !nodes.is_empty()
+            });
+            if arrears.is_empty() {
                 return;
             }
             let mut is_behind = false;
-            for (node, (stamp, _)) in shown {
-                let oldest = self.signers.oldest;
-                let is_paid = |(_, least): &mut (Id, Stamp)| {
-                    stamp >= *least || least.version.generation < oldest
-                };
-                if arrears.entry(node).or_default().pop_if(is_paid).is_none() {
-                    is_behind = true;
-                    if is_late {
-                        self.blame_unless_behind(node, arrears[&node].len(), Fault::Stale);
-                    }
+            for (id, tops) in self.read_round(arrears.keys()) {
+                let (owed, nodes) = arrears.get_mut(&id).expect("only those keys were read");
+                nodes.retain(|node| tops.lacks(*node, *owed));
+                is_behind |= !nodes.is_empty();
+                for node in nodes.clone().into_iter().filter(|_| is_late) {
+                    let keys = arrears.values().filter(|(_, nodes)| nodes.contains(&node)).count();
+                    self.blame_unless_behind(node, keys, Fault::Stale);
                 }
             }
             self.pause_if(is_behind);
@@ -396,6 +398,7 @@ impl Exam<'_> {
         question: impl Fn(NodeId, RequestId) -> Request,
     ) -> BTreeMap<NodeId, (Reply, Duration)> {
         let (request, began) = (self.admin.next_request(), Instant::now());
+        let asked = BTreeMap::from_iter(waiting.iter().map(|&it| (it, question(it, request))));
         let mut due: BTreeMap<_, _> = waiting.iter().map(|&node| (node, began)).collect();
         let mut waiting: BTreeMap<_, _> =
             waiting.into_iter().map(|n| (n, Problem::Silent)).collect();
@@ -405,16 +408,16 @@ impl Exam<'_> {
             && self.admin.map.epoch() == self.map.epoch()
         {
             for (node, _) in due.extract_if(.., |_, at| *at <= Instant::now()) {
-                self.admin.endpoint.send(node, &question(node, request));
+                self.admin.endpoint.send(node, &asked[&node]);
             }
             self.admin.exchange(RETRY, |node, heard| match heard {
                 Heard::Ended(problem) => {
                     failed.extend(waiting.remove(&node).map(|_| (node, problem)))
                 }
-                Heard::Reply(reply) if reply.request() != Some(request) => {
-                    self.signers.hear(&reply)
+                Heard::Reply(reply) if !asked.get(&node).is_some_and(|it| answers(it, &reply)) => {
+                    self.preamble.hear(node, &reply)
                 }
-                Heard::Reply(Reply::Refused { why, .. }) => {
+                Heard::Reply(Reply::Refused { why, .. } | Reply::Declined { why, .. }) => {
                     waiting.entry(node).and_modify(|problem| *problem = Problem::Refused(why));
                     due.insert(node, Instant::now() + RETRY);
                 }

@@ -35,7 +35,7 @@ pub enum Fault {
     Stalled,
 }
 
-/// Why an honest replica may go on lacking records. All but a rotation are the replica's own word.
+/// Why an honest replica may go on lacking records. Each is the replica's own word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum Excuse {
@@ -47,20 +47,17 @@ pub enum Excuse {
     CutOff,
     #[error("says that it is catching up")]
     CatchingUp,
-    #[error("a rotation of the data key is unfinished")]
-    Rotation,
 }
 
 impl Excuse {
     /// The cause that a replica's report gives. A peer that is down for `all` to see is no cause.
-    pub(super) fn of(status: &Status, all: &Answers<Status>, is_rotating: bool) -> Option<Self> {
+    pub(super) fn of(status: &Status, all: &Answers<Status>) -> Option<Self> {
         let is_up = |peer| all.get(peer).is_some_and(Result::is_ok);
         let causes = [
             (status.disk_full, Self::DiskFull),
             (status.lacks_room, Self::NoRoom),
             (status.feeds.iter().any(|feed| !feed.connected && is_up(&feed.peer)), Self::CutOff),
             (status.standing.behind, Self::CatchingUp),
-            (is_rotating, Self::Rotation),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }
@@ -72,7 +69,6 @@ impl Excuse {
             Self::NoRoom => "no_room",
             Self::CutOff => "cut_off",
             Self::CatchingUp => "catching_up",
-            Self::Rotation => "rotation",
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Judges replicas by their answers to ordinary reads, which a liar can't tell from an application's.
 //!
 //! One answer shows nothing, since writes reach the members at different moments. So a key is read again
-//! and again. A member is at fault if it differs each time, while 2f+1 others keep giving one fingerprint.
+//! and again. A member dissents if it differs each time, while 2f+1 others keep giving one fingerprint.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -30,13 +30,13 @@ fn dissents(shown: &Shown, quorum: usize) -> Vec<(NodeId, Id, Fingerprint)> {
     found
 }
 
-/// On how many of `ids` each member keeps differing for `patience`. It ends as soon as none does.
+/// Each member and key of `ids` on which it keeps differing for `patience`. It ends as soon as none does.
 pub(super) fn lasting_dissents(
     ids: &[Id],
     quorum: usize,
     patience: Duration,
     mut read: impl FnMut(&[Id]) -> Shown,
-) -> BTreeMap<NodeId, usize> {
+) -> Vec<(NodeId, Id)> {
     let mut lasting = dissents(&read(ids), quorum);
     let (began, mut rounds) = (Instant::now(), 1);
     while !lasting.is_empty() && (rounds < LEAST_ROUNDS || began.elapsed() < patience) {
@@ -47,9 +47,7 @@ pub(super) fn lasting_dissents(
         lasting.retain(|dissent| again.contains(dissent));
         rounds += 1;
     }
-    let mut counts = BTreeMap::new();
-    lasting.into_iter().for_each(|(node, ..)| *counts.entry(node).or_default() += 1);
-    counts
+    lasting.into_iter().map(|(node, id, _)| (node, id)).collect()
 }
 
 #[cfg(test)]
@@ -76,7 +74,7 @@ mod tests {
                 let answers = (0..).map(NodeId).zip(next.next().unwrap().bytes().map(fingerprint));
                 Shown::from([(id, answers.collect())])
             };
-            let named = BTreeMap::from_iter(is_named.then_some((NodeId(3), 1)));
+            let named = Vec::from_iter(is_named.then_some((NodeId(3), id)));
             assert_eq!(lasting_dissents(&[id], 3, Duration::ZERO, read), named, "{rounds}");
         }
     }

@@ -56,7 +56,7 @@ impl Tap {
             }
         }
         // An honest member may leave a prepare unanswered.
-        for (number, id) in lookup.reads.iter().enumerate().filter(|_| lookup.prepares.is_none()) {
+        for (number, id) in lookup.reads.iter().enumerate().filter(|_| lookup.prepare.is_none()) {
             if let Some(answers) = seen.shown.get_mut(id).filter(|it| !it.contains_key(&node)) {
                 answers.insert(node, Fingerprint::NO_ANSWER);
                 seen.awaited.entry((node, *request)).or_default().push((number, *id));

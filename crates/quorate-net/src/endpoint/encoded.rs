@@ -4,7 +4,7 @@ use std::io::{Result, Write};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use quorate_protocol::batch::Batch;
+use quorate_protocol::formats::batch::Batch;
 use quorate_protocol::wire::{Request, RequestId};
 
 use crate::stream::RECORD;
@@ -24,7 +24,7 @@ impl EncodedWrite {
         let Request::Write { request, batch } = message else { return None };
         let same = last.take_if(|last| last.request == *request && Arc::ptr_eq(&last.batch, batch));
         same.or_else(|| {
-            batch.items.iter().all(|item| item.ciphertext.len() < RECORD).then_some(())?;
+            batch.writes.iter().all(|(_, write)| write.ciphertext.len() < RECORD).then_some(())?;
             let mut bytes = Vec::with_capacity(borsh::object_length(message).ok()?);
             message.serialize(&mut bytes).ok()?;
             Some(Self { request: *request, batch: batch.clone(), bytes })

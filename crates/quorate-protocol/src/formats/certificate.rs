@@ -22,6 +22,13 @@ pub struct VoteSet {
     pub votes: Arc<[Vote]>,
 }
 
+impl VoteSet {
+    /// What the votes are cast for, if they accept the write of this rank.
+    fn subject(&self, write: Rank) -> Option<Digest> {
+        Some(acceptance(&self.path.root(Digest(write.fingerprint.0))?))
+    }
+}
+
 /// Shows that a write has taken effect. Anyone with the map of its epoch can check it offline.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Certificate {
@@ -62,6 +69,17 @@ impl Certificate {
         self.ancestors.last().unwrap_or(&self.chosen)
     }
 
+    /// Every vote in it. A member may have cast several.
+    pub fn all_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().flat_map(|set| set.votes.iter())
+    }
+
+    /// Whether it has this vote, and a server in `map` cast that for the chosen write.
+    pub(crate) fn has_genuine(&self, map: &Map, vote: &Vote) -> bool {
+        let mut sets = self.votes.iter().filter(|set| set.votes.contains(vote));
+        sets.any(|set| set.subject(self.rank()).is_some_and(|it| vote.is_genuine(map, &it)))
+    }
+
     /// Checks that 2f+1 distinct members of the key's group accepted the chosen write, that none of
     /// them knew a later incarnation of another, and that it descends from each of the ancestors.
     pub fn verify(&self, map: &Map) -> Result<(), CertificateError> {
@@ -72,10 +90,10 @@ impl Certificate {
         if !lineage.all(follows) {
             return Err(CertificateError::Malformed);
         }
-        let leaf = Digest(self.rank().fingerprint.0);
+        let chosen = self.rank();
         let mut votes = Vec::new();
         for set in &self.votes {
-            let subject = acceptance(&set.path.root(leaf).ok_or(CertificateError::Malformed)?);
+            let subject = set.subject(chosen).ok_or(CertificateError::Malformed)?;
             votes.extend(set.votes.iter().map(|vote| (subject, vote)));
         }
         verify_quorum(map, self.epoch, &self.key.id, &votes)
