@@ -1,16 +1,18 @@
 //! The handle that applications hold.
 
 use std::ops::RangeInclusive;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_net::Traffic;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Counters, Operation, Reputation, Success};
-use quorate_protocol::composite::{self, Purpose, Runtime, Spawner};
-use quorate_protocol::envelope::{self, Envelope, Space};
+use quorate_protocol::client::{Counters, Reputation};
+use quorate_protocol::composite::{
+    self, Answer, Call, Mode, Purpose, Runtime, Spawner, Update, Verdict,
+};
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rotation::{Decree, Mandate};
@@ -24,7 +26,7 @@ use crate::health::Health;
 use crate::keys::Access;
 use crate::link::{Link, Submission};
 use crate::multi_get::MultiGet;
-use crate::pending::{Finish, Name, Pending, Updated, Veto};
+use crate::pending::{Finish, Name, Pending, Updated};
 use crate::queue::Queue;
 use crate::room::Room;
 use crate::scan::{Scan, ScanPosition};
@@ -47,13 +49,18 @@ pub enum Change {
 }
 
 impl Change {
-    fn into_plaintext(self, name: &[u8], found: Option<&[u8]>) -> Result<Option<Vec<u8>>, Reason> {
-        match self {
-            Self::Keep => Ok(None),
-            Self::Delete => Ok(Some(envelope::successor(name, found, None))),
-            Self::Set(value) if value.len() > MAX_VALUE => Err(Reason::ValueTooLong(value.len())),
-            Self::Set(value) => Ok(Some(envelope::successor(name, found, Some(&value)))),
-        }
+    /// A new value keeps the old one's `deadline`.
+    fn into_verdict(self, deadline: Option<Micros>) -> Verdict {
+        let value = match self {
+            Self::Keep => return Ok(None),
+            Self::Delete => None,
+            Self::Set(value) => Some(value),
+        };
+        Ok(Some(value.map(|bytes| Content { deadline, ..Content::string(bytes) }).into()))
+    }
+
+    fn to(value: Option<&[u8]>) -> Self {
+        value.map_or(Self::Delete, |value| Self::Set(value.into()))
     }
 }
 
@@ -158,13 +165,13 @@ impl Client {
     /// fails with [`Reason::WrongKind`] if the key holds a [collection](crate::collections).
     pub fn get(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
-        self.start(name, [], || (Operation::Get, Finish::get(name)))
+        self.start(name, [], || (Call::Get, Finish::get(name)))
     }
 
     /// Like [`get`](Self::get), with the version for [`swap_if_version`](Self::swap_if_version).
     pub fn get_versioned(&self, name: impl AsRef<[u8]>) -> Pending<Versioned> {
         let name = name.as_ref();
-        self.start(name, [], || (Operation::Get, Finish::versioned(name)))
+        self.start(name, [], || (Call::Get, Finish::versioned(name)))
     }
 
     /// Reads any number of keys as they all were at one instant, like a [`snapshot`](Self::snapshot).
@@ -174,16 +181,16 @@ impl Client {
         MultiGet::new(self.clone(), names)
     }
 
-    /// Writes `value`, whatever the key holds. It waits its turn like an [`update`](Self::update).
-    /// A client's waiting writes of one key share the certificate of their combined result.
+    /// Writes `value`, whatever the key holds. Concurrent puts of a key may share the certificate of the
+    /// one that comes last.
     pub fn put(&self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<Certificate> {
-        self.write(Envelope::plain(name.as_ref(), Some(value.as_ref())))
+        self.write(name.as_ref(), Some(Content::string(value.as_ref())))
     }
 
     /// Deletes the key, whatever it holds. It writes even if the key is absent, so that no earlier
     /// write of unknown outcome can bring the key back.
     pub fn delete(&self, name: impl AsRef<[u8]>) -> Pending<Certificate> {
-        self.write(Envelope::plain(name.as_ref(), None))
+        self.write(name.as_ref(), None)
     }
 
     /// Writes `value` if the key is absent.
@@ -200,13 +207,11 @@ impl Client {
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [expected, new], || {
-            let (own_name, expected) = (Name::from_slice(name), expected.map(<[u8]>::to_vec));
-            let new = new.map(<[u8]>::to_vec);
-            let swap = move |found: Option<&[u8]>| {
-                (envelope::value(&own_name, found) == Ok(expected.as_deref()))
-                    .then(|| envelope::successor(&own_name, found, new.as_deref()))
-            };
-            (Operation::Update(Box::new(swap)), Finish::update(name, None))
+            let (expected, new) = (expected.map(<[u8]>::to_vec), Change::to(new));
+            let swap = update_of_string(name, move |found| {
+                if found == expected.as_deref() { new.clone() } else { Change::Keep }
+            });
+            (swap.into(), Finish::update())
         })
     }
 
@@ -220,12 +225,9 @@ impl Client {
     ) -> Pending<Updated> {
         let name = name.as_ref();
         self.start(name, [new], || {
-            let (own_name, new) = (Name::from_slice(name), new.map(<[u8]>::to_vec));
-            let swap = move |found: Option<&[u8]>| {
-                let is_string = envelope::value(&own_name, found).is_ok();
-                is_string.then(|| envelope::successor(&own_name, found, new.as_deref()))
-            };
-            (Operation::Swap(Box::new((version.0, Box::new(swap)))), Finish::update(name, None))
+            let new = Change::to(new);
+            let swap = update_of_string(name, move |_| new.clone());
+            (Update { required: Some(version.0), ..swap }.into(), Finish::update())
         })
     }
 
@@ -241,10 +243,7 @@ impl Client {
         function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
     ) -> Pending<Updated> {
         let name = name.as_ref();
-        self.start(name, [], || {
-            let (update, veto) = update_operation(name, function);
-            (update, Finish::update(name, Some(veto)))
-        })
+        self.start(name, [], || (update_of_string(name, function).into(), Finish::update()))
     }
 
     /// Like [`update`](Self::update), but the function is async, runs in the caller's task, and
@@ -260,38 +259,33 @@ impl Client {
     ) -> Result<(T, Updated), Error> {
         let name = name.as_ref();
         check_limits(name, []).map_err(Error::NotApplied)?;
-        // With a borrowed name, the compiler can't tell that the future is `Send`.
-        let own_name = name.to_vec();
-        let decide = async move |found: Option<Vec<u8>>| {
-            let decision = match envelope::into_value(&own_name, found.clone()) {
-                Ok(value) => Ok(function(value).await),
-                Err(reason) => Err(reason),
-            };
-            match decision.and_then(|(change, result)| {
-                Ok((change.into_plaintext(&own_name, found.as_deref())?, result))
-            }) {
-                Ok((plaintext, result)) => (plaintext, Ok(result)),
-                Err(reason) => (None, Err(Error::NotApplied(reason))),
+        let decide = async move |found: Option<Content<Bytes>>| {
+            let deadline = found.as_ref().and_then(|content| content.deadline);
+            match found.map(Content::into_string).transpose() {
+                Ok(value) => {
+                    let (change, result) = function(value.map(Vec::from)).await;
+                    (change.into_verdict(deadline), Some(result))
+                }
+                Err(reason) => (Err(reason), None),
             }
         };
         let deadline = Now::read().steady + self.timeout_micros();
-        let (result, success) =
-            composite::update(&mut Direct(self), (self.id(name), deadline), decide).await?;
-        Ok((result?, Finish::update(name, None).output(Ok(success))?))
+        let (result, answer) =
+            composite::update(&mut Direct(self), (name, deadline), decide).await?;
+        Ok((result.expect("the update has not failed"), Finish::update().output(Ok(answer))?))
     }
 
     /// Learns how the key's writes of unknown outcome ended, and returns its value.
     ///
     /// A read can't do that, since a write that only a few replicas accepted may take effect
-    /// later. This writes the value again as its own successor, or a delete if the key is absent.
+    /// later. This writes the key again as it is, and leaves its version unchanged.
     /// Once it has succeeded, no write of the key can take effect any more whose client had died
     /// or answered before this call began. Any other write that is saved has the same effect.
     ///
     /// It changes no value, so every failure is [`Error::NotApplied`].
     pub fn settle(&self, name: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         let name = name.as_ref();
-        let absent = || Envelope::plain(name, None).encode();
-        self.start(name, [], || (Operation::Settle(absent()), Finish::get(name)))
+        self.start(name, [], || (Update::settle(name).into(), Finish::get(name)))
     }
 
     /// A queue, which is cheaper than a future for each of many operations.
@@ -388,9 +382,12 @@ impl Client {
         micros(self.timeout)
     }
 
-    pub(crate) fn write(&self, envelope: Envelope) -> Pending<Certificate> {
-        let prepare = || (Operation::replace(envelope.encode()), Finish::put());
-        self.start(envelope.name, [envelope.value()], prepare)
+    pub(crate) fn write(
+        &self,
+        name: &[u8],
+        content: Option<Content<&[u8]>>,
+    ) -> Pending<Certificate> {
+        self.start(name, [content.map(|it| it.bytes)], || (put(name, content), Finish::put()))
     }
 
     /// Checks the limits before `prepare` copies anything.
@@ -398,12 +395,12 @@ impl Client {
         &self,
         name: &[u8],
         values: [Option<&[u8]>; N],
-        prepare: impl FnOnce() -> (Operation, Finish<T>),
+        prepare: impl FnOnce() -> (Call, Finish<T>),
     ) -> Pending<T> {
         match check_limits(name, values) {
             Ok(bytes) => {
-                let (operation, finish) = prepare();
-                self.submit(self.id(name), operation, bytes, finish)
+                let (call, finish) = prepare();
+                self.submit(self.id(name), call, bytes, finish)
             }
             Err(reason) => Pending::refused(reason),
         }
@@ -412,24 +409,24 @@ impl Client {
     pub(crate) fn submit<T>(
         &self,
         id: Id,
-        operation: Operation,
+        call: Call,
         bytes: usize,
         finish: Finish<T>,
     ) -> Pending<T> {
         let now = Now::read().steady;
         let deadlines = now + self.timeout_micros()..=now + micros(self.longest);
-        self.submit_until(id, (operation, bytes), deadlines, finish)
+        self.submit_until(id, (call, bytes), deadlines, finish)
     }
 
     pub(crate) fn submit_until<T>(
         &self,
         id: Id,
-        (operation, bytes): (Operation, usize),
+        (call, bytes): (Call, usize),
         deadlines: RangeInclusive<Micros>,
         finish: Finish<T>,
     ) -> Pending<T> {
         let (completion, pending) = Pending::new(finish);
-        match self.shared.link.submit(Submission { id, operation, deadlines, bytes, completion }) {
+        match self.shared.link.submit(Submission { id, call, deadlines, bytes, completion }) {
             Ok(()) => pending,
             Err(reason) => Pending::refused(reason),
         }
@@ -440,14 +437,14 @@ impl Client {
 pub(crate) struct Direct<'a>(pub(crate) &'a Client);
 
 impl Runtime for Direct<'_> {
-    type Call = Pending<Success>;
+    type Call = Pending<Answer>;
 
-    fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
-        self.0.submit(id, operation, 0, Finish::raw())
+    fn start(&mut self, id: Id, call: Call) -> Self::Call {
+        self.0.submit(id, call, 0, Finish::raw())
     }
 
-    fn start_until(&mut self, id: Id, operation: Operation, deadline: Micros) -> Self::Call {
-        self.0.submit_until(id, (operation, 0), deadline..=deadline, Finish::raw())
+    fn start_until(&mut self, id: Id, call: Call, deadline: Micros) -> Self::Call {
+        self.0.submit_until(id, (call, 0), deadline..=deadline, Finish::raw())
     }
 
     fn now(&self) -> Micros {
@@ -484,31 +481,17 @@ pub(crate) fn check_limits<const N: usize>(
     }
 }
 
-pub(crate) fn update_operation(
+pub(crate) fn put(name: &[u8], content: Option<Content<&[u8]>>) -> Call {
+    Update::put(name, content.map(|it| it.map(Bytes::copy_from_slice))).into()
+}
+
+/// An update that fails if it finds a collection.
+fn update_of_string(
     name: &[u8],
     mut function: impl FnMut(Option<&[u8]>) -> Change + Send + 'static,
-) -> (Operation, Veto) {
-    let name = Name::from_slice(name);
-    vetoable(move |found| {
-        let current = envelope::value(&name, found)?;
-        catch_panic(|| function(current))?.into_plaintext(&name, found)
+) -> Update {
+    Update::new(name, Mode::Modify, move |found| {
+        let value = found.content.as_ref().map(|it| it.borrowed().into_string()).transpose()?;
+        function(value).into_verdict(found.deadline())
     })
-}
-
-/// An update that writes nothing where `decide` fails, and leaves the reason in the veto.
-pub(crate) fn vetoable(
-    mut decide: impl FnMut(Option<&[u8]>) -> Result<Option<Vec<u8>>, Reason> + Send + 'static,
-) -> (Operation, Veto) {
-    let veto = Veto::default();
-    let own_veto = veto.clone();
-    let update = move |found: Option<&[u8]>| {
-        let decision = decide(found);
-        *own_veto.lock().expect("never poisoned") = decision.as_ref().err().cloned();
-        decision.ok().flatten()
-    };
-    (Operation::Update(Box::new(update)), veto)
-}
-
-pub(crate) fn catch_panic<T>(function: impl FnOnce() -> T) -> Result<T, Reason> {
-    catch_unwind(AssertUnwindSafe(function)).map_err(|_| Reason::Panicked)
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_net::Endpoint;
-use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output, Success, Token};
-use quorate_protocol::composite::{Executor, Jobs, PATIENCE, Setup};
+use quorate_protocol::client::{Client as Machine, Config, Event, Output, Token};
+use quorate_protocol::composite::{Answer, Executor, Jobs, PATIENCE, Setup};
 use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rotation::{Decree, Mandate};
@@ -21,6 +21,7 @@ use slab::Slab;
 use crate::admin::Tap;
 use crate::certificate_log::CertificateLog;
 use crate::config::Options;
+use crate::error::Error;
 use crate::health::Monitor;
 use crate::keys::{Access, system_rng};
 use crate::link::{self, Charge, Completion, Inbox, Link, Submission};
@@ -119,7 +120,7 @@ struct Driver {
     in_flight: Slab<(Completion, Charge)>,
     /// A token's high half, so that a reused index makes a new token.
     submitted: u32,
-    ended: Vec<(Completion, Charge, Result<Success, Failure>)>,
+    ended: Vec<(Completion, Charge, Result<Answer, Error>)>,
     /// Set by any activity, so that an idle client has no timer. A busy one needs none either,
     /// since its rounds wake it.
     review_at: Option<Micros>,
@@ -159,7 +160,7 @@ impl Driver {
 
     fn deliver(&mut self, now: Now) {
         self.publish(now);
-        self.log_certificates(now);
+        self.certificate_log.iter_mut().for_each(CertificateLog::flush);
         // Last, so that a caller who wakes finds the budget and the report up to date.
         self.inbox.deliver(&mut self.ended);
     }
@@ -195,11 +196,11 @@ impl Driver {
     }
 
     fn begin(&mut self, now: Now, (submission, charge): (Submission, Charge)) {
-        let Submission { id, mut operation, deadlines, completion, .. } = submission;
+        let Submission { id, call, deadlines, completion, .. } = submission;
         self.submitted = self.submitted.wrapping_add(1);
         let index = self.in_flight.insert((completion, charge));
         let token = Token::from(self.submitted) << 32 | index as Token;
-        self.executor.follow(now, token, (id, &mut operation), &deadlines);
+        let operation = self.executor.begin(now, token, id, call, &deadlines);
         self.machine.submit_patiently(now, token, id, operation, deadlines);
     }
 
@@ -218,25 +219,16 @@ impl Driver {
                     self.endpoint.disconnect(node);
                 }
                 Output::NewMap(map) => new_map = Some(map),
-                Output::Done(token, result) => {
-                    let (completion, charge) = self.in_flight.remove(token as u32 as usize);
-                    self.ended.push((completion, charge, result));
-                }
+                Output::Done(..) => unreachable!("the executor takes every result"),
             }
+        }
+        for (token, result) in self.executor.answers() {
+            let (completion, charge) = self.in_flight.remove(token as u32 as usize);
+            self.ended.push((completion, charge, result));
         }
         if let Some(map) = new_map {
             self.remember(map);
         }
-    }
-
-    fn log_certificates(&mut self, now: Now) {
-        let Some(log) = &mut self.certificate_log else { return };
-        for certificate in
-            self.ended.iter().filter_map(|(.., r)| r.as_ref().ok()?.certificate.as_ref())
-        {
-            log.add(now.steady, certificate, self.machine.map());
-        }
-        log.flush();
     }
 
     fn remember(&mut self, map: Map) {

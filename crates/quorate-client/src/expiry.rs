@@ -3,29 +3,13 @@
 use std::time::{Duration, Instant};
 
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Operation, Success, Times};
-use quorate_protocol::envelope::{Content, Envelope, Space, into_content};
+use quorate_protocol::client::{Operation, Times};
+use quorate_protocol::composite::{Answer, Call, Mode, Update};
+use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 
-use crate::client::{catch_panic, vetoable};
-use crate::pending::{Finish, Name};
-use crate::{Client, Error, MAX_VALUE, Pending, Reason, Updated, Version};
-
-/// The plaintext that `function` wants written after `found`, if it changes anything.
-pub(crate) fn change_content(
-    name: &[u8],
-    found: Option<&[u8]>,
-    function: impl FnOnce(&mut Option<Content>),
-) -> Result<Option<Vec<u8>>, Reason> {
-    let old = Envelope::of(Space::User, name, found)?;
-    let mut content = old.content.map(|content| content.owned());
-    catch_panic(|| function(&mut content))?;
-    let new = Envelope { content: content.as_ref().map(Content::borrowed), ..old };
-    match new.value().map_or(0, <[u8]>::len) {
-        length if length > MAX_VALUE => Err(Reason::ValueTooLong(length)),
-        _ => Ok((new != old).then(|| new.encode())),
-    }
-}
+use crate::pending::Finish;
+use crate::{Client, Error, Pending, Updated, Version};
 
 impl Client {
     /// Writes `value`, whatever the key holds, and has it expire after `lifetime`. Unlike other calls,
@@ -55,20 +39,11 @@ impl Client {
             }
             None => (self.clone(), None),
         };
-        let set = move |content: &mut Option<Content>| {
+        let updated = self.rewrite_content(name.as_ref(), move |content| {
             let deadline = deadline.as_ref().map(|deadline| deadline());
             content.iter_mut().for_each(|content| content.deadline = deadline);
-        };
-        // What it asks for may hold already, and yet an earlier write of unknown outcome could undo it.
-        let (name, deletes) = (name.as_ref(), lifetime == Some(Duration::ZERO));
-        let updated = client.start(name, [], || {
-            let own_name = Name::from_slice(name);
-            let (update, veto) = vetoable(move |found| {
-                let old = Envelope::of(Space::User, &own_name, found)?;
-                let same = (deletes || old.content.is_some()).then(|| old.encode());
-                Ok(change_content(&own_name, found, &set)?.or(same))
-            });
-            (update, Finish::update_content(name, veto))
+            // What it asks for may hold already, and yet an earlier write of unknown outcome could undo it.
+            content.is_some() || lifetime == Some(Duration::ZERO)
         });
         Ok(updated.await?.previous.is_some())
     }
@@ -94,15 +69,14 @@ impl Client {
     /// The time by this machine's clock, and by those of the key's group. It fails if they differ by
     /// more than two seconds.
     pub fn times(&self, name: impl AsRef<[u8]>) -> Pending<Times> {
-        let convert = |_: &[u8], success: Success| Ok(*success.times.expect("it gives times"));
-        self.start(name.as_ref(), [], || {
-            (Operation::Clock(Now::read()), Finish::read(b"", convert))
-        })
+        let convert = |answer: Answer| Ok(answer.times.expect("it gives times"));
+        let clock = || (Operation::Clock(Now::read()).into(), Finish::read(b"", convert));
+        self.start(name.as_ref(), [], clock)
     }
 
     /// Like [`get`](Self::get), with the key's deadline, and for a value of any kind.
     pub fn get_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
-        self.start(name.as_ref(), [], || (Operation::Get, Finish::content(name.as_ref())))
+        self.start(name.as_ref(), [], || (Call::Get, Finish::content(name.as_ref())))
     }
 
     /// Like [`get_content`](Self::get_content), with the key's version.
@@ -110,18 +84,17 @@ impl Client {
         &self,
         name: impl AsRef<[u8]>,
     ) -> Pending<(Option<Content>, Version)> {
-        let convert = |name: &[u8], Success { found, version, .. }| {
-            let version = Version(version.expect("a get succeeds only with a version"));
-            Ok((into_content(name, found)?, version))
+        let convert = |answer: Answer| {
+            let version = Version::of(&answer);
+            Ok((answer.content, version))
         };
-        self.start(name.as_ref(), [], || (Operation::Get, Finish::read(name.as_ref(), convert)))
+        self.start(name.as_ref(), [], || (Call::Get, Finish::read(name.as_ref(), convert)))
     }
 
     /// Like [`settle`](Self::settle), with the key's deadline, and for a value of any kind.
     pub fn settle_content(&self, name: impl AsRef<[u8]>) -> Pending<Option<Content>> {
         let name = name.as_ref();
-        let absent = || Envelope::plain(name, None).encode();
-        self.start(name, [], || (Operation::Settle(absent()), Finish::content(name)))
+        self.start(name, [], || (Update::settle(name).into(), Finish::content(name)))
     }
 
     /// Like [`put`](Self::put), with a deadline. Count a new one from [`Times::later`].
@@ -130,8 +103,7 @@ impl Client {
         name: impl AsRef<[u8]>,
         content: Content<impl AsRef<[u8]>>,
     ) -> Pending<Certificate> {
-        let content = Some(content.borrowed());
-        self.write(Envelope { content, ..Envelope::plain(name.as_ref(), None) })
+        self.write(name.as_ref(), Some(content.borrowed()))
     }
 
     /// Like [`update`](Self::update), but `function` changes the value and the deadline in place. If it
@@ -141,12 +113,24 @@ impl Client {
         name: impl AsRef<[u8]>,
         mut function: impl FnMut(&mut Option<Content>) + Send + 'static,
     ) -> Pending<Updated> {
-        let name = name.as_ref();
-        self.start(name, [], || {
-            let own_name = Name::from_slice(name);
-            let (update, veto) =
-                vetoable(move |found| change_content(&own_name, found, &mut function));
-            (update, Finish::update_content(name, veto))
+        self.rewrite_content(name.as_ref(), move |content| {
+            function(content);
+            false
         })
+    }
+
+    /// The same. If `function` returns true, the content is written even if it has not changed.
+    fn rewrite_content(
+        &self,
+        name: &[u8],
+        mut function: impl FnMut(&mut Option<Content>) -> bool + Send + 'static,
+    ) -> Pending<Updated> {
+        let update = Update::new(name, Mode::Modify, move |found| {
+            let old = found.content.as_ref().map(Content::borrowed);
+            let mut new = old.map(|content| content.owned());
+            let writes = function(&mut new) || new.as_ref().map(Content::borrowed) != old;
+            Ok(writes.then(|| new.into()))
+        });
+        self.start(name, [], || (update.into(), Finish::update_content()))
     }
 }

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use quorate_net::{Traffic, Waker};
-use quorate_protocol::client::{Cause, Counters, Failure, Operation, Reputation, Success};
-use quorate_protocol::composite;
+use quorate_protocol::client::{Cause, Counters, Reputation};
+use quorate_protocol::composite::{self, Answer, Call};
 use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{Epoch, Map, NodeId};
-use quorate_protocol::record::{Id, Version};
+use quorate_protocol::record::Id;
 use quorate_protocol::rotation::Decree;
 use quorate_protocol::time::Micros;
 use slab::Slab;
@@ -34,7 +34,7 @@ const MAPS_KEPT: usize = 64;
 
 pub(crate) struct Submission {
     pub(crate) id: Id,
-    pub(crate) operation: Operation,
+    pub(crate) call: Call,
     /// From its deadline to the latest that a moving line may make that. They count from the call,
     /// so that a process that is paused with a write queued does not send it long afterwards.
     pub(crate) deadlines: RangeInclusive<Micros>,
@@ -45,12 +45,12 @@ pub(crate) struct Submission {
 
 /// Where an operation's result goes.
 pub(crate) enum Completion {
-    Pending(oneshot::Sender<Result<Success, Failure>>),
+    Pending(oneshot::Sender<Result<Answer, Error>>),
     Queue { mailbox: usize, slot: usize },
 }
 
-/// A [`Queue`](crate::Queue)'s slot for an operation, the plaintext and version that it found, and its `replaced_bytes`.
-pub(crate) type Ended = (usize, Result<(Option<Vec<u8>>, Option<Version>, u32), Error>);
+/// A [`Queue`](crate::Queue)'s slot for an operation, and its result.
+pub(crate) type Ended = (usize, Result<Answer, Error>);
 
 /// The results that wait for one [`Queue`](crate::Queue).
 #[derive(Default)]
@@ -108,7 +108,7 @@ impl Queue {
         if self.closed {
             return Err(Reason::Stopped);
         }
-        let has_begun = matches!(submission.operation, Operation::Admitted(_));
+        let has_begun = submission.call.is_admitted();
         let charge = self.budget.charge(&submission.id, submission.bytes + OVERHEAD, has_begun);
         charge.ok_or(Reason::Protocol(Cause::Overloaded))
     }
@@ -271,7 +271,7 @@ impl Inbox {
     }
 
     /// Hands over the results of operations, and gives back their budget. Each queue is woken once.
-    pub(crate) fn deliver(&self, ended: &mut Vec<(Completion, Charge, Result<Success, Failure>)>) {
+    pub(crate) fn deliver(&self, ended: &mut Vec<(Completion, Charge, Result<Answer, Error>)>) {
         if ended.is_empty() {
             return;
         }
@@ -282,9 +282,7 @@ impl Inbox {
             let mailbox = &mut queue.mailboxes[number];
             mailbox.running -= 1;
             if !mailbox.is_closed {
-                let found =
-                    result.as_mut().map(|it| (it.found.take(), it.version, it.replaced_bytes));
-                mailbox.ended.push((slot, found.map_err(|failure| failure.clone().into())));
+                mailbox.ended.push((slot, std::mem::replace(result, Ok(Answer::default()))));
                 wakers.extend(mailbox.waker.take());
             } else if mailbox.running == 0 {
                 queue.mailboxes.remove(number);

@@ -88,7 +88,7 @@ impl Lister {
         // A call to the group has the client learn a newer map, from other groups if this one is gone.
         let in_group =
             Id(((self.pass.first as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes());
-        let call = Direct(&self.client).start(in_group, Operation::Get);
+        let call = Direct(&self.client).start(in_group, Operation::Peek.into());
         while !scan.is_closed() {
             let newest = self.client.map();
             if newest.epoch() > self.map.epoch() {

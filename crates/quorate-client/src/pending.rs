@@ -1,24 +1,17 @@
 //! The future of an operation.
 
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Failure, Success};
-use quorate_protocol::envelope::{self, Content};
-use smallvec::SmallVec;
+use quorate_protocol::composite::Answer;
+pub(crate) use quorate_protocol::composite::Name;
+use quorate_protocol::envelope::Content;
 
 use crate::error::{Error, Reason};
 use crate::link::Completion;
 use crate::version::{Version, Versioned};
-
-/// A key's name. Most need no allocation.
-pub(crate) type Name = SmallVec<[u8; 32]>;
-
-/// Why the last call of an update's function was not followed, if it was not.
-pub(crate) type Veto = Arc<Mutex<Option<Reason>>>;
 
 /// What an update, a compare-and-swap or a create did.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,31 +33,35 @@ impl Updated {
 
 /// How to make an operation's output from the state machine's.
 pub(crate) struct Finish<T> {
-    name: Name,
-    veto: Option<Veto>,
+    /// The name that a get must find.
+    name: Option<Name>,
     /// The error if the operation may have written, or the client's thread dies.
     uncertain: fn(Reason) -> Error,
     convert: Convert<T>,
 }
 
-type Convert<T> = fn(&[u8], Success) -> Result<T, Reason>;
+type Convert<T> = fn(Answer) -> Result<T, Reason>;
+
+fn string(content: Option<Content>) -> Result<Option<Vec<u8>>, Reason> {
+    content.map(Content::into_string).transpose()
+}
 
 impl<T> Finish<T> {
-    fn write(name: &[u8], veto: Option<Veto>, convert: Convert<T>) -> Self {
-        Self { name: Name::from_slice(name), veto, uncertain: Error::OutcomeUnknown, convert }
+    fn write(convert: Convert<T>) -> Self {
+        Self { name: None, uncertain: Error::OutcomeUnknown, convert }
     }
 
     pub(crate) fn read(name: &[u8], convert: Convert<T>) -> Self {
-        Self { uncertain: Error::NotApplied, ..Self::write(name, None, convert) }
+        Self { name: Some(Name::from_slice(name)), uncertain: Error::NotApplied, convert }
     }
 
-    pub(crate) fn output(&self, ended: Result<Success, Error>) -> Result<T, Error> {
-        let success = ended.map_err(|error| match error {
+    pub(crate) fn output(&self, ended: Result<Answer, Error>) -> Result<T, Error> {
+        let answer = ended.map_err(|error| match error {
             Error::OutcomeUnknown(reason) => (self.uncertain)(reason),
             not_applied => not_applied,
         })?;
-        let veto = self.veto.as_ref().and_then(|veto| veto.lock().expect("never poisoned").take());
-        veto.map_or_else(|| (self.convert)(&self.name, success), Err).map_err(Error::NotApplied)
+        let checked = self.name.iter().try_for_each(|name| answer.check_name(name));
+        checked.and_then(|()| (self.convert)(answer)).map_err(Error::NotApplied)
     }
 
     /// The error if the client's thread has died.
@@ -75,80 +72,58 @@ impl<T> Finish<T> {
 
 impl Finish<Option<Vec<u8>>> {
     pub(crate) fn get(name: &[u8]) -> Self {
-        let convert = |name: &[u8], success: Success| envelope::into_value(name, success.found);
-        Self { name: Name::from_slice(name), veto: None, uncertain: Error::NotApplied, convert }
+        Self::read(name, |answer| string(answer.content))
     }
 
-    /// Leaves the envelope on, for a reader that knows no name.
+    /// For a plain operation.
     pub(crate) fn plaintext() -> Self {
-        Self { convert: |_, success| Ok(success.found), ..Self::get(b"") }
+        Self::read(b"", |answer| Ok(answer.plaintext))
     }
 }
 
-impl Finish<Success> {
+impl Finish<Answer> {
     /// For a composite operation, which makes its own output.
     pub(crate) fn raw() -> Self {
-        Self::write(b"", None, |_, success| Ok(success))
+        Self::write(Ok)
     }
 }
 
 impl Finish<Versioned> {
     pub(crate) fn versioned(name: &[u8]) -> Self {
-        let convert = |name: &[u8], Success { found, version, .. }| {
-            let version = Version(version.expect("a get succeeds only with a version"));
-            Ok(Versioned { value: envelope::into_value(name, found)?, version })
-        };
-        Self::read(name, convert)
+        Self::read(name, |it| {
+            Ok(Versioned { version: Version::of(&it), value: string(it.content)? })
+        })
     }
 }
 
 impl Finish<Option<Content>> {
     pub(crate) fn content(name: &[u8]) -> Self {
-        Self::read(name, |name, success| envelope::into_content(name, success.found))
+        Self::read(name, |answer| Ok(answer.content))
     }
 
     /// For a write whose caller wants only the content that it found.
-    pub(crate) fn previous(name: &[u8], veto: Option<Veto>) -> Self {
-        Self { veto, uncertain: Error::OutcomeUnknown, ..Self::content(name) }
-    }
-
-    /// For a write whose caller wants no result.
-    pub(crate) fn blind() -> Self {
-        Self::write(b"", None, |_, _| Ok(None))
-    }
-
-    /// Like [`Self::previous`], for a write that is saved even if the content before it is malformed.
-    pub(crate) fn replaced(name: &[u8], veto: Veto) -> Self {
-        Self::write(name, Some(veto), |name, success| {
-            Ok(envelope::into_content(name, success.found).unwrap_or_default())
-        })
+    pub(crate) fn previous() -> Self {
+        Self::write(|answer| Ok(answer.content))
     }
 }
 
 impl Finish<Certificate> {
     pub(crate) fn put() -> Self {
-        let convert = |_: &[u8], success: Success| {
-            Ok(success.certificate.expect("a put succeeds only with a certificate"))
-        };
-        Self::write(b"", None, convert)
+        Self::write(|it| Ok(it.certificate.expect("a put succeeds only with a certificate")))
     }
 }
 
 impl Finish<Updated> {
     /// For an update that writes whatever kind it finds.
-    pub(crate) fn update_content(name: &[u8], veto: Veto) -> Self {
-        Self::write(name, Some(veto), |name, Success { found, certificate, .. }| {
-            let previous = envelope::into_content(name, found)?.map(|content| content.bytes);
-            Ok(Updated { previous, certificate })
+    pub(crate) fn update_content() -> Self {
+        Self::write(|Answer { content, certificate, .. }| {
+            Ok(Updated { previous: content.map(|content| content.bytes), certificate })
         })
     }
 
     /// For an update that writes nothing if it finds a collection.
-    pub(crate) fn update(name: &[u8], veto: Option<Veto>) -> Self {
-        let convert = |name: &[u8], Success { found, certificate, .. }| {
-            Ok(Updated { previous: envelope::into_value(name, found)?, certificate })
-        };
-        Self::write(name, veto, convert)
+    pub(crate) fn update() -> Self {
+        Self::write(|it| Ok(Updated { previous: string(it.content)?, certificate: it.certificate }))
     }
 }
 
@@ -161,7 +136,7 @@ pub struct Pending<T>(State<T>);
 
 enum State<T> {
     Refused(Reason),
-    Running(oneshot::Receiver<Result<Success, Failure>>, Finish<T>),
+    Running(oneshot::Receiver<Result<Answer, Error>>, Finish<T>),
 }
 
 impl<T> Pending<T> {
@@ -189,7 +164,7 @@ impl<T> Future for Pending<T> {
             State::Running(receiver, finish) => (receiver, finish),
         };
         let ended = ready!(Pin::new(receiver).poll(context)).map_err(|_| finish.stopped())?;
-        Poll::Ready(finish.output(ended.map_err(Error::from)))
+        Poll::Ready(finish.output(ended))
     }
 }
 
@@ -202,5 +177,5 @@ fn when_the_thread_dies_only_a_write_has_an_unknown_outcome() {
     }
     assert_eq!(orphan(Finish::get(b"k")), Some(Error::NotApplied(Reason::Stopped)));
     assert_eq!(orphan(Finish::put()), Some(Error::OutcomeUnknown(Reason::Stopped)));
-    assert_eq!(orphan(Finish::update(b"k", None)), Some(Error::OutcomeUnknown(Reason::Stopped)));
+    assert_eq!(orphan(Finish::update()), Some(Error::OutcomeUnknown(Reason::Stopped)));
 }

@@ -5,14 +5,15 @@ use std::task::Waker;
 use std::time::Instant;
 
 use prefetch_index::prefetch_index;
-use quorate_protocol::client::{Growth, Operation, Success};
-use quorate_protocol::envelope::{Annotated, Content, Envelope, MAX_ANNOTATION, Space};
+use quorate_protocol::composite::{Answer, Call, Mode, Update};
+use quorate_protocol::envelope::{Annotated, Content};
 use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::transactions::version::Change;
 use slab::Slab;
 
-use crate::client::{catch_panic, check_limits, micros, vetoable};
+use crate::client::{check_limits, micros, put};
 use crate::link::{Completion, Ended, Submission};
-use crate::pending::{Finish, Name};
+use crate::pending::Finish;
 use crate::{Client, Error, Provenance, Reason};
 
 type Value = Option<Content>;
@@ -62,12 +63,12 @@ impl Queue {
 
     /// Its result is the key's content.
     pub fn get(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
-        self.note((tag, Finish::content(name)), deadline, name, None, || Operation::Get);
+        self.note((tag, Finish::content(name)), deadline, name, None, || Call::Get);
     }
 
     /// Its result is the key's content.
     pub fn settle(&mut self, tag: u64, deadline: Instant, name: &[u8]) {
-        let settle = || Operation::Settle(Envelope::plain(name, None).encode());
+        let settle = || Update::settle(name).into();
         self.note((tag, Finish::content(name)), deadline, name, None, settle);
     }
 
@@ -79,9 +80,8 @@ impl Queue {
         name: &[u8],
         content: Option<Content<&[u8]>>,
     ) {
-        let envelope = Envelope { content, ..Envelope::plain(name, None) };
-        let put = || Operation::replace(envelope.encode());
-        self.note((tag, Finish::blind()), deadline, name, envelope.value(), put);
+        let value = content.map(|content| content.bytes);
+        self.note((tag, Finish::previous()), deadline, name, value, || put(name, content));
     }
 
     /// Like [`Client::update_content`]. Its result is the content that it found.
@@ -139,39 +139,20 @@ impl Queue {
         kind: Rewrite,
         mut function: impl FnMut(&mut Annotated) -> bool + Send + 'static,
     ) {
-        let own_name = Name::from_slice(name);
-        let (update, veto) = vetoable(move |found| {
-            let absent = Envelope::plain(&own_name, None);
-            let old = match (Envelope::of(Space::User, &own_name, found), kind) {
-                (old, Rewrite::Overwrite(_)) => {
-                    old.map_or(absent, |it| absent.annotated(it.annotation))
-                }
-                (old, _) => old?,
-            };
-            let content = old.content.map(|content| content.owned());
-            let mut key = Annotated { content, annotation: old.annotation.into() };
-            if !catch_panic(|| function(&mut key))? {
-                return Ok(None);
-            } else if key.annotation.len() > MAX_ANNOTATION {
-                return Err(Reason::ValueTooLong(key.annotation.len()));
-            }
-            let changed = key.content.as_ref().map(Content::borrowed);
-            let content = if kind == Rewrite::Settle { old.content } else { changed };
-            let new = Envelope { content, ..old }.annotated(&key.annotation);
-            check_limits(&own_name, [new.value()]).map(|_| Some(new.encode()))
-        });
-        let (finish, size, operation) = match (kind, update) {
-            (Rewrite::Overwrite(size), Operation::Update(function)) => {
-                (Finish::replaced(name, veto), size, Operation::Overwrite(size, function))
-            }
-            (Rewrite::Settle, update) => {
-                let settle = Operation::Overdraw(Growth::Create, update.into());
-                (Finish::previous(name, Some(veto)), 0, settle)
-            }
-            (_, update) => (Finish::previous(name, Some(veto)), 0, update),
+        let (mode, size) = match kind {
+            Rewrite::Update => (Mode::Modify, 0),
+            Rewrite::Overwrite(size) => (Mode::Overwrite, size),
+            Rewrite::Settle => (Mode::Settle, 0),
         };
-        let bytes = check_limits(name, []).map(|bytes| bytes + size);
-        self.note_checked((tag, finish), deadline, name, bytes, || operation);
+        let update = Update::new(name, mode, move |found| {
+            let content = found.content.as_ref().map(Content::owned);
+            let mut key = Annotated { content, annotation: found.annotation.to_vec() };
+            let writes = function(&mut key);
+            Ok(writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() }))
+        });
+        let (bytes, update) = (check_limits(name, []), Update { bytes: size, ..update });
+        let bytes = bytes.map(|bytes| bytes + size);
+        self.note_checked((tag, Finish::previous()), deadline, name, bytes, || update.into());
     }
 
     /// Starts the operations that were noted, and passes `each` the results that have come, in the
@@ -196,14 +177,8 @@ impl Queue {
         while let Some((slot, result)) = ended.next() {
             ended.as_slice().get(AHEAD - 1).into_iter().for_each(prefetch);
             let (tag, finish) = self.unfinished.remove(slot);
-            let success = result.map(|(found, version, replaced_bytes)| Success {
-                found,
-                version,
-                replaced_bytes,
-                ..Success::default()
-            });
-            let provenance = success.as_ref().ok().map(Provenance::of);
-            each(tag, finish.output(success), provenance);
+            let provenance = result.as_ref().ok().map(Provenance::of);
+            each(tag, finish.output(result), provenance);
         }
         if !is_running {
             self.unfinished
@@ -218,9 +193,9 @@ impl Queue {
         deadline: Instant,
         name: &[u8],
         value: Option<&[u8]>,
-        operation: impl FnOnce() -> Operation,
+        call: impl FnOnce() -> Call,
     ) {
-        self.note_checked(waiter, deadline, name, check_limits(name, [value]), operation);
+        self.note_checked(waiter, deadline, name, check_limits(name, [value]), call);
     }
 
     /// `bytes` is the size of the operation's arguments, or the limit that they pass.
@@ -230,15 +205,14 @@ impl Queue {
         deadline: Instant,
         name: &[u8],
         bytes: Result<usize, Reason>,
-        operation: impl FnOnce() -> Operation,
+        call: impl FnOnce() -> Call,
     ) {
         let slot = self.unfinished.insert(waiter);
         match bytes {
             Ok(bytes) => {
                 let (id, deadlines) = (self.client.id(name), self.on_steady_clock(deadline));
                 let completion = Completion::Queue { mailbox: self.mailbox, slot };
-                let operation = operation();
-                self.noted.push(Submission { id, operation, deadlines, bytes, completion });
+                self.noted.push(Submission { id, call: call(), deadlines, bytes, completion });
             }
             Err(reason) => self.ended.push((slot, Err(Error::NotApplied(reason)))),
         }
@@ -253,10 +227,10 @@ impl Queue {
     }
 }
 
-/// Another core wrote the plaintext. Its end is read first, since that has the name.
+/// Another core wrote the value.
 fn prefetch((_, result): &Ended) {
-    if let Ok((Some(plaintext), ..)) = result {
-        (0..plaintext.len()).rev().step_by(64).take(8).for_each(|at| prefetch_index(plaintext, at));
+    if let Ok(Answer { content: Some(Content { bytes, .. }), .. }) = result {
+        (0..bytes.len()).step_by(64).take(8).for_each(|at| prefetch_index(bytes, at));
     }
 }
 

@@ -6,8 +6,7 @@ use std::task::{Context, Poll};
 
 use futures_channel::mpsc::Receiver;
 use futures_util::{Stream, StreamExt};
-use quorate_protocol::client::{Operation, Success};
-use quorate_protocol::composite::{self, Listed, Lists, Purpose, Runtime};
+use quorate_protocol::composite::{self, Answer, Call, Listed, Lists, Purpose, Runtime};
 pub use quorate_protocol::composite::{Entry, ScanPosition};
 use quorate_protocol::listing::Pass;
 use quorate_protocol::map::SlotSet;
@@ -61,14 +60,14 @@ struct Worker {
 }
 
 impl Runtime for Worker {
-    type Call = Pending<Success>;
+    type Call = Pending<Answer>;
 
-    fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
-        Direct(self.lanes.next(|| id)).start(id, operation)
+    fn start(&mut self, id: Id, call: Call) -> Self::Call {
+        Direct(self.lanes.next(|| id)).start(id, call)
     }
 
-    fn start_until(&mut self, id: Id, operation: Operation, deadline: Micros) -> Self::Call {
-        Direct(self.lanes.next(|| id)).start_until(id, operation, deadline)
+    fn start_until(&mut self, id: Id, call: Call, deadline: Micros) -> Self::Call {
+        Direct(self.lanes.next(|| id)).start_until(id, call, deadline)
     }
 
     fn now(&self) -> Micros {

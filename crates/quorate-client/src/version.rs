@@ -1,14 +1,35 @@
 //! The versions that reads return, and that swaps compare.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_protocol::composite::Answer;
 use quorate_protocol::record;
+use quorate_protocol::transactions::seen::is_unchanged;
 
-/// Names one state of one key. Every write gives the key another, even if the value stays the same.
-/// So do [`settle`](crate::Client::settle) and a rotation of the data key.
+/// Names one state of one key. Every write gives the key another, even if the value stays the same, and so
+/// does its expiry. A [`settle`](crate::Client::settle) and a rotation of the data key don't.
 ///
-/// It is valid in every client of the namespace, and can be stored or sent with Borsh.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// It is valid in every client of the namespace, and can be stored or sent with Borsh. Compare versions
+/// and not their bytes, which differ between reads of an absent key.
+#[derive(Clone, Copy, Debug, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Version(pub(crate) record::Version);
+
+impl PartialEq for Version {
+    fn eq(&self, other: &Self) -> bool {
+        is_unchanged(self.0, other.0) && is_unchanged(other.0, self.0)
+    }
+}
+
+impl Version {
+    pub(crate) fn of(get: &Answer) -> Self {
+        Self(get.version.expect("a get succeeds only with a version"))
+    }
+
+    /// Whether a key that had this version, and `later` another, has surely not changed in between. Unlike
+    /// `==`, this still holds once the servers have dropped a key that was already deleted.
+    pub fn is_confirmed_by(self, later: Self) -> bool {
+        is_unchanged(self.0, later.0)
+    }
+}
 
 /// What [`Client::get_versioned`](crate::Client::get_versioned) read.
 #[derive(Clone, Debug, PartialEq, Eq)]

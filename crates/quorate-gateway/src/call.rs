@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use quorate_client::{Client, Content, Declared, TransactionId};
+use quorate_client::{Client, Content, Declared, Reason, TransactionId};
 use quorate_protocol::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -93,12 +93,15 @@ impl Call {
                     return scripts::run(started, untimed, (deadline, latest), fits).await;
                 }
                 if keys.is_empty() {
-                    transaction.run(&mut [], &mut [], fits)
+                    transaction.run(&mut [], &mut [], &mut [], fits)
                 } else {
                     let transaction = Arc::<Transaction>::from(transaction);
                     let own = transaction.clone();
-                    let run = move |_: &mut Context, contents: &mut [_], annotations: &mut [_]| {
-                        Poll::Ready(own.run(contents, annotations, &mut fits))
+                    let run = move |_: &mut Context,
+                                    contents: &mut [_],
+                                    annotations: &mut [_],
+                                    written: &mut [_]| {
+                        Poll::Ready(own.run(contents, annotations, written, &mut fits))
                     };
                     let ended = transact(untimed, &transaction, keys, (deadline, latest), run);
                     ended.await?.unwrap_or(Some(Reply::NullArray))
@@ -136,7 +139,12 @@ pub(crate) async fn transact<T: Send + 'static>(
     transaction: &Transaction,
     keys: Vec<Declared>,
     (deadline, latest): (Instant, Instant),
-    mut function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+    mut function: impl FnMut(
+        &mut Context,
+        &mut [Option<Content>],
+        &mut [Vec<u8>],
+        &mut [bool],
+    ) -> Poll<T>
     + Send
     + 'static,
 ) -> Result<Option<T>, Failure> {
@@ -144,9 +152,12 @@ pub(crate) async fn transact<T: Send + 'static>(
     let (must_resolve, leaving) = (transaction.must_resolve, &judge.sender.leaving);
     let reply = Arc::<Mutex<Option<T>>>::default();
     let own = reply.clone();
-    let run = move |context: &mut Context, contents: &mut [_], annotations: &mut [_]| {
+    let run = move |context: &mut Context,
+                    contents: &mut [_],
+                    annotations: &mut [_],
+                    written: &mut [_]| {
         let keep = |result| *own.lock().expect("never poisoned") = Some(result);
-        function(context, contents, annotations).map(keep)
+        function(context, contents, annotations, written).map(keep)
     };
     let timed = client.with_timeout(deadline - Instant::now());
     let mut running = timed.transact_annotated(MAX_HELD, keys, run);
@@ -167,7 +178,12 @@ pub(crate) async fn transact<T: Send + 'static>(
         Ok(Some(_)) => {}
         Err(error) => {
             let id = error.transaction().filter(|_| must_resolve).ok_or_else(|| error.clone())?;
-            if !leaving.run_until_cancelled(resolve(client.clone(), id)).await.ok_or(error)? {
+            if !leaving
+                .run_until_cancelled(resolve(client.clone(), id))
+                .await
+                .flatten()
+                .ok_or(error)?
+            {
                 return Err(Failure::not_applied(OVERDUE));
             }
         }
@@ -175,11 +191,12 @@ pub(crate) async fn transact<T: Send + 'static>(
     Ok(reply.lock().expect("never poisoned").take())
 }
 
-/// Whether a transaction has committed, however long that takes to learn.
-async fn resolve(client: Client, id: TransactionId) -> bool {
+/// Whether a transaction has committed, however long that takes to learn, unless nothing can tell.
+async fn resolve(client: Client, id: TransactionId) -> Option<bool> {
     loop {
         match client.resolve(id).await {
-            Ok(has_committed) => return has_committed,
+            Ok(has_committed) => return Some(has_committed),
+            Err(error) if *error.reason() == Reason::Unresolvable => return None,
             Err(_) => sleep(RESOLVE_AGAIN).await,
         }
     }

@@ -214,26 +214,28 @@ impl Transaction {
         self.keys.iter().map(declare).collect()
     }
 
-    /// Applies the commands to `contents` and `annotations`, which are in the order of its keys. It changes nothing and
-    /// returns `None` unless the size of the reply `fits`.
+    /// Applies the commands to `contents` and `annotations`, which are in the order of its keys, and marks the keys that
+    /// are `written`. It changes nothing and returns `None` unless the size of the reply `fits`.
     pub(crate) fn run(
         &self,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
+        written: &mut [bool],
         mut fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
-        let written = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
-        if !self.is_admitted(written.map(|(_, annotation)| annotation)) {
+        let writable = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
+        if !self.is_admitted(writable.map(|(_, annotation)| annotation)) {
             return Some(Failure::not_applied(SUPERSEDED).into_reply());
         }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
         let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
-        let (mut replies, mut cutoffs) = (Vec::new(), Vec::new());
+        let (mut replies, mut effects) = (Vec::new(), Vec::new());
         for (place, action, reach) in &self.carried {
             replies.push(action.apply(&mut cells[*place]));
-            if std::mem::take(&mut cells[*place].is_written) || *action == Action::Settle {
-                cutoffs.extend(reach.map(|reach| (*place, reach)));
+            let is_written = std::mem::take(&mut cells[*place].is_written);
+            if is_written || *action == Action::Settle {
+                effects.push((*place, *reach, is_written));
             }
         }
         let carried: usize = replies.iter().map(Reply::size).sum();
@@ -244,7 +246,11 @@ impl Transaction {
                 replies.push(std::mem::replace(reply, Reply::Null));
                 *reply = Reply::Array(replies);
             }
-            cutoffs.into_iter().for_each(|(at, reach)| self.raise(&mut annotations[at], reach));
+            written.iter_mut().zip(&cells).for_each(|(it, cell)| *it = cell.is_written);
+            for (place, reach, is_written) in effects {
+                reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
+                written[place] |= is_written;
+            }
             for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
                 if key.may_replace && cell.is_written {
                     self.leave_cutoff(annotation);

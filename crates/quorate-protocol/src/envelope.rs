@@ -1,10 +1,9 @@
-//! A record's plaintext.
+//! What a key holds, and the plaintexts of earlier releases, which are only read. Today's is
+//! [`Plaintext`](crate::transactions::plaintext::Plaintext).
 //!
 //! Version 2 is the value, the name, the optional fields, zeros up to a size class, and a trailer.
-//! The value comes first so that a read can hand over the decrypted buffer without moving it. Version
-//! 1, which is still read, is the value, the name, the name's length, a delete flag and the version.
+//! Version 1 is the value, the name, the name's length, a delete flag and the version.
 
-use std::str::FromStr;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,9 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::error::Reason;
 use crate::record::{MAX_NAME, MAX_VALUE};
 use crate::time::Micros;
+use crate::transactions::upgrade::OldId;
 
 const FORMAT: u8 = 2;
-const TRAILER: usize = 10;
 
 /// The trailer's flags, which say which optional fields follow the name, in this order.
 const DEADLINE: u8 = 1;
@@ -145,46 +144,14 @@ impl BorshDeserialize for Annotated {
 }
 
 impl<B> Content<B> {
+    /// The same content, with its value in another form.
+    pub fn map<C>(self, convert: impl FnOnce(B) -> C) -> Content<C> {
+        Content { kind: self.kind, deadline: self.deadline, bytes: convert(self.bytes) }
+    }
+
     /// The value, for a caller that expects a string.
     pub fn into_string(self) -> Result<B, Reason> {
         if self.kind == Kind::String { Ok(self.bytes) } else { Err(Reason::WrongKind(self.kind)) }
-    }
-}
-
-/// The random part of a [`TransactionId`].
-pub type Nonce = u64;
-
-/// Names one attempt at a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct TransactionId {
-    /// The status record that holds its decision.
-    pub(crate) status: u8,
-    /// That record's abort count when the attempt began.
-    pub(crate) aborts: u32,
-    pub(crate) nonce: Nonce,
-    /// When the first attempt began, since the Unix epoch. In a deadlock the younger one gives way.
-    pub(crate) birth: Micros,
-    /// How many milliseconds others wait for its decision before they abort it.
-    pub(crate) patience: u16,
-}
-
-impl fmt::Display for TransactionId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(crate::crypto::encode(self)))
-    }
-}
-
-/// A text that no [`TransactionId`] is displayed as.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a transaction's id is 46 hexadecimal digits")]
-pub struct BadTransactionId;
-
-impl FromStr for TransactionId {
-    type Err = BadTransactionId;
-
-    fn from_str(text: &str) -> Result<Self, BadTransactionId> {
-        let bytes = hex::decode(text).map_err(|_| BadTransactionId)?;
-        borsh::from_slice(&bytes).map_err(|_| BadTransactionId)
     }
 }
 
@@ -198,9 +165,9 @@ pub struct Envelope<'a> {
     /// `None` after a delete. Under an intent, this is the content from before the transaction.
     pub content: Option<Content<&'a [u8]>>,
     /// The nonce of the last transaction that wrote the key. Updates keep it, and a put clears it.
-    pub mark: Option<Nonce>,
+    pub mark: Option<u64>,
     /// The transaction that has locked the key.
-    pub intent: Option<TransactionId>,
+    pub intent: Option<OldId>,
     /// See [`Annotated::annotation`].
     pub annotation: &'a [u8],
 }
@@ -212,47 +179,9 @@ pub(crate) fn padded(length: usize) -> usize {
 }
 
 impl<'a> Envelope<'a> {
-    /// What a put writes: a string that never expires, or a delete.
-    pub fn plain(name: &'a [u8], value: Option<&'a [u8]>) -> Self {
+    fn plain(name: &'a [u8], value: Option<&'a [u8]>) -> Self {
         let content = value.map(Content::string);
         Self { space: Space::User, name, content, mark: None, intent: None, annotation: &[] }
-    }
-
-    /// The same, with this `annotation` unless that is empty.
-    #[must_use]
-    pub fn annotated(self, annotation: &'a [u8]) -> Self {
-        if annotation.is_empty() { self } else { Self { annotation, ..self } }
-    }
-
-    /// The content's bytes.
-    pub fn value(&self) -> Option<&'a [u8]> {
-        self.content.map(|content| content.bytes)
-    }
-
-    /// The caller has checked the lengths of the name, the value and the annotation.
-    pub fn encode(self) -> Vec<u8> {
-        let (mut fields, mut flags) = (Vec::new(), 0);
-        let mut add = |flag, field: Option<Vec<u8>>| {
-            flags |= field.as_ref().map_or(0, |_| flag);
-            fields.extend(field.unwrap_or_default());
-        };
-        let deadline = self.content.and_then(|content| content.deadline);
-        add(DEADLINE, deadline.as_ref().map(crate::crypto::encode));
-        add(MARK, self.mark.as_ref().map(crate::crypto::encode));
-        add(INTENT, self.intent.as_ref().map(crate::crypto::encode));
-        let counted = || [&[self.annotation.len() as u8], self.annotation].concat();
-        add(ANNOTATION, (!self.annotation.is_empty()).then(counted));
-
-        let value = self.value().unwrap_or_default();
-        let length = padded(value.len() + self.name.len() + fields.len() + TRAILER);
-        let mut plaintext = Vec::with_capacity(length);
-        [value, self.name, &fields].iter().for_each(|part| plaintext.extend_from_slice(part));
-        plaintext.resize(length - TRAILER, 0);
-        plaintext.extend((value.len() as u32).to_le_bytes());
-        plaintext.extend((self.name.len() as u16).to_le_bytes());
-        let kind = self.content.map_or(0, |content| content.kind as u8);
-        plaintext.extend([self.space as u8, kind, flags, FORMAT]);
-        plaintext
     }
 
     /// Reads a plaintext, unless no client may write it, or its space, kind or flags are unknown.
@@ -299,84 +228,36 @@ impl<'a> Envelope<'a> {
         };
         Some(Self { space, name, content, mark, intent, annotation })
     }
-
-    /// The envelope of the key `name` in `space`, given its record's plaintext if it has a record.
-    pub fn of(space: Space, name: &'a [u8], found: Option<&'a [u8]>) -> Result<Self, Reason> {
-        let Some(plaintext) = found else { return Ok(Self { space, ..Self::plain(name, None) }) };
-        let is_own = |envelope: &Self| envelope.space == space && envelope.name == name;
-        Self::decode(plaintext).filter(is_own).ok_or(Reason::Malformed)
-    }
-}
-
-/// Decodes a plaintext only if it has a deadline, a mark or an intent. For any other it reads two bytes.
-pub fn unless_plain(plaintext: &[u8]) -> Option<Envelope<'_>> {
-    let has_fields = matches!(plaintext, [.., flags, FORMAT] if flags & !ANNOTATION != 0);
-    has_fields.then(|| Envelope::decode(plaintext)).flatten()
-}
-
-/// The string that `name` holds, given its record's plaintext if it has a record. Any intent has been resolved.
-pub fn value<'a>(name: &[u8], found: Option<&'a [u8]>) -> Result<Option<&'a [u8]>, Reason> {
-    match Envelope::of(Space::User, name, found)? {
-        Envelope { intent: Some(_), .. } => Err(Reason::Malformed),
-        Envelope { content, .. } => {
-            let length = content.map(Content::into_string).transpose()?.map(<[u8]>::len);
-            Ok(found.zip(length).map(|(plaintext, length)| &plaintext[..length]))
-        }
-    }
-}
-
-/// The plaintext by which an update follows `found`. A new value keeps the old one's deadline.
-pub fn successor(name: &[u8], found: Option<&[u8]>, value: Option<&[u8]>) -> Vec<u8> {
-    let deadline = found.and_then(unless_plain).and_then(|old| old.content?.deadline);
-    let content = value.map(|bytes| Content { deadline, ..Content::string(bytes) });
-    Envelope { content, ..Envelope::plain(name, None) }.encode()
-}
-
-/// Like [`value`], but reuses the buffer.
-pub fn into_value(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Vec<u8>>, Reason> {
-    into_content(name, found)?.map(Content::into_string).transpose()
-}
-
-/// Like [`into_value`], with the rest of the content.
-pub fn into_content(name: &[u8], found: Option<Vec<u8>>) -> Result<Option<Content>, Reason> {
-    let content = Envelope::of(Space::User, name, found.as_deref())?.content;
-    let rest = content.map(|content| (content.kind, content.deadline, content.bytes.len()));
-    Ok(found.zip(rest).map(|(mut bytes, (kind, deadline, length))| {
-        bytes.truncate(length);
-        Content { kind, deadline, bytes }
-    }))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::MAX_CIPHERTEXT;
 
-    const ID: TransactionId =
-        TransactionId { status: 5, aborts: 6, nonce: 7, birth: 8, patience: 9 };
-
-    fn with_every_field<'a>(name: &'a [u8], bytes: &'a [u8]) -> Envelope<'a> {
-        let content = Some(Content { deadline: Some(3), ..Content::string(bytes) });
-        let (mark, intent) = (Some(4), Some(ID));
-        Envelope { space: Space::Receipt, name, content, mark, intent, annotation: &[] }
+    fn stored(start: &str, trailer: &str) -> Vec<u8> {
+        hex::decode(format!("{start:0<236}{trailer}")).unwrap()
     }
 
     #[test]
-    fn the_format_is_pinned() {
+    fn version_2_is_read() {
         let pin = |envelope: Envelope, start: &str, trailer: &str| {
-            let plaintext = envelope.encode();
-            assert_eq!(hex::encode(&plaintext), format!("{start:0<236}{trailer}"));
-            assert_eq!(Envelope::decode(&plaintext), Some(envelope));
+            assert_eq!(Envelope::decode(&stored(start, trailer)), Some(envelope));
         };
         pin(Envelope::plain(b"k", Some(b"vv")), "76766b", "02000000010000010002");
         pin(Envelope::plain(b"k", None), "6b", "00000000010000000002");
         let id = "0506000000070000000000000008000000000000000900";
+        let full = Envelope {
+            space: Space::Receipt,
+            name: b"k",
+            content: Some(Content { deadline: Some(3), ..Content::string(&b"vv"[..]) }),
+            mark: Some(4),
+            intent: Some(borsh::from_slice(&hex::decode(id).unwrap()).unwrap()),
+            annotation: &[],
+        };
         let start = format!("76766b03000000000000000400000000000000{id}");
-        pin(with_every_field(b"k", b"vv"), &start, "02000000010002010702");
-        let annotated = with_every_field(b"k", b"vv").annotated(b"abc");
+        pin(full, &start, "02000000010002010702");
+        let annotated = Envelope { annotation: b"abc", ..full };
         pin(annotated, &format!("{start}03616263"), "02000000010002010f02");
-        assert_eq!((ID.to_string().as_str(), id.parse()), (id, Ok(ID)));
-        assert_eq!(id[2..].parse::<TransactionId>(), Err(BadTransactionId));
     }
 
     #[test]
@@ -393,52 +274,39 @@ mod tests {
 
     #[test]
     fn version_1_is_read() {
-        assert_eq!(value(b"k", Some(b"vvk\x01\0\0\x01")), Ok(Some(&b"vv"[..])));
-        assert_eq!(value(b"k", Some(b"k\x01\0\x01\x01")), Ok(None));
-        assert_eq!(unless_plain(b"k\x01\0\x01\x01"), None);
+        assert_eq!(Envelope::decode(b"vvk\x01\0\0\x01"), Some(Envelope::plain(b"k", Some(b"vv"))));
+        assert_eq!(Envelope::decode(b"k\x01\0\x01\x01"), Some(Envelope::plain(b"k", None)));
     }
 
     #[test]
-    fn small_records_share_a_size_and_others_waste_little() {
-        let deleted = Envelope::plain(b"k", None).encode();
-        assert_eq!(deleted.len(), with_every_field(&[0; 49], &[0; 30]).encode().len());
-        assert_eq!(into_value(b"k", Some(deleted)), Ok(None));
-        assert_eq!(
-            into_value(b"k", Some(Envelope::plain(b"k", Some(b"")).encode())),
-            Ok(Some(vec![]))
-        );
+    fn small_plaintexts_share_a_size_and_others_waste_little() {
+        assert_eq!(padded(0), padded(SMALLEST));
         assert!((256..=LARGEST).all(|length| (length..=length * 9 / 8).contains(&padded(length))));
-        let value = vec![0; MAX_VALUE];
-        let largest =
-            with_every_field(&[0; MAX_NAME], &value).annotated(&[0; MAX_ANNOTATION]).encode();
-        assert!(largest.len() == LARGEST && LARGEST + 40 <= MAX_CIPHERTEXT);
     }
 
     /// A backup that held one could not be restored past it.
     #[test]
     fn what_no_client_may_write_is_not_read() {
-        let reads = |name, value| {
-            let (name, value) = (vec![0; name], vec![0; value]);
-            Envelope::decode(&Envelope::plain(&name, Some(&value)).encode()).is_some()
+        let reads = |name: usize, value: usize| {
+            let trailer = crate::crypto::encode(&(value as u32, name as u16, [0, 1, 0, FORMAT]));
+            Envelope::decode(&[vec![0; name + value], trailer].concat()).is_some()
         };
         assert!(reads(MAX_NAME, MAX_VALUE));
         assert!(!reads(MAX_NAME + 1, 0) && !reads(0, MAX_VALUE + 1));
     }
 
     #[test]
-    fn other_names_spaces_kinds_and_formats_are_refused() {
-        let good = Envelope::plain(b"k", Some(b"v"));
-        let with = |from_end: usize, byte| {
-            let mut plaintext = good.encode();
+    fn other_spaces_kinds_and_formats_are_refused() {
+        let with = |(from_end, byte): (usize, u8)| {
+            let mut plaintext = stored("766b", "01000000010000010002");
             plaintext[SMALLEST - from_end] = byte;
             plaintext
         };
-        let trailers = [(1, 3), (2, 16), (3, 6), (3, 0), (4, 1), (4, 3), (5, 1), (7, 1)];
-        let others = [Envelope { name: b"other", ..good }, Envelope { intent: Some(ID), ..good }];
+        assert!(Envelope::decode(&with((1, FORMAT))).is_some());
+        let trailers = [(1, 3), (2, 16), (3, 6), (3, 0), (4, 3), (5, 1), (7, 1)];
         let short = [&b""[..], b"k\x01\0\0\x02", b"k\x09\0\0\x01", b"vk\x01\0\x01\x01"];
-        let trailers = trailers.into_iter().map(|(from_end, byte)| with(from_end, byte));
-        for bad in trailers.chain(others.map(Envelope::encode)).chain(short.map(Vec::from)) {
-            assert_eq!(value(b"k", Some(&bad)), Err(Reason::Malformed), "{bad:?}");
+        for bad in trailers.into_iter().map(with).chain(short.map(Vec::from)) {
+            assert_eq!(Envelope::decode(&bad), None, "{bad:?}");
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use crate::client::{Cause, Failure};
 use crate::composite::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
-use crate::envelope::{Kind, TransactionId};
+use crate::envelope::Kind;
 use crate::record::{MAX_NAME, MAX_VALUE};
+use crate::transactions::id::TransactionId;
 use crate::wire::Denial;
 
 /// How an operation failed. A read changes nothing, so it is always [`Error::NotApplied`].
@@ -146,6 +147,12 @@ pub enum Reason {
     /// This transaction's commit was sent, and did not end for this reason.
     #[error("{} (transaction {})", .0.1, .0.0)]
     Undecided(Box<(TransactionId, Reason)>),
+    /// Nothing is left that could say how the transaction ended.
+    #[error(
+        "the transaction can't be resolved: its id is of another namespace, or precedes a restore, or \
+         is over 30 days old"
+    )]
+    Unresolvable,
     /// The update's function panicked on the current value.
     #[error("the update function panicked")]
     Panicked,
@@ -169,7 +176,7 @@ impl Reason {
             Self::TransactionTooLarge | Self::KeysTooLarge(_) | Self::Undeclared => {
                 ErrorKind::InvalidInput
             }
-            Self::WouldOverflow | Self::Refused(_) => ErrorKind::InvalidInput,
+            Self::WouldOverflow | Self::Refused(_) | Self::Unresolvable => ErrorKind::InvalidInput,
             Self::WrongKind(_) => ErrorKind::WrongKind,
             Self::Undecided(undecided) => undecided.1.kind(),
             Self::Malformed => ErrorKind::BadRecord,

@@ -14,11 +14,11 @@ use futures_channel::oneshot;
 use futures_util::{FutureExt, future};
 use quorate_commands::{Cell, Value, convert};
 use quorate_protocol::client::Cause;
-use quorate_protocol::composite::Budget;
-use quorate_protocol::envelope::{Envelope, MAX_ANNOTATION, Space};
+use quorate_protocol::composite::{Budget, Mode, Update};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::transactions::version::Change;
 
-use crate::client::{catch_panic, check_limits, vetoable};
+use crate::client::check_limits;
 use crate::pending::{Finish, Name};
 use crate::{Client, Content, Error, Pending, Reason, Running};
 
@@ -121,23 +121,15 @@ impl Group {
     }
 
     fn submit(self, client: Client, name: Name, is_leading: bool) {
-        let (Self { mut functions, callers, deadlines: [first, last], .. }, own) =
-            (self, name.clone());
-        let (update, veto) = vetoable(move |found| {
-            let old = Envelope::of(Space::User, &own, found)?;
-            let mut cell = Cell::new(old.content.map(|content| convert(content.owned())), None);
-            let mut annotation = old.annotation.to_vec();
+        let Self { mut functions, callers, deadlines: [first, last], .. } = self;
+        let update = Update::new(&name, Mode::Modify, move |found| {
+            let mut cell = Cell::new(found.content.clone(), None);
+            let mut annotation = found.annotation.to_vec();
             let writes = functions.iter_mut().map(|function| function(&mut cell, &mut annotation));
-            if !catch_panic(|| writes.fold(false, std::ops::BitOr::bitor))? {
-                return Ok(None);
-            } else if annotation.len() > MAX_ANNOTATION {
-                return Err(Reason::ValueTooLong(annotation.len()));
-            }
-            let value = cell.into_value();
-            let new = Envelope { content: value.as_ref().map(Content::borrowed), ..old };
-            Ok(Some(new.annotated(&annotation).encode()))
+            let writes = writes.fold(false, std::ops::BitOr::bitor);
+            Ok(writes.then(|| Change { content: cell.into_value(), annotation: annotation.into() }))
         });
-        let finish = Finish::previous(&name, Some(veto));
+        let (update, finish) = (update.into(), Finish::previous());
         let pending = client.submit_until(client.id(&name), (update, 0), first..=last, finish);
         Arc::new(Flight { client, name, is_leading, running: Some((pending, callers)).into() })
             .wake();

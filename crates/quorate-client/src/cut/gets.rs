@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use pollster::block_on;
-use quorate_protocol::client::Success;
-use quorate_protocol::composite::{Decisions, Round, Window, has_same_put};
+use quorate_protocol::client::{Source, Success};
+use quorate_protocol::composite::{Decisions, Window};
+use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
@@ -45,8 +46,6 @@ pub(super) struct Gets {
     pub(super) decisions: Decisions,
     /// Why the last unreadable record was so.
     pub(super) unreadable: Reason,
-    /// How many rounds have made their gets. One that a new map cuts short does not count.
-    pub(super) round: Round,
     lanes: Lanes,
     room: usize,
     patience: Patience,
@@ -62,7 +61,6 @@ impl Gets {
             spool,
             decisions: Decisions::default(),
             unreadable: Reason::Malformed,
-            round: 0,
             lanes: Lanes::to_one_group(client, 1),
             room: client.room().count(0),
             patience,
@@ -81,7 +79,7 @@ impl Gets {
     }
 
     /// Gets each id of `review`, and says whether any was not what its copy is. If a get finds the
-    /// version that one before the round found, the key had that version when the round began.
+    /// write that one before the round found, nothing newer was saved when the round began.
     pub(super) fn run(
         &mut self,
         review: &mut Review,
@@ -112,7 +110,6 @@ impl Gets {
                 begun += 1;
             }
             let Some((mut batch, began, reads)) = block_on(running.next()) else {
-                self.round += 1;
                 return Ok(has_changed);
             };
             let reads = reads
@@ -132,8 +129,7 @@ impl Gets {
                     read => {
                         let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
                         self.window.ended(began, now, found.map_or(0, Vec::len));
-                        let (id, row) = &mut batch.rows[place];
-                        has_changed |= self.keep(*id, &mut row.copy, read).map_err(failed)?;
+                        has_changed |= self.keep(&mut batch.rows[place].1, read).map_err(failed)?;
                         in_flight -= 1;
                     }
                 }
@@ -168,32 +164,40 @@ impl Gets {
     }
 
     /// Makes a get's result the copy of its id. Says whether that changed the copy.
-    fn keep(&mut self, id: Id, copy: &mut Copy, read: Result<Success, Error>) -> io::Result<bool> {
-        let read = read.map(|read| read.found.zip(read.version)).map_err(|it| it.reason().clone());
-        let found = read.as_ref().ok().and_then(Option::as_ref).map(|(found, _)| &found[..]);
-        self.largest = found.map_or(0, <[u8]>::len).max(self.largest - self.largest / 16);
-        *copy = match (self.decisions.note(self.round, id, found).and(read), *copy) {
+    fn keep(&mut self, row: &mut Row, read: Result<Success, Error>) -> io::Result<bool> {
+        let read = read.map_err(|error| error.reason().clone());
+        self.largest =
+            read.as_ref().map_or(0, Success::bytes_read).max(self.largest - self.largest / 16);
+        if let (Ok(Success { source: Some(source), .. }), Copy::Write { rank, .. }) =
+            (&read, row.copy)
+            && (source.rank == rank || row.is_disputed() && is_older(source, rank))
+        {
+            return Ok(false);
+        }
+        let noted = read.and_then(|read| {
+            let Some((plaintext, source)) = read.found.zip(read.source) else { return Ok(None) };
+            let copied = (plaintext.into(), source.origin);
+            self.decisions.note(&copied).map(|()| Some((source.rank, copied)))
+        });
+        row.copy = match (noted, row.copy) {
             (Ok(None), Copy::Absent) | (Err(_), Copy::Unreadable) => return Ok(false),
-            // A restore of a group's disks can make a version recur with another value.
-            (Ok(Some((plaintext, new))), Copy::Record(old, place, _))
-                if new == old
-                    && self.spool.flush().and_then(|()| self.spool.read(place))? == plaintext =>
-            {
-                return Ok(false);
-            }
             (Ok(None), _) => Copy::Absent,
             (Err(reason), _) => {
                 self.unreadable = reason;
                 Copy::Unreadable
             }
-            (Ok(Some((plaintext, new))), old) => {
-                let last_put = match old {
-                    Copy::Record(old, _, last_put) if has_same_put(old, new) => last_put,
-                    _ => self.round,
-                };
-                Copy::Record(new, self.spool.push(plaintext)?, last_put)
+            (Ok(Some((rank, (plaintext, origin)))), _) => {
+                Copy::Write { rank, origin, place: self.spool.push(plaintext.into())? }
             }
         };
         Ok(true)
     }
+}
+
+/// Whether a get has found something older than a copy of this rank, which is then still current. Beside an
+/// unfinished write the gets of a key can alternate for ever, so the copy stays.
+fn is_older(found: &Source, copy: Rank) -> bool {
+    let may_be_dropped =
+        found.missing_under.is_some_and(|it| it.clock > 0 && it.ballot > copy.ballot);
+    found.rank < copy && !may_be_dropped
 }

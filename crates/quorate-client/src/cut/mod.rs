@@ -46,9 +46,7 @@ pub enum Unavailable {
     LargeGroups,
     #[error("the namespace changes faster than it can be read; slow its writers down")]
     Busy,
-    #[error(
-        "transactions stay undecided; if their clients crashed, a gateway or `sweep` ends them"
-    )]
+    #[error("transactions end before their decisions can be read; run it nearer to the servers")]
     Undecided,
 }
 
@@ -137,10 +135,12 @@ impl Cut {
             let stored = match row.copy {
                 Copy::Absent => continue,
                 Copy::Unreadable => return Err(Error::NotApplied(self.gets.unreadable.clone())),
-                Copy::Record(_, place, _) => self.gets.spool.read(place).map_err(failed)?,
+                Copy::Write { origin, place, .. } => {
+                    (self.gets.spool.read(place).map_err(failed)?.into(), origin)
+                }
                 Copy::Forgotten => unreachable!("a forgotten row is got in its round"),
             };
-            let resolved = self.gets.decisions.resolve(id, stored);
+            let resolved = self.gets.decisions.resolve(id, stored).map_err(Error::NotApplied)?;
             let Some(entry) = Entry::of(&Direct(&self.client), id, resolved)? else { continue };
             match (entry.deadline, &self.clock_error) {
                 (Some(_), Some(error)) => return Err(error.clone()),

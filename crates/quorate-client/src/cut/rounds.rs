@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Copied, Runtime};
+use quorate_protocol::client::Times;
 use quorate_protocol::listing::{Pass, Witnesses};
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::transactions::status::State;
 
 use super::feeds::Feeds;
 use super::gets::Gets;
@@ -19,7 +19,6 @@ use super::table::{AllLists, Table};
 use super::views::{Copy, Mentions};
 use super::{Patience, Settings, TICK, Unavailable};
 use crate::Client;
-use crate::client::Direct;
 use crate::error::{Error, Reason};
 use crate::roll::{Roll, Sorted};
 use crate::scan::SLACK;
@@ -74,8 +73,7 @@ pub(super) struct Rounds<'a> {
 
 fn read_clocks(client: &Client) -> Result<Times, Error> {
     let asked = Now::read();
-    let read = Direct(client).start(client.id([]), Operation::Clock(asked)).wait()?;
-    Ok(read.times.expect("that operation gives times").advanced(asked, Now::read()))
+    Ok(client.times([]).wait()?.advanced(asked, Now::read()))
 }
 
 impl<'a> Rounds<'a> {
@@ -148,10 +146,10 @@ impl<'a> Rounds<'a> {
             let began = Instant::now();
             let mut newer_map = None;
             // Without times, the copy fails at its first deadline.
-            let Gets { decisions, round: number, .. } = &mut self.gets;
+            let decisions = &mut self.gets.decisions;
             match self.times {
-                Ok(times) if has_changed => decisions.begin(*number, times),
-                Ok(times) => decisions.go_on(*number, times),
+                Ok(times) if has_changed => decisions.begin(times),
+                Ok(times) => decisions.go_on(times),
                 Err(_) => {}
             }
             let ended = self.run_round(round, &mut progress);
@@ -173,8 +171,6 @@ impl<'a> Rounds<'a> {
                     if self.place_open_transactions()? {
                         break;
                     }
-                    // With a writer's credential, this ends the transactions of crashed clients.
-                    _ = self.client.sweep().wait();
                     why = Unavailable::Undecided;
                 }
                 Ok(true) => {}
@@ -213,23 +209,28 @@ impl<'a> Rounds<'a> {
 
     /// Adds the open transactions that must precede the copy's writes. Says whether it knows of all.
     fn place_open_transactions(&mut self) -> io::Result<bool> {
-        let (Gets { spool, decisions, .. }, mut lookup) = (&mut self.gets, self.table.lookup());
+        let Gets { spool, decisions, .. } = &mut self.gets;
         spool.flush()?;
-        let mut keys = BTreeMap::new();
-        for id in decisions.open_keys() {
-            let key = match lookup(id)?.copy {
-                Copy::Absent => Copied::ABSENT,
-                Copy::Record(version, place, put) => Copied::new(version, &spool.read(place)?, put),
-                Copy::Unreadable | Copy::Forgotten => continue,
-            };
-            keys.insert(id, key);
+        loop {
+            let overtaken = decisions.overtaken(|id| match self.table.lookup()(id)?.copy {
+                Copy::Write { origin, place, .. } => Ok(Some((spool.read(place)?.into(), origin))),
+                _ => Ok(None),
+            })?;
+            if overtaken.is_empty() {
+                return Ok(true);
+            }
+            tracing::debug!(count = overtaken.len(), "a snapshot follows transactions");
+            let deadline = Now::read().steady + self.client.timeout_micros();
+            let followed = pollster::block_on(self.client.spawner().follow(deadline, overtaken));
+            let Ok(followed) = followed else { return Ok(false) };
+            for (id, state) in followed {
+                // Its owner has stopped. A writer aborts it, so that it can't commit later.
+                if state == State::Open && self.client.resolve(id.into()).wait() == Ok(true) {
+                    return Ok(false);
+                }
+                decisions.place(id, state);
+            }
         }
-        let (overtaken, deadline) =
-            (decisions.overtaken(&keys), Now::read().steady + self.client.timeout_micros());
-        let count = overtaken.len();
-        let preceding = pollster::block_on(self.client.spawner().follow(deadline, overtaken)).ok();
-        tracing::debug!(count, is_known = preceding.is_some(), "a snapshot followed transactions");
-        Ok(preceding.map(|preceding| decisions.include(preceding)).is_some())
     }
 
     /// Says whether any copy has changed.

@@ -3,9 +3,9 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::composite::Round;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::listing::Witnesses;
-use quorate_protocol::record::{Fingerprint, Version};
+use quorate_protocol::record::Fingerprint;
 use smallvec::{SmallVec, smallvec};
 
 use super::spool::Place;
@@ -31,8 +31,11 @@ pub(super) enum Copy {
     #[default]
     Absent,
     Unreadable,
-    /// It has the round in which a get first found its put.
-    Record(Version, Place, Round),
+    Write {
+        rank: Rank,
+        origin: Ballot,
+        place: Place,
+    },
     /// It was not looked up, so the next get counts as a change.
     Forgotten,
 }
@@ -103,6 +106,11 @@ pub(super) struct Row {
 }
 
 impl Row {
+    /// Whether no 2f+1 lists agree on it.
+    pub(super) fn is_disputed(&self) -> bool {
+        self.basis == Verdict::Disputed
+    }
+
     /// Stands for a row that may exist, and is not worth looking up.
     pub(super) fn forgotten(age: Age) -> Self {
         let mentions = Mentions(smallvec![Mention { record: None, members: Witnesses::MAX, age }]);

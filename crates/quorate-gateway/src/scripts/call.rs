@@ -49,7 +49,6 @@ pub(crate) async fn run(
     (deadline, latest): (Instant, Instant),
     fits: Fits,
 ) -> Found {
-    spare_watches(&mut keys);
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let runner = |keys: &[Declared], clock| {
         let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared };
@@ -92,20 +91,11 @@ pub(crate) async fn run(
                     return Err(Failure::not_applied(OUT_OF_ORDER));
                 }
                 (keys, clock) = (next, frozen.map_or(clock, Clock::Frozen));
-                spare_watches(&mut keys);
             }
         }
         lock(&function).runner = runner(&keys, clock);
     }
     Err(Failure::not_applied(OVERDUE))
-}
-
-/// A lock changes a key's version, so a run that does not count would fail the next one's `WATCH`. Such a
-/// transaction locks nothing until a run has had all that it needs.
-fn spare_watches(keys: &mut [Declared]) {
-    if keys.iter().any(|key| key.required.is_some()) {
-        keys.iter_mut().for_each(|key| key.may_write = false);
-    }
 }
 
 fn cause_of(stop: Stop) -> String {
@@ -138,7 +128,7 @@ async fn commit(
     let too_slow = || Failure::not_applied(TOO_SLOW);
     match &keys[..] {
         [] => {
-            let ran = poll_fn(|context| lock(function).poll(context, &mut [], &mut []));
+            let ran = poll_fn(|context| lock(function).poll(context, &mut [], &mut [], &mut []));
             return timeout_at(latest, ran).await.map(Some).map_err(|_| too_slow());
         }
         [Declared { may_write: true, name, .. }] if may_update => {
@@ -157,9 +147,10 @@ async fn commit(
         _ => {}
     }
     let own = function.clone();
-    let poll = move |context: &mut Context, contents: &mut [_], annotations: &mut [_]| {
-        lock(&own).poll(context, contents, annotations)
-    };
+    let poll =
+        move |context: &mut Context, contents: &mut [_], annotations: &mut [_], marks: &mut [_]| {
+            lock(&own).poll(context, contents, annotations, marks)
+        };
     match transact(client, &transaction, keys, (deadline, latest), poll).await {
         Err(it) if !it.outcome_unknown && lock(function).runner.is_too_slow() => Err(too_slow()),
         ended => ended,
@@ -172,17 +163,19 @@ impl Function {
         context: &mut Context,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
+        marks: &mut [bool],
     ) -> Poll<Ran> {
         let ran = ready!(self.runner.poll(context, &values(contents)));
-        Poll::Ready(self.apply(ran, contents, annotations))
+        Poll::Ready(self.apply(ran, contents, annotations, marks))
     }
 
-    /// Makes the writes of a run that is done, unless something forbids them.
+    /// Makes the writes of a run that is done, and marks their keys, unless something forbids them.
     fn apply(
         &mut self,
         ran: Ran,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
+        marks: &mut [bool],
     ) -> Ran {
         let Ran::Done(reply, written) = ran else { return ran };
         let transaction = &self.transaction;
@@ -193,8 +186,11 @@ impl Function {
         } else if !(self.fits)(reply.size()) {
             return Ran::Refused(NO_ROOM.into());
         }
+        for (mark, key) in marks.iter_mut().zip(&self.keys) {
+            *mark = key.may_write && transaction.must_write;
+        }
         for (place, (value, is_replaced)) in written {
-            contents[place] = value.map(convert);
+            (contents[place], marks[place]) = (value.map(convert), true);
             if is_replaced {
                 transaction.leave_cutoff(&mut annotations[place]);
             }
@@ -221,11 +217,10 @@ async fn update(
             (std::slice::from_mut(&mut key.content), std::slice::from_mut(&mut key.annotation));
         let mut function = lock(&function);
         let ran = function.runner.try_now(&values(contents));
-        let has_writes = matches!(&ran, Some(Ran::Done(_, written)) if !written.is_empty());
-        let ran = ran.map(|ran| function.apply(ran, contents, annotations));
-        let is_done = matches!(ran, Some(Ran::Done(..)));
+        let mut writes = [false];
+        let ran = ran.map(|ran| function.apply(ran, contents, annotations, &mut writes));
         *lock(&own) = ran;
-        is_done && (has_writes || function.transaction.must_write)
+        writes[0]
     });
     let ended = poll_fn(|cx| {
         let mut ended = Poll::Pending;

@@ -4,7 +4,7 @@
 //! the gets and updates that have met an intent. A driver calls the [`Executor`] around its client.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -19,8 +19,10 @@ use futures_util::{FutureExt, StreamExt};
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
-use super::calls::{Call, Calls, Ended, Need, Permit};
-use super::resolve::Sequel;
+use super::call::{Answer, Call};
+use super::calls::{self, Calls, Ended, Permit};
+use super::read;
+use super::write::Writer;
 use super::transaction::Transactions;
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation, Output, Success, Token};
@@ -154,13 +156,33 @@ impl Wake for Signal {
 /// Who waits for an operation's result.
 enum Waiter {
     Task(oneshot::Sender<Ended>, Option<Permit>),
-    Driver(Sequel),
+    Get(Id, Timing),
+    Update(Writer),
+    Plain,
+}
+
+/// When a call began, and how long it may take.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    pub(super) began: Now,
+    timeout: Micros,
+    /// How far a line that moves may put off its deadline.
+    latest: Micros,
+}
+
+impl Timing {
+    /// A handle for the rest of the call, whose wait in a line has just ended.
+    pub(super) fn resumed(self, handle: &Handle) -> Handle {
+        handle.until(self.latest.min(handle.now().steady + self.timeout)).patient_until(self.latest)
+    }
 }
 
 /// The tasks of one client.
 pub struct Executor {
     handle: Handle,
     jobs: Jobs,
+    /// The updates that have met an intent.
+    blocked: mpsc::UnboundedReceiver<Writer>,
     tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
     waiters: SerialTable<Waiter>,
     calls_made: u32,
@@ -176,7 +198,8 @@ struct Shared {
     /// What the tasks have asked for since the executor last looked.
     spawned: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
     calls: RefCell<Calls>,
-    ended: RefCell<Vec<Output>>,
+    blocked: mpsc::UnboundedSender<Writer>,
+    answers: RefCell<Vec<(Token, Result<Answer, Error>)>>,
     /// By their times, and then by the order in which they were made.
     timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
     timers_made: Cell<u64>,
@@ -186,7 +209,8 @@ impl Executor {
     /// An executor with no tasks.
     pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let (now, spawned, ended, timers, timers_made) = Default::default();
+        let (now, spawned, answers, timers, timers_made) = Default::default();
+        let (sender, blocked) = mpsc::unbounded();
         let shared = Rc::new(Shared {
             namer,
             may_write,
@@ -195,13 +219,15 @@ impl Executor {
             rng: RefCell::new(rng),
             spawned,
             calls: RefCell::new(Calls::new()),
-            ended,
+            blocked: sender,
+            answers,
             timers,
             timers_made,
         });
         Self {
             handle: Handle { shared, deadline: 0, latest: 0, max_held: usize::MAX },
             jobs,
+            blocked,
             tasks: FuturesUnordered::new(),
             waiters: SerialTable::default(),
             calls_made: 0,
@@ -216,18 +242,29 @@ impl Executor {
         calls.set_limit(max_in_flight);
     }
 
-    /// Follows an operation that the driver is about to submit, so that what it finds has no intent.
-    pub fn follow(
+    /// Begins a call. The driver must submit the operation that this gives, with the same token.
+    #[must_use]
+    pub fn begin(
         &mut self,
         now: Now,
         token: Token,
-        (id, operation): (Id, &mut Operation),
+        id: Id,
+        call: Call,
         deadlines: &RangeInclusive<Micros>,
-    ) {
+    ) -> Operation {
         debug_assert_eq!(token & OWN, 0);
-        if let Some(sequel) = Sequel::of(now, id, operation, deadlines) {
-            self.waiters.insert(token, Waiter::Driver(sequel));
-        }
+        let (deadline, latest) = (*deadlines.start(), *deadlines.end());
+        let timing = Timing { began: now, timeout: deadline.saturating_sub(now.steady), latest };
+        let (operation, waiter) = match call {
+            Call::Get => (Operation::Get, Waiter::Get(id, Timing { latest: deadline, ..timing })),
+            Call::Update(update) => {
+                let writer = Writer::new(&self.handle, id, update, timing);
+                (writer.operation(), Waiter::Update(writer))
+            }
+            Call::Plain(operation) => (operation, Waiter::Plain),
+        };
+        self.waiters.insert(token, waiter);
+        operation
     }
 
     /// Runs the tasks, and passes `submit` the operations that they start, each with its deadlines. Call
@@ -241,7 +278,7 @@ impl Executor {
         self.handle.shared.now.set(now);
         self.run_tasks();
         let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
-        for (Call { id, operation, deadline, latest, caller }, permit) in calls {
+        for (calls::Call { id, operation, deadline, latest, caller }, permit) in calls {
             self.calls_made = self.calls_made.wrapping_add(1);
             let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
             self.waiters.insert(token, Waiter::Task(caller, permit));
@@ -249,35 +286,55 @@ impl Executor {
         }
     }
 
-    /// Takes out of the client's outputs the results that tasks go on with, and adds those that tasks
-    /// have finished. `saved` is shown the certificates of the tasks' writes. Call it after each poll.
+    /// Takes the results of its calls and tasks out of the client's outputs. `saved` is shown their
+    /// certificates. Call it after each poll.
     pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
         outputs.retain_mut(|output| {
-            let (calls, now) = (&self.handle.shared.calls, self.handle.now().steady);
-            if let Output::NewMap(map) = output {
-                calls.borrow_mut().set_layout(&map.layout);
+            match output {
+                Output::NewMap(map) => self.handle.shared.calls.borrow_mut().set_layout(&map.layout),
+                Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
+                _ => {}
             }
             let Output::Done(token, result) = output else { return true };
-            let take = |result: &mut Ended| std::mem::replace(result, Ok(Success::default()));
-            match self.waiters.remove(token) {
-                Some(Waiter::Task(sender, permit)) => {
-                    permit.into_iter().for_each(|it| calls.borrow_mut().ended(now, it, result));
-                    result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
-                    _ = sender.send(take(result));
-                }
-                Some(Waiter::Driver(sequel)) if sequel.is_needed(result) => {
-                    let (token, shared) = (*token, self.handle.shared.clone());
-                    let done =
-                        move |result| shared.ended.borrow_mut().push(Output::Done(token, result));
-                    self.handle.spawn(sequel.run(&self.handle, take(result)).map(done));
-                    self.signal.is_woken.store(true, SeqCst);
-                }
-                _ => return true,
-            }
+            let Some(waiter) = self.waiters.remove(token) else { return true };
+            result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
+            self.end(*token, waiter, std::mem::replace(result, Ok(Success::default())));
             false
         });
-        outputs.append(&mut self.handle.shared.ended.borrow_mut());
         self.signal.is_polling.store(false, SeqCst);
+    }
+
+    fn end(&mut self, token: Token, waiter: Waiter, ended: Ended) {
+        let Handle { shared, .. } = &self.handle;
+        let answer = match waiter {
+            Waiter::Task(sender, permit) => {
+                let now = shared.now.get().steady;
+                permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(now, it, &ended));
+                return _ = sender.send(ended);
+            }
+            Waiter::Get(id, timing) => match ended.map(read::conclude) {
+                Ok(Ok(answer)) => answer,
+                Ok(Err(get)) => return self.go_on(token, get.go_on(self.handle.clone(), id, timing)),
+                Err(failure) => Err(failure.into()),
+            },
+            Waiter::Update(writer) => match writer.conclude(ended) {
+                Some(answer) => answer,
+                None => return self.go_on(token, writer.go_on(self.handle.clone())),
+            },
+            Waiter::Plain => ended.map(Answer::from).map_err(Error::from),
+        };
+        shared.answers.borrow_mut().push((token, answer));
+    }
+
+    fn go_on(&self, token: Token, call: impl Future<Output = Result<Answer, Error>> + 'static) {
+        let shared = self.handle.shared.clone();
+        self.handle.spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
+        self.signal.is_woken.store(true, SeqCst);
+    }
+
+    /// The calls that have ended since it was last asked.
+    pub fn answers(&mut self) -> Vec<(Token, Result<Answer, Error>)> {
+        self.handle.shared.answers.take()
     }
 
     fn run_tasks(&mut self) {
@@ -294,6 +351,9 @@ impl Executor {
         let context = &mut Context::from_waker(&waker);
         while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
             job(&self.handle);
+        }
+        while let Poll::Ready(Some(writer)) = self.blocked.poll_next_unpin(context) {
+            self.handle.spawn(writer.unblock(self.handle.clone()));
         }
         loop {
             self.tasks.extend(shared.spawned.take());
@@ -399,21 +459,17 @@ impl Handle {
         self.shared.calls.borrow().group_of(id)
     }
 
-    /// Whether one of several groups has met no task's `need` for `longest`, although it was asked.
-    pub(super) fn is_silent(&self, group: GroupId, need: Need, longest: Micros) -> bool {
-        let calls = self.shared.calls.borrow();
-        let since = calls.unanswered_since(group, need).filter(|_| calls.groups() > 1);
-        since.is_some_and(|since| self.now().steady > since + longest)
+    pub(super) fn groups(&self) -> usize {
+        self.shared.calls.borrow().groups()
     }
 
-    /// Waits until one of `groups` saves no writes, if there is more than one.
-    pub(super) async fn until_silent(&self, groups: &BTreeSet<GroupId>, longest: Micros) {
-        if groups.len() < 2 {
-            return std::future::pending().await;
-        }
-        while !groups.iter().any(|&group| self.is_silent(group, Need::Writes, longest)) {
-            self.sleep_until(self.now().steady + 1 + longest / 4).await;
-        }
+    pub(super) fn is_congested(&self, id: &Id) -> bool {
+        self.shared.calls.borrow().is_congested(id)
+    }
+
+    /// Where an update that meets an intent says so.
+    pub(super) fn blocked(&self) -> mpsc::UnboundedSender<Writer> {
+        self.shared.blocked.clone()
     }
 
     pub(super) fn may_write(&self) -> bool {

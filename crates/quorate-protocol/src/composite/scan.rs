@@ -7,9 +7,9 @@ use futures_util::future::{self, Join, Ready, join};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{Stream, StreamExt};
 
-use super::{MAX_BYTES, Runtime, ScanPosition, Window};
-use crate::client::{Operation, Success};
-use crate::envelope::{Content, Envelope, Kind, Space};
+use super::{Answer, Call, MAX_BYTES, Runtime, ScanPosition, Window};
+use crate::client::Operation;
+use crate::envelope::{Content, Kind, Space};
 use crate::error::{Error, Reason};
 use crate::map::{Map, SLOTS, SlotSet};
 use crate::record::{Id, MAX_VALUE};
@@ -89,7 +89,7 @@ struct Limits {
     largest: usize,
 }
 
-type Read = Result<Option<Vec<u8>>, Error>;
+type Read = Result<Option<Entry>, Error>;
 /// A read, with its number and its start.
 type Running<Call> = Join<Ready<(u64, Micros)>, Call>;
 
@@ -113,7 +113,7 @@ struct Group<R: Lists> {
 
 /// What a group gives next.
 enum Step {
-    Read(Id, Read),
+    Read(Read),
     End,
     Unlisted(Reason),
 }
@@ -219,11 +219,7 @@ impl<R: Lists> Part<R> {
                 return Poll::Ready(Ok(None));
             };
             match ready!(group.poll_step(runtime, position, limits, context)) {
-                Step::Read(id, read) => {
-                    let mut entry = read.and_then(|read| match limits.purpose {
-                        Purpose::Read => Entry::of(runtime, id, read),
-                        Purpose::Carry | Purpose::Sweep => Ok(read.map(|_| Entry::default())),
-                    });
+                Step::Read(mut entry) => {
                     if let (Err(error), Some(skipped)) = (&entry, &mut *skipped)
                         && error.reason().is_unreadable_record()
                     {
@@ -256,30 +252,21 @@ impl<R: Lists> Part<R> {
 }
 
 impl Entry {
-    /// The entry of a record that has no intent. An id has none if it was deleted or is hidden, or a
-    /// liar made it up.
-    pub fn of(
-        runtime: &impl Runtime,
-        id: Id,
-        found: Option<Vec<u8>>,
-    ) -> Result<Option<Self>, Error> {
-        let Some(mut plaintext) = found else { return Ok(None) };
-        let envelope = match Envelope::decode(&plaintext) {
-            Some(Envelope { space: Space::Status | Space::Receipt, .. }) => return Ok(None),
-            Some(envelope @ Envelope { intent: None, .. }) if runtime.id(envelope.name) == id => {
-                envelope
-            }
-            _ => return Err(Error::NotApplied(Reason::Malformed)),
-        };
-        let Some(content) = envelope.content else { return Ok(None) };
-        let (name, Content { kind, deadline, bytes }) = (envelope.name.to_vec(), content);
-        plaintext.truncate(bytes.len());
-        Ok(Some(Entry { name, kind, value: plaintext, deadline }))
+    /// The entry of a key that was read by its id. It has none if it was deleted or is hidden, or a liar made
+    /// the id up.
+    pub fn of(runtime: &impl Runtime, id: Id, answer: Answer) -> Result<Option<Self>, Error> {
+        let Some((Space::User, name)) = answer.name else { return Ok(None) };
+        if runtime.id(&name) != id {
+            return Err(Error::NotApplied(Reason::Malformed));
+        }
+        let Some(Content { kind, deadline, bytes }) = answer.content else { return Ok(None) };
+        Ok(Some(Entry { name: name.into_vec(), kind, value: bytes, deadline }))
     }
 }
 
 fn weight(read: &Read) -> usize {
-    OVERHEAD + read.as_ref().ok().and_then(Option::as_ref).map_or(0, Vec::len)
+    let entry = read.as_ref().ok().and_then(Option::as_ref);
+    OVERHEAD + entry.map_or(0, |entry| entry.name.len() + entry.value.capacity())
 }
 
 impl<R: Lists> Group<R> {
@@ -317,7 +304,7 @@ impl<R: Lists> Group<R> {
         loop {
             if let Some(read) = self.finished.remove(&self.done) {
                 self.held -= weight(&read);
-                return Poll::Ready(Step::Read(self.ids[0], read));
+                return Poll::Ready(Step::Read(read));
             }
             let window = self.window.bytes().min(*bytes) / (*largest).max(1);
             let window = window.clamp(1, self.window.size().min(*reads));
@@ -332,22 +319,22 @@ impl<R: Lists> Group<R> {
             let now = runtime.now();
             for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
                 let operation = match purpose {
-                    Purpose::Read => Operation::Get,
-                    Purpose::Carry | Purpose::Sweep => Operation::Carry,
+                    Purpose::Read => Call::Get,
+                    Purpose::Carry | Purpose::Sweep => Operation::Carry.into(),
                 };
                 let call = runtime.start(self.ids[index], operation);
                 self.running.push(join(future::ready((self.done + index as u64, now)), call));
             }
             let next = ready!(self.running.poll_next_unpin(context));
             let ((number, began), read) = next.expect("the next id's read is running");
-            let size = read.as_ref().ok().map(Success::bytes_read);
+            let size = read.as_ref().ok().map(|answer| answer.bytes_read);
             size.into_iter().for_each(|size| self.window.ended(began, runtime.now(), size));
             *largest = size.unwrap_or(0).max(*largest - *largest / 16);
-            let mut read = read.map(|success| success.found);
-            let plaintext = read.as_mut().ok().and_then(Option::as_mut);
-            if let Some(plaintext) = plaintext.filter(|_| *purpose != Purpose::Read) {
-                *plaintext = Vec::new();
-            }
+            let id = self.ids[(number - self.done) as usize];
+            let read = read.and_then(|answer| match purpose {
+                Purpose::Read => Entry::of(runtime, id, answer),
+                _ => Ok(answer.plaintext.map(|_| Entry::default())),
+            });
             self.held += weight(&read);
             self.finished.insert(number, read);
         }

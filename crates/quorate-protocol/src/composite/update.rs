@@ -9,10 +9,12 @@ use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
+use bytes::Bytes;
 use futures_util::future::{Either, select};
 
-use super::Runtime;
-use crate::client::{Operation, Success};
+use super::{Answer, Call, Runtime, Update, Verdict};
+use crate::client::Operation;
+use crate::envelope::Content;
 use crate::error::Error;
 use crate::record::Id;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -20,15 +22,15 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 const FIRST_NAP: Micros = 50 * MILLISECOND;
 const LONGEST_NAP: Micros = 2 * SECOND;
 
-type Plaintext = Option<Vec<u8>>;
+type Found = Option<Content<Bytes>>;
 
 /// What passes between the client and the function. At most one of the question, a call of the
 /// function and the answer is current, so a result is never taken for that of another call.
 #[derive(Default)]
 struct Exchange {
-    question: Option<Plaintext>,
+    question: Option<Found>,
     /// What the function was given, and what it wants written.
-    answer: Option<(Plaintext, Plaintext)>,
+    answer: Option<(Found, Verdict)>,
     /// Whether the client got that answer when it last asked.
     was_answered: bool,
     waker: Option<Waker>,
@@ -38,21 +40,22 @@ fn lock(exchange: &Mutex<Exchange>) -> MutexGuard<'_, Exchange> {
     exchange.lock().expect("nothing panics while it is held")
 }
 
-fn operation(exchange: Arc<Mutex<Exchange>>) -> Operation {
-    Operation::Poll(Box::new(move |found| {
+fn call_of(name: &[u8], exchange: Arc<Mutex<Exchange>>, is_admitted: bool) -> Call {
+    let update = Update::slow(name, move |found| {
         let Exchange { question, answer, was_answered, waker } = &mut *lock(&exchange);
-        answer.take_if(|(given, _)| given.as_deref() != found);
+        answer.take_if(|(given, _)| *given != found.content);
         *was_answered = answer.is_some();
-        *question = answer.is_none().then(|| found.map(<[u8]>::to_vec));
+        *question = answer.is_none().then(|| found.content.clone());
         if let Some(waker) = waker.take_if(|_| question.is_some()) {
             waker.wake();
         }
         answer.as_ref().map_or(Poll::Pending, |(_, written)| Poll::Ready(written.clone()))
-    }))
+    });
+    Update { is_admitted, ..update }.into()
 }
 
-fn admitted(operation: Operation) -> Operation {
-    Operation::Admitted(Box::new(operation))
+fn admitted(operation: Operation) -> Call {
+    Operation::Admitted(Box::new(operation)).into()
 }
 
 /// Waits for `future` until `deadline`.
@@ -79,17 +82,17 @@ async fn by_deadline<T>(
     }
 }
 
-/// Passes the key's plaintext to `function`, and writes what that returns directly after it, at most
+/// Passes the key's content to `function`, and writes what that returns directly after it, at most
 /// once. Returns the other result of the function's last call, which is the one that counted.
 ///
 /// The first attempt has the client's timeout. Whatever follows it ends by `deadline`.
 pub async fn update<T>(
     runtime: &mut impl Runtime,
-    (id, deadline): (Id, Micros),
-    mut function: impl AsyncFnMut(Plaintext) -> (Plaintext, T),
-) -> Result<(T, Success), Error> {
-    let exchange = Arc::<Mutex<Exchange>>::default();
-    let (mut call, mut result) = (runtime.start(id, operation(exchange.clone())), None);
+    (name, deadline): (&[u8], Micros),
+    mut function: impl AsyncFnMut(Found) -> (Verdict, T),
+) -> Result<(T, Answer), Error> {
+    let (id, exchange) = (runtime.id(name), Arc::<Mutex<Exchange>>::default());
+    let (mut call, mut result) = (runtime.start(id, call_of(name, exchange.clone(), false)), None);
     loop {
         let question = poll_fn(|context| {
             let mut exchange = lock(&exchange);
@@ -99,11 +102,11 @@ pub async fn update<T>(
         let found = match select(question, &mut call).await {
             Either::Left((found, _)) => found,
             Either::Right((ended, _)) => {
-                let success = ended?;
+                let answer = ended?;
                 if let Some(result) = result.take_if(|_| lock(&exchange).was_answered) {
-                    return Ok((result, success));
+                    return Ok((result, answer));
                 }
-                call = runtime.start_until(id, admitted(operation(exchange.clone())), deadline);
+                call = runtime.start_until(id, call_of(name, exchange.clone(), true), deadline);
                 continue;
             }
         };
@@ -122,7 +125,7 @@ pub async fn update<T>(
             *answer = question.is_none().then_some((found, written));
         }
         if has_ended {
-            call = runtime.start_until(id, admitted(operation(exchange.clone())), deadline);
+            call = runtime.start_until(id, call_of(name, exchange.clone(), true), deadline);
         } else {
             drop(runtime.start_until(id, admitted(Operation::Wake), deadline));
         }

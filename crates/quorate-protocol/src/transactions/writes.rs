@@ -1,11 +1,21 @@
 //! How an update, a put or an attempt passes an intent and a deadline on a key that it has prepared.
 
+use bytes::Bytes;
+
+use super::plaintext::Plaintext;
 use super::status::State;
-use super::version::{Body, Change, Intent, Version};
+use super::version::{Body, Change, Intent, Stamp, Version};
+use crate::client::Replacement;
+use crate::envelope::Space;
+use crate::formats::ballot::Ballot;
 use crate::formats::bounds::Horizon;
 use crate::formats::write::Flags;
 use crate::register::{Goal, Parent, Purpose};
 use crate::rules::clock::Times;
+use crate::time::{Micros, SECOND};
+
+/// No write with an annotation is dropped sooner. A gateway's annotations end writes for half as long.
+pub const ANNOTATION_LIFE: Micros = 24 * 3600 * SECOND;
 
 /// The version of a parent that is known to be absent.
 ///
@@ -31,15 +41,43 @@ pub fn version_under(intent: &Intent, state: Option<State>) -> Option<&Version> 
 
 /// The flags of a new write.
 ///
-/// A blind write absorbs concurrent puts, so it must not depend on its parent. One with an annotation does.
+/// A put must keep its key's annotation, and reads only a parent that has the intent bit. So a write with an
+/// annotation has that bit too.
 pub fn flags(goal: Goal, purpose: Purpose, body: &Body) -> Flags {
-    let is_unconditional = goal == Goal::Overwrite && purpose == Purpose::Effect;
+    let is_blind = goal == Goal::Overwrite && purpose == Purpose::Effect;
     match body {
-        Body::Plain(version) => {
-            Flags { is_blind: is_unconditional && version.annotation.is_empty(), is_intent: false }
-        }
+        Body::Plain(version) => Flags { is_blind, is_intent: !version.annotation.is_empty() },
         Body::Intent(_) | Body::OldIntent(..) => Flags { is_blind: false, is_intent: true },
     }
+}
+
+/// The write of `plaintext` at `ballot`, when the wall clock shows `now`.
+pub fn replacement(
+    plaintext: &Plaintext,
+    ballot: Ballot,
+    goal: Goal,
+    purpose: Purpose,
+    now: Micros,
+) -> Replacement {
+    let is_annotated = matches!(&plaintext.body, Body::Plain(it) if !it.annotation.is_empty());
+    let earliest = if is_annotated { now.saturating_add(ANNOTATION_LIFE) } else { 0 };
+    Replacement {
+        discard_after: plaintext.body.discard_after(now).map(|time| time.max(earliest)),
+        flags: flags(goal, purpose, &plaintext.body),
+        purpose,
+        ..Replacement::new(plaintext.encode(ballot))
+    }
+}
+
+/// Whether a new version takes more room than the old. Stamps and annotations don't count, or a full
+/// namespace could refuse a value of the same size. They have limits, so the overdraft bears them.
+pub fn grows(name: &Bytes, old: &Version, new: &Version) -> bool {
+    let length = |version: &Version| {
+        let (stamp, content) = (Stamp::Written(Ballot::ZERO), version.content.clone());
+        let body = Body::Plain(Version { stamp, content, ..Version::missing(Horizon::default()) });
+        Plaintext { space: Space::User, name: name.clone(), body }.encode(Ballot::ZERO).len()
+    };
+    length(new) > length(old)
 }
 
 /// What an update does with its parent.
@@ -66,7 +104,10 @@ pub fn update(
     times: Times,
     function: impl FnOnce(bool) -> Option<Change>,
 ) -> UpdateStep {
-    let Some(is_live) = found.is_live(times) else { return UpdateStep::Wait };
+    // It saves the key without that value, so no slower clock can find it again.
+    let is_deletable = found.deletable_from().is_some_and(|time| times.has_passed(time));
+    let is_live = if is_deletable { Some(false) } else { found.is_live(times) };
+    let Some(is_live) = is_live else { return UpdateStep::Wait };
     let deadline = found.deadline().filter(|_| is_live);
     if deadline.is_some() && !parent.is_decided {
         return UpdateStep::DecideParent(found.clone());

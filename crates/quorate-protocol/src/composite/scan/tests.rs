@@ -13,15 +13,15 @@ struct Expired {
 }
 
 impl Runtime for Expired {
-    type Call = Ready<Result<Success, Error>>;
+    type Call = Ready<Result<Answer, Error>>;
 
-    fn start(&mut self, _: Id, _: Operation) -> Self::Call {
+    fn start(&mut self, _: Id, _: Call) -> Self::Call {
         self.started += 1;
-        future::ready(Ok(Success { replaced_bytes: MAX_VALUE as u32, ..Success::default() }))
+        future::ready(Ok(Answer { bytes_read: MAX_VALUE, ..Answer::default() }))
     }
 
-    fn start_until(&mut self, id: Id, operation: Operation, _: Micros) -> Self::Call {
-        self.start(id, operation)
+    fn start_until(&mut self, id: Id, call: Call, _: Micros) -> Self::Call {
+        self.start(id, call)
     }
 
     fn now(&self) -> Micros {

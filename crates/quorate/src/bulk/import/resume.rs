@@ -92,7 +92,11 @@ pub(super) fn resume(
         if review.is_imported(entry, held, writer)? {
             continue;
         }
-        if held.version() != state.before[index] || review.changes.contains(client, &entry.name) {
+        let is_untouched = match (state.before[index], held.version()) {
+            (Some(before), Some(now)) => before.is_confirmed_by(now),
+            (before, now) => before == now,
+        };
+        if !is_untouched || review.changes.contains(client, &entry.name) {
             review.note_change(entry, batch.numbers[index])?;
         } else {
             steps[index] = match (writer.step(entry, held), held) {
