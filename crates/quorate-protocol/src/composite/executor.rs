@@ -22,8 +22,8 @@ use rand::{Rng, SeedableRng};
 use super::call::{Answer, Call};
 use super::calls::{self, Calls, Ended, Permit};
 use super::read;
-use super::write::Writer;
 use super::transaction::Transactions;
+use super::write::Writer;
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation, Output, Success, Token};
 use crate::envelope::Space;
@@ -291,7 +291,9 @@ impl Executor {
     pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
         outputs.retain_mut(|output| {
             match output {
-                Output::NewMap(map) => self.handle.shared.calls.borrow_mut().set_layout(&map.layout),
+                Output::NewMap(map) => {
+                    self.handle.shared.calls.borrow_mut().set_layout(&map.layout)
+                }
                 Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
                 _ => {}
             }
@@ -310,11 +312,14 @@ impl Executor {
             Waiter::Task(sender, permit) => {
                 let now = shared.now.get().steady;
                 permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(now, it, &ended));
-                return _ = sender.send(ended);
+                _ = sender.send(ended);
+                return;
             }
             Waiter::Get(id, timing) => match ended.map(read::conclude) {
                 Ok(Ok(answer)) => answer,
-                Ok(Err(get)) => return self.go_on(token, get.go_on(self.handle.clone(), id, timing)),
+                Ok(Err(get)) => {
+                    return self.go_on(token, get.go_on(self.handle.clone(), id, timing));
+                }
                 Err(failure) => Err(failure.into()),
             },
             Waiter::Update(writer) => match writer.conclude(ended) {
@@ -328,7 +333,8 @@ impl Executor {
 
     fn go_on(&self, token: Token, call: impl Future<Output = Result<Answer, Error>> + 'static) {
         let shared = self.handle.shared.clone();
-        self.handle.spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
+        self.handle
+            .spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
         self.signal.is_woken.store(true, SeqCst);
     }
 
