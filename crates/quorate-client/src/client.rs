@@ -151,12 +151,6 @@ impl Client {
         Self { shared: self.shared.clone(), timeout, longest: timeout, room: self.room }
     }
 
-    /// The same client, for the rest of a call that has `spent` some of its timeout.
-    pub(crate) fn with_less_time(&self, spent: Duration) -> Self {
-        let [timeout, longest] = [self.timeout, self.longest].map(|it| it.saturating_sub(spent));
-        Self { timeout, longest, ..self.clone() }
-    }
-
     pub(crate) fn room(&self) -> Room {
         self.room
     }

@@ -1,7 +1,8 @@
 //! The calls that set and show a key's deadline. No call returns a key that has expired.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use bytes::Bytes;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Operation, Times};
 use quorate_protocol::composite::{Answer, Call, Mode, Update};
@@ -10,6 +11,11 @@ use quorate_protocol::time::{Micros, Now};
 
 use crate::pending::Finish;
 use crate::{Client, Error, Pending, Updated, Version};
+
+/// The end of a lifetime that begins now.
+fn deadline_after(times: Times, lifetime: Duration) -> Micros {
+    times.later.saturating_add(lifetime.as_micros().try_into().unwrap_or(Micros::MAX))
+}
 
 impl Client {
     /// Writes `value`, whatever the key holds, and has it expire after `lifetime`. Unlike other calls,
@@ -20,9 +26,16 @@ impl Client {
         value: impl AsRef<[u8]>,
         lifetime: Duration,
     ) -> Result<Certificate, Error> {
-        let (client, deadline) = self.deadline_after(name.as_ref(), lifetime).await?;
-        let deadline = Some(deadline());
-        client.put_content(name, Content { deadline, ..Content::string(value) }).await
+        let (name, value) = (name.as_ref(), value.as_ref());
+        let pending = self.start(name, [Some(value)], || {
+            let content = Content::string(Bytes::copy_from_slice(value));
+            let put = Update::timed(name, Mode::Put, move |_, times| {
+                let deadline = Some(deadline_after(times, lifetime));
+                Ok(Some(Some(Content { deadline, ..content.clone() }).into()))
+            });
+            (Update { bytes: name.len() + value.len(), ..put }.into(), Finish::put())
+        });
+        pending.await
     }
 
     /// Has the key expire after `lifetime`, or never. Returns false if it is absent. Unlike other
@@ -32,38 +45,20 @@ impl Client {
         name: impl AsRef<[u8]>,
         lifetime: Option<Duration>,
     ) -> Result<bool, Error> {
-        let (client, deadline) = match lifetime {
-            Some(lifetime) => {
-                let (client, deadline) = self.deadline_after(name.as_ref(), lifetime).await?;
-                (client, Some(deadline))
-            }
-            None => (self.clone(), None),
-        };
-        let updated = self.rewrite_content(name.as_ref(), move |content| {
-            let deadline = deadline.as_ref().map(|deadline| deadline());
-            content.iter_mut().for_each(|content| content.deadline = deadline);
+        let set = move |found: Option<&Content<Bytes>>, deadline| {
+            let content = found.cloned().map(|content| Content { deadline, ..content });
             // What it asks for may hold already, and yet an earlier write of unknown outcome could undo it.
-            content.is_some() || lifetime == Some(Duration::ZERO)
-        });
-        Ok(updated.await?.previous.is_some())
-    }
-
-    /// Reads the clocks. Returns a client with what is left of the timeout, and a function that gives
-    /// the end of a `lifetime` that begins when it is called.
-    async fn deadline_after(
-        &self,
-        name: &[u8],
-        lifetime: Duration,
-    ) -> Result<(Self, impl Fn() -> Micros + Send + use<>), Error> {
-        let (began, asked) = (Instant::now(), Now::read());
-        let times = self.times(name).await?;
-        let answered = Instant::now();
-        let later = times.advanced(asked, Now::read()).later;
-        let deadline = move || {
-            let time = lifetime.saturating_add(answered.elapsed()).as_micros();
-            later.saturating_add(time.try_into().unwrap_or(Micros::MAX))
+            Ok((content.is_some() || lifetime == Some(Duration::ZERO)).then(|| content.into()))
         };
-        Ok((self.with_less_time(began.elapsed()), deadline))
+        let name = name.as_ref();
+        let update = match lifetime {
+            Some(lifetime) => Update::timed(name, Mode::Modify, move |found, times| {
+                set(found.content.as_ref(), Some(deadline_after(times, lifetime)))
+            }),
+            None => Update::new(name, Mode::Modify, move |found| set(found.content.as_ref(), None)),
+        };
+        let updated = self.start(name, [], || (update.into(), Finish::update_content()));
+        Ok(updated.await?.previous.is_some())
     }
 
     /// The time by this machine's clock, and by those of the key's group. It fails if they differ by
@@ -113,22 +108,12 @@ impl Client {
         name: impl AsRef<[u8]>,
         mut function: impl FnMut(&mut Option<Content>) + Send + 'static,
     ) -> Pending<Updated> {
-        self.rewrite_content(name.as_ref(), move |content| {
-            function(content);
-            false
-        })
-    }
-
-    /// The same. If `function` returns true, the content is written even if it has not changed.
-    fn rewrite_content(
-        &self,
-        name: &[u8],
-        mut function: impl FnMut(&mut Option<Content>) -> bool + Send + 'static,
-    ) -> Pending<Updated> {
+        let name = name.as_ref();
         let update = Update::new(name, Mode::Modify, move |found| {
             let old = found.content.as_ref().map(Content::borrowed);
             let mut new = old.map(|content| content.owned());
-            let writes = function(&mut new) || new.as_ref().map(Content::borrowed) != old;
+            function(&mut new);
+            let writes = new.as_ref().map(Content::borrowed) != old;
             Ok(writes.then(|| new.into()))
         });
         self.start(name, [], || (update.into(), Finish::update_content()))

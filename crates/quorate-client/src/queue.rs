@@ -5,16 +5,16 @@ use std::task::Waker;
 use std::time::Instant;
 
 use prefetch_index::prefetch_index;
-use quorate_protocol::composite::{Answer, Call, Mode, Update};
+use quorate_protocol::composite::{Answer, Call, Mode, Update, Verdict};
 use quorate_protocol::envelope::{Annotated, Content};
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::transactions::version::Change;
+use quorate_protocol::transactions::version::{Change, Version};
 use slab::Slab;
 
 use crate::client::{check_limits, micros, put};
 use crate::link::{Completion, Ended, Submission};
 use crate::pending::Finish;
-use crate::{Client, Error, Provenance, Reason};
+use crate::{Client, Error, Id, Provenance, Reason, Times};
 
 type Value = Option<Content>;
 
@@ -31,6 +31,23 @@ pub enum Rewrite {
     Overwrite(usize),
     /// One that leaves the content as it is. Like a settle, it goes on in a full namespace.
     Settle,
+}
+
+impl Rewrite {
+    fn mode(self) -> Mode {
+        match self {
+            Self::Update => Mode::Modify,
+            Self::Overwrite(_) => Mode::Overwrite,
+            Self::Settle => Mode::Settle,
+        }
+    }
+}
+
+fn rewritten(found: &Version, function: impl FnOnce(&mut Annotated) -> bool) -> Verdict {
+    let content = found.content.as_ref().map(Content::owned);
+    let mut key = Annotated { content, annotation: found.annotation.to_vec() };
+    let writes = function(&mut key);
+    Ok(writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() }))
 }
 
 /// A completion queue, for a caller that keeps many operations in flight.
@@ -139,20 +156,29 @@ impl Queue {
         kind: Rewrite,
         mut function: impl FnMut(&mut Annotated) -> bool + Send + 'static,
     ) {
-        let (mode, size) = match kind {
-            Rewrite::Update => (Mode::Modify, 0),
-            Rewrite::Overwrite(size) => (Mode::Overwrite, size),
-            Rewrite::Settle => (Mode::Settle, 0),
-        };
-        let update = Update::new(name, mode, move |found| {
-            let content = found.content.as_ref().map(Content::owned);
-            let mut key = Annotated { content, annotation: found.annotation.to_vec() };
-            let writes = function(&mut key);
-            Ok(writes.then(|| Change { annotation: key.annotation.into(), ..key.content.into() }))
-        });
-        let (bytes, update) = (check_limits(name, []), Update { bytes: size, ..update });
-        let bytes = bytes.map(|bytes| bytes + size);
-        self.note_checked((tag, Finish::previous()), deadline, name, bytes, || update.into());
+        let update = Update::new(name, kind.mode(), move |found| rewritten(found, &mut function));
+        self.note_update(tag, deadline, kind, update);
+    }
+
+    /// The same, for a function that needs the [times](Client::times). They cost no round.
+    pub fn rewrite_timed(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        kind: Rewrite,
+        mut function: impl FnMut(&mut Annotated, Times) -> bool + Send + 'static,
+    ) {
+        let timed = move |found: &Version, times| rewritten(found, |key| function(key, times));
+        self.note_update(tag, deadline, kind, Update::timed(name, kind.mode(), timed));
+    }
+
+    fn note_update(&mut self, tag: u64, deadline: Instant, kind: Rewrite, update: Update) {
+        let size = if let Rewrite::Overwrite(size) = kind { size } else { 0 };
+        let bytes = check_limits(&update.name, []).map(|bytes| bytes + size);
+        let id = self.client.id(&update.name);
+        let call = || Update { bytes: size, ..update }.into();
+        self.note_checked((tag, Finish::previous()), deadline, id, bytes, call);
     }
 
     /// Starts the operations that were noted, and passes `each` the results that have come, in the
@@ -195,7 +221,13 @@ impl Queue {
         value: Option<&[u8]>,
         call: impl FnOnce() -> Call,
     ) {
-        self.note_checked(waiter, deadline, name, check_limits(name, [value]), call);
+        self.note_checked(
+            waiter,
+            deadline,
+            self.client.id(name),
+            check_limits(name, [value]),
+            call,
+        );
     }
 
     /// `bytes` is the size of the operation's arguments, or the limit that they pass.
@@ -203,14 +235,14 @@ impl Queue {
         &mut self,
         waiter: (u64, Finish<Value>),
         deadline: Instant,
-        name: &[u8],
+        id: Id,
         bytes: Result<usize, Reason>,
         call: impl FnOnce() -> Call,
     ) {
         let slot = self.unfinished.insert(waiter);
         match bytes {
             Ok(bytes) => {
-                let (id, deadlines) = (self.client.id(name), self.on_steady_clock(deadline));
+                let deadlines = self.on_steady_clock(deadline);
                 let completion = Completion::Queue { mailbox: self.mailbox, slot };
                 self.noted.push(Submission { id, call: call(), deadlines, bytes, completion });
             }

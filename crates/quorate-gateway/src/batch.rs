@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use quorate_client::Annotated;
+use quorate_client::{Annotated, Times};
 use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, KeyAction, convert};
@@ -73,9 +73,14 @@ impl Batch {
         self.items.iter().map(|item| item.action.size()).sum()
     }
 
+    /// Whether it must be given the times.
+    pub(crate) fn needs_time(&self) -> bool {
+        self.reading.is_none() && self.items.iter().any(|item| item.action.needs_time())
+    }
+
     /// Applies the actions that fit, and returns whether to write the result. Only the last call counts.
-    pub(crate) fn apply(&self, key: &mut Annotated) -> bool {
-        let times = self.reading.as_ref().map(Reading::now);
+    pub(crate) fn apply(&self, key: &mut Annotated, times: Option<Times>) -> bool {
+        let times = self.reading.as_ref().map(Reading::now).or(times);
         let mut cell = Cell::new(key.content.take().map(convert), times);
         let is_written = self.apply_to(&mut cell, &mut key.annotation);
         key.content = cell.into_value().map(convert);

@@ -135,7 +135,7 @@ impl<S: Store> Lanes<S> {
             reach: action.reach(),
             blocker: None,
             is_patient: is_write && self.is_patient,
-            needs_time: action.needs_time(),
+            needs_time: action.needs_time() && action.is_read(),
             action,
             arrived,
             reading: None,
@@ -400,11 +400,14 @@ impl<S: Store> Lanes<S> {
         let (mut last, mut size, mut writes) = (id, first.action.size(), !method.is_repeatable());
         let (mut due, mut deadline) = (self.deadlines.of(id, first), self.limit(id));
         let is_patient = due < deadline;
+        let mut is_timed = writes && first.action.needs_time();
         for (rider, step) in self.steps.lane(id).skip(1) {
             // A step that came after the reading could find a key whose deadline has passed since.
             let shares_reading = step.reading.is_some() == reading.is_some();
-            let can_ride =
-                step.key == first.key && shares_reading && step.method().can_ride_on(method);
+            // An update is given the times with its key, and they serve the reads behind it too.
+            let needed =
+                if is_timed && step.action.is_read() { Method::Get } else { step.method() };
+            let can_ride = step.key == first.key && shares_reading && needed.can_ride_on(method);
             if !can_ride
                 || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
@@ -415,6 +418,7 @@ impl<S: Store> Lanes<S> {
             }
             (last, size) = (rider, size.max(step.action.size()));
             writes |= !step.method().is_repeatable();
+            is_timed |= step.may_write && step.action.needs_time();
             if step.may_write || !is_patient {
                 due = due.min(self.deadlines.of(rider, step));
                 deadline = deadline.min(self.limit(rider));
@@ -502,6 +506,7 @@ impl<S: Store> Lanes<S> {
         let has_deadline = found.as_ref().is_some_and(|value| value.deadline.is_some());
         let lacks_time = |(_, step): (_, &Step)| step.action.needs_time() && step.reading.is_none();
         if has_deadline
+            && run.batch.is_none()
             && self.steps.lane(first).take_while(|(id, _)| *id <= run.last).any(lacks_time)
         {
             // A `TTL` went without the time, and needs that after all.

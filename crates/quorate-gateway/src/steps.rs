@@ -38,7 +38,7 @@ pub(crate) struct Step {
     pub(crate) blocker: Option<Blocker>,
     /// Whether it is a write that may wait out a stall of the cluster.
     pub(crate) is_patient: bool,
-    /// Whether it reads the clocks first, for itself or for the steps that will ride on it.
+    /// Whether it reads the clocks first. An update need not, unless a transaction is to carry it.
     pub(crate) needs_time: bool,
     /// The clocks, if they were read for it or for a step just before it, after both had arrived.
     pub(crate) reading: Option<Arc<Reading>>,

@@ -39,8 +39,8 @@ pub(crate) enum Operation {
     Get,
     /// Like an update, for a batch that changes no value. A full disk does not refuse it.
     Settle(Arc<Batch>),
-    /// Like an update, for a batch that begins with a blind write. It is never sent as a put, which
-    /// could take effect after a settle. See journal/bug-unknown-set-outlives-settle.md.
+    /// Like an update, for a batch that begins with a blind write. It is no put, since it must check
+    /// and leave cutoffs, and no other write may absorb it.
     Overwrite(Arc<Batch>),
     /// Applies the batch atomically.
     Update(Arc<Batch>),
@@ -135,8 +135,13 @@ impl Queue for ClientQueues {
         let queue = &mut self.queues[place];
         // All calls go to one client, which merges the transactions that wait for a hot key.
         let client = || self.current.borrow().all[0].clone();
-        let mut write = |kind, batch: Arc<Batch>| {
-            queue.rewrite(tag, deadline.into(), key, kind, move |found| batch.apply(found));
+        let mut write = |kind, batch: Arc<Batch>| match batch.needs_time() {
+            true => queue.rewrite_timed(tag, deadline.into(), key, kind, move |found, times| {
+                batch.apply(found, Some(times))
+            }),
+            false => {
+                queue.rewrite(tag, deadline.into(), key, kind, move |it| batch.apply(it, None))
+            }
         };
         let call = match operation {
             Operation::Get => return queue.get(tag, deadline.into(), key),

@@ -81,7 +81,7 @@ async fn every_kind_of_write_keeps_an_annotation_and_a_transaction_may_change_it
     client.put_content("k", Content { deadline: Some(1), ..Content::string("5") }).await.unwrap();
     for _ in 0..2 {
         let key = Declared { name: "k".into(), may_write: true, required: None };
-        let count = |_: &mut Context, _: &mut [_], annotations: &mut [Vec<u8>]| {
+        let count = |_: &mut Context, _: &mut [_], annotations: &mut [Vec<u8>], _: &mut [_]| {
             annotations[0][0] += 1;
             Poll::Ready(())
         };

@@ -68,13 +68,12 @@ impl<S: Store> Lanes<S> {
         true
     }
 
-    /// Whether reading the time meanwhile would let more of the writes behind a step ride on it. Each that
-    /// can't takes a turn of its own.
+    /// Whether reading the time meanwhile may let a transaction carry the writes from this step on.
     fn gains_by_time(&self, first: StepId) -> bool {
         let is_update =
             |step: &Step| matches!(step.action.method(), Method::Overwrite | Method::Update);
         let mut updates =
             self.steps.lane(first).map(|(_, step)| step).take_while(|it| is_update(it));
-        self.steps[first].reading.is_none() && updates.any(|step| step.needs_time)
+        self.steps[first].reading.is_none() && updates.any(|step| step.action.needs_time())
     }
 }

@@ -33,7 +33,8 @@ use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_client::{Annotated, Provenance};
-use quorate_protocol::client::{Success, Times};
+use quorate_protocol::client::Times;
+use quorate_protocol::composite::Answer;
 use quorate_protocol::time::{Micros, SECOND};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
@@ -114,7 +115,7 @@ struct State {
     /// The most commands that one mend has read.
     most_mended: usize,
     /// The length of the expired value that each operation reads first.
-    expired_bytes: u32,
+    expired_bytes: usize,
     started: Vec<&'static str>,
 }
 
@@ -202,9 +203,9 @@ impl Queue for Calls {
             let most = &mut self.0.0.lock().unwrap().most_mended;
             *most = mends.len().max(*most);
         }
-        let replaced_bytes = self.0.0.lock().unwrap().expired_bytes;
-        let success = Success { replaced_bytes, ..Success::default() };
-        let provenance = (replaced_bytes > 0).then(|| Provenance::of(&success));
+        let bytes_read = self.0.0.lock().unwrap().expired_bytes;
+        let answer = Answer { bytes_read, ..Answer::default() };
+        let provenance = (bytes_read > 0).then(|| Provenance::of(&answer));
         let written = match &operation {
             Operation::Call(Call::Transact(transaction), _) => {
                 transaction.keys().cloned().collect()
@@ -212,7 +213,7 @@ impl Queue for Calls {
             Operation::Get | Operation::Clock | Operation::Call(..) => Vec::new(),
             _ => vec![key.clone()],
         };
-        let key = key.clone();
+        let (key, began) = (key.clone(), reading());
         let call =
             self.0.run(kind, written, deadline, move |State { values, annotations, .. }| {
                 let found = values.get(&key).cloned().flatten();
@@ -224,7 +225,7 @@ impl Queue for Calls {
                     | Operation::Update(batch) => {
                         let content = found.clone().filter(|_| kind != "overwrite").map(convert);
                         let mut new = Annotated { content, annotation: annotation_of(&key) };
-                        if batch.apply(&mut new) {
+                        if batch.apply(&mut new, batch.needs_time().then(|| began.now())) {
                             values.insert(key.clone(), new.content.map(convert));
                             annotations.insert(key, new.annotation);
                         }
@@ -234,7 +235,9 @@ impl Queue for Calls {
                         let read = |key| values.get(key).cloned().flatten().map(convert);
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
-                        let reply = transaction.run(&mut contents, &mut new, |_| true).unwrap();
+                        let written = &mut vec![false; new.len()];
+                        let reply =
+                            transaction.run(&mut contents, &mut new, written, |_| true).unwrap();
                         annotations.extend(transaction.keys().cloned().zip(new));
                         values.extend(
                             transaction

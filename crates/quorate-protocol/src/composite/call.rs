@@ -20,6 +20,8 @@ pub type Name = SmallVec<[u8; 32]>;
 /// What an update's function wants written, if anything. With an error the update is not applied.
 pub type Verdict = Result<Option<Change>, Reason>;
 
+type Function = dyn FnMut(&Version, Option<Times>) -> Poll<Verdict> + Send;
+
 /// Something to do to one key.
 pub enum Call {
     /// Read it.
@@ -73,7 +75,9 @@ pub struct Update {
     pub mode: Mode,
     /// It is given a version that has no content if that has expired. It may be called many times, and
     /// only the last call counts. While it is pending, it is called again at each [`Operation::Wake`].
-    pub function: Box<dyn FnMut(&Version) -> Poll<Verdict> + Send>,
+    pub function: Box<Function>,
+    /// Whether the function is always given the times. They come with the key, so that costs no round.
+    pub needs_times: bool,
     /// Whether the function may be pending. If it stays so, the update ends with nothing written.
     pub is_slow: bool,
     /// The function is called only if the key is unchanged since it had this version.
@@ -94,15 +98,28 @@ impl Update {
         Self { mode, is_slow: false, ..Self::slow(name, move |found| Poll::Ready(function(found))) }
     }
 
+    /// An update whose function needs the times. It fails if the clocks are too far apart.
+    pub fn timed(
+        name: &[u8],
+        mode: Mode,
+        mut function: impl FnMut(&Version, Times) -> Verdict + Send + 'static,
+    ) -> Self {
+        let function = Box::new(move |found: &Version, times: Option<Times>| {
+            Poll::Ready(function(found, times.expect("it needs them")))
+        });
+        Self { function, needs_times: true, ..Self::new(name, mode, |_| Ok(None)) }
+    }
+
     /// An update whose function may be pending.
     pub fn slow(
         name: &[u8],
-        function: impl FnMut(&Version) -> Poll<Verdict> + Send + 'static,
+        mut function: impl FnMut(&Version) -> Poll<Verdict> + Send + 'static,
     ) -> Self {
         Self {
             name: Name::from_slice(name),
             mode: Mode::Modify,
-            function: Box::new(function),
+            function: Box::new(move |found, _| function(found)),
+            needs_times: false,
             is_slow: true,
             required: None,
             bytes: 0,

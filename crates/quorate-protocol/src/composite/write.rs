@@ -64,8 +64,8 @@ enum Progress {
     Blocked,
     /// It must begin again after this pause.
     Again(Micros),
-    /// It must run as a transaction.
-    Renews,
+    /// It must run as a transaction. These were the times.
+    Renews(Times),
     Failed(Error),
     Ran {
         found: Version,
@@ -125,9 +125,8 @@ impl Writer {
             if let Progress::Again(pause @ 1..) = progress {
                 handle.sleep_until(handle.deadline.min(handle.now().steady + pause)).await;
             }
-            let ended = if matches!(progress, Progress::Renews) {
-                let (name, own) = (self.lock().update.name.to_vec(), self.clone());
-                renew(&handle, name, move |found, public| own.lock().renewal(found, public)).await
+            let ended = if let Progress::Renews(times) = progress {
+                self.renew(&handle, times).await
             } else {
                 handle.start(id, self.operation()).await.map(|success| success.certificate)
             };
@@ -135,6 +134,17 @@ impl Writer {
                 return result;
             }
         }
+    }
+
+    async fn renew(&self, handle: &Handle, times: Times) -> Result<Option<Certificate>, Error> {
+        let (name, own) = (self.lock().update.name.to_vec(), self.clone());
+        let (clock, began) = (handle.clone(), handle.now().steady);
+        let function = move |found: &Version, public| {
+            // Only the later time moves on, since this machine's clock alone must not expire a key.
+            let times = Times { later: times.later + (clock.now().steady - began), ..times };
+            own.lock().renewal(found, public, times)
+        };
+        renew(handle, name, function).await
     }
 
     /// Learns what follows the intent that it has met, and has its function called again.
@@ -171,6 +181,10 @@ impl State {
                 None => return Ok((Progress::Blocked, Decision::Pending)),
             },
         };
+        let judges_deadline = found.deadline().is_some() && !self.update.mode.ignores_content();
+        if turn.times.is_none() && (judges_deadline || self.update.needs_times) {
+            return Ok((Progress::Again(0), Decision::NeedsTimes));
+        }
         let decided = match self.update.mode.ignores_content() {
             true => self.replace(turn, &found),
             false => self.modify(turn, &found, was_locked),
@@ -198,13 +212,13 @@ impl State {
     }
 
     /// Calls the caller's function.
-    fn run(&mut self, found: &Version) -> Poll<Verdict> {
+    fn run(&mut self, found: &Version, times: Option<Times>) -> Poll<Verdict> {
         let Update { name, function, required, .. } = &mut self.update;
         let holds = |it| Premise::of_public(self.id, it).holds(found, found.content.is_some());
         if !required.is_none_or(holds) {
             return Poll::Ready(Ok(None));
         }
-        let verdict = catch_unwind(AssertUnwindSafe(|| function(found)));
+        let verdict = catch_unwind(AssertUnwindSafe(|| function(found, times)));
         let Some(change) = ready!(verdict.map_err(|_| Reason::Panicked)?)? else {
             return Poll::Ready(Ok(None));
         };
@@ -220,7 +234,7 @@ impl State {
 
     /// The function is shown no content, so no deadline can hold it up.
     fn replace(&mut self, turn: &Turn, found: &Version) -> Result<(Progress, Decision), Reason> {
-        let change = at_once(self.run(&found.kept(false)))?;
+        let change = at_once(self.run(&found.kept(false), turn.times))?;
         let new = change.map(|change| found.changed(turn.parent.ballot, change));
         let wrote = new.is_some();
         let decision = new.map(|new| self.write(turn, (found, new), Purpose::Effect));
@@ -236,9 +250,7 @@ impl State {
         found: &Version,
         was_locked: bool,
     ) -> Result<(Progress, Decision), Reason> {
-        let Some(times) = turn.times.or(found.deadline().is_none().then_some(ANY_TIME)) else {
-            return Ok((Progress::Again(0), Decision::NeedsTimes));
-        };
+        let times = turn.times.unwrap_or(ANY_TIME);
         // An earlier update of this write made the version, and takes effect together with this one.
         let is_unsaved = found.stamp == Stamp::Written(turn.parent.ballot);
         let is_decided = turn.parent.is_decided || is_unsaved;
@@ -246,7 +258,7 @@ impl State {
         let parent = Parent { write: None, is_decided, is_settled: true, ..*turn.parent };
         let (mut verdict, mut shown) = (Ok(None), None);
         let step = writes::update(&parent, (found, was_locked), times, |is_live| {
-            verdict = at_once(self.run(shown.insert(found.kept(is_live))));
+            verdict = at_once(self.run(shown.insert(found.kept(is_live)), turn.times));
             verdict.as_mut().ok()?.take_if(|_| self.update.mode != Mode::Settle)
         });
         let wrote = matches!(step, UpdateStep::Write(_, Purpose::Effect));
@@ -254,7 +266,7 @@ impl State {
         let wrote = wrote || settled.is_some();
         let (new, purpose) = match step {
             UpdateStep::Wait => return Ok((Progress::Again(CATCH_UP), Decision::Keep)),
-            UpdateStep::Renew => return Ok((Progress::Renews, Decision::Keep)),
+            UpdateStep::Renew => return Ok((Progress::Renews(times), Decision::Keep)),
             UpdateStep::DecideParent(same) => {
                 return Ok((
                     Progress::Again(0),
@@ -293,8 +305,13 @@ impl State {
     }
 
     /// Calls the function for a transaction.
-    fn renewal(&mut self, found: &Version, public: Option<record::Version>) -> Option<Change> {
-        let verdict = at_once(self.run(found));
+    fn renewal(
+        &mut self,
+        found: &Version,
+        public: Option<record::Version>,
+        times: Times,
+    ) -> Option<Change> {
+        let verdict = at_once(self.run(found, Some(times)));
         self.progress = match &verdict {
             Ok(change) => Progress::Ran { found: found.clone(), public, wrote: change.is_some() },
             Err(reason) => Progress::Failed(Error::NotApplied(reason.clone())),
@@ -325,7 +342,7 @@ impl State {
                 ..bare
             }),
             (Ok(_), Progress::Failed(error)) => Err(error.clone()),
-            (Ok(_), Progress::Blocked | Progress::Again(_) | Progress::Renews) => return None,
+            (Ok(_), Progress::Blocked | Progress::Again(_) | Progress::Renews(_)) => return None,
         })
     }
 }
