@@ -6,11 +6,12 @@ use std::task::{Context, Poll, Waker};
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, poll_fn, ready};
-use quorate_protocol::client::{Cause, Operation, Success};
-use quorate_protocol::composite::{Runtime, update};
+use quorate_protocol::client::{Cause, Operation};
+use quorate_protocol::composite::{Answer, Call, Runtime, update};
 use quorate_protocol::error::Error;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::transactions::version::Version;
 
 const ID: Id = Id([0; 16]);
 
@@ -27,9 +28,9 @@ impl Model {
     }
 
     /// Runs an update whose function takes `time`.
-    fn run(&self, time: Micros, deadline: Micros) -> Result<((), Success), Error> {
-        let (mut runtime, function) = (self, async |_| (None, self.at(time).await));
-        let mut call = pin!(update(&mut runtime, (ID, deadline), function));
+    fn run(&self, time: Micros, deadline: Micros) -> Result<((), Answer), Error> {
+        let (mut runtime, function) = (self, async |_| (Ok(None), self.at(time).await));
+        let mut call = pin!(update(&mut runtime, (b"k", deadline), function));
         loop {
             match call.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(result) => return result,
@@ -40,25 +41,25 @@ impl Model {
 }
 
 impl<'a> Runtime for &'a Model {
-    type Call = LocalBoxFuture<'a, Result<Success, Error>>;
+    type Call = LocalBoxFuture<'a, Result<Answer, Error>>;
 
-    fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
-        self.start_until(id, operation, Micros::MAX)
+    fn start(&mut self, id: Id, call: Call) -> Self::Call {
+        self.start_until(id, call, Micros::MAX)
     }
 
-    fn start_until(&mut self, _: Id, operation: Operation, deadline: Micros) -> Self::Call {
+    fn start_until(&mut self, _: Id, call: Call, deadline: Micros) -> Self::Call {
         let model: &'a Model = self;
-        match operation.bare().0 {
-            Operation::Poll(mut function) => {
-                _ = function(None);
-                model.at(self.now() + MILLISECOND).map(|()| Ok(Success::default())).boxed_local()
+        match call {
+            Call::Update(mut update) => {
+                _ = (update.function)(&Version::missing(Default::default()), None);
+                model.at(self.now() + MILLISECOND).map(|()| Ok(Answer::default())).boxed_local()
             }
-            Operation::Sleep => {
+            Call::Plain(Operation::Admitted(it)) if matches!(*it, Operation::Sleep) => {
                 self.timers.borrow_mut().push(deadline);
                 let cause = Cause::Deadline { group: 0, unanswered: Vec::new() };
                 model.at(deadline).map(|()| Err(cause.into())).boxed_local()
             }
-            _ => ready(Ok(Success::default())).boxed_local(),
+            _ => ready(Ok(Answer::default())).boxed_local(),
         }
     }
 
