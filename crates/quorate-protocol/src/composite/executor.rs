@@ -310,8 +310,7 @@ impl Executor {
         let Handle { shared, .. } = &self.handle;
         let answer = match waiter {
             Waiter::Task(sender, permit) => {
-                let now = shared.now.get().steady;
-                permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(now, it, &ended));
+                permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(it, &ended));
                 _ = sender.send(ended);
                 return;
             }
