@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 use futures_channel::oneshot;
 
 use crate::client::{Cause, Failure, Operation, Success};
-use crate::envelope::{Envelope, Space};
 use crate::map::{GroupId, Layout};
 use crate::record::Id;
 use crate::time::Micros;
@@ -33,30 +32,17 @@ pub(super) struct Call {
 #[derive(Clone, Copy)]
 pub(super) struct Permit {
     group: GroupId,
-    may_write: bool,
-}
-
-/// What a task needs of a group. One whose disks hang still serves reads.
-#[derive(Clone, Copy)]
-pub(super) enum Need {
-    Reads,
-    Writes,
+    /// Whether the size of what it finds says anything of applications' values.
+    is_sample: bool,
 }
 
 /// What the window knows of one group.
 #[derive(Default)]
 struct Lane {
-    /// Validations go first, since their commits wait for them with a key's turn.
+    /// The later steps of work that has begun, such as validation and tidying, which go first.
     urgent: VecDeque<Call>,
     held: VecDeque<Call>,
     running: usize,
-    /// Since when calls have waited for the group with no answer.
-    unanswered_since: Option<Micros>,
-    /// How many of the running calls may write, and since when such calls have waited with none saved.
-    writing: usize,
-    unsaved_since: Option<Micros>,
-    /// Whether one has gone unanswered since the last was saved.
-    has_failed_write: bool,
 }
 
 pub(super) struct Calls {
@@ -65,7 +51,7 @@ pub(super) struct Calls {
     operations: usize,
     value_bytes: Option<usize>,
     lanes: BTreeMap<GroupId, Lane>,
-    /// Calls that take no place, such as commits.
+    /// Calls that take no place, such as the writes of status records.
     passing: Vec<Call>,
     /// No held call's deadline is earlier.
     next_deadline: Micros,
@@ -95,10 +81,11 @@ impl Calls {
         self.layout.as_ref().map_or(1, |layout| layout.groups.len())
     }
 
-    pub(super) fn unanswered_since(&self, group: GroupId, need: Need) -> Option<Micros> {
-        let lane = self.lanes.get(&group)?;
-        let unsaved = lane.unsaved_since.filter(|_| matches!(need, Need::Writes));
-        lane.unanswered_since.into_iter().chain(unsaved).min()
+    /// Whether the key's group has so few places left that no call should keep one while it waits for another.
+    pub(super) fn is_congested(&self, id: &Id) -> bool {
+        let wanted = |lane: &Lane| lane.running + lane.urgent.len() + lane.held.len();
+        let wanted = self.lanes.get(&self.group_of(id)).map_or(0, wanted);
+        wanted >= self.share() - self.share() / 4 || self.room() == 0
     }
 
     /// How many calls each group may have in flight.
@@ -113,11 +100,16 @@ impl Calls {
         self.operations.max(1).saturating_sub(running)
     }
 
-    pub(super) fn push(&mut self, call: Call) {
+    pub(super) fn push(&mut self, mut call: Call) {
         let lane = self.lanes.entry(self.group_of(&call.id)).or_default();
         let queue = match &call.operation {
             Operation::Admitted(inner) if matches!(**inner, Operation::Get) => &mut lane.urgent,
             Operation::Admitted(_) => return self.passing.push(call),
+            Operation::Overdraw(_, inner) if matches!(&**inner, Operation::Write(it) if it.longest_hold == 0) =>
+            {
+                call.operation = Operation::Admitted(Box::new(call.operation));
+                &mut lane.urgent
+            }
             _ => &mut lane.held,
         };
         self.next_deadline = self.next_deadline.min(call.deadline);
@@ -136,13 +128,8 @@ impl Calls {
             {
                 if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
                     (lane.running, room) = (lane.running + 1, room - 1);
-                    lane.unanswered_since.get_or_insert(now);
-                    let may_write = matches!(call.operation, Operation::Overdraw(..));
-                    if may_write {
-                        lane.writing += 1;
-                        lane.unsaved_since.get_or_insert(now);
-                    }
-                    calls.push((call, Some(Permit { group, may_write })));
+                    let is_sample = !matches!(call.operation, Operation::Admitted(_));
+                    calls.push((call, Some(Permit { group, is_sample })));
                 }
             }
         }
@@ -170,30 +157,11 @@ impl Calls {
     }
 
     /// Frees the place of a call that has ended.
-    pub(super) fn ended(&mut self, now: Micros, permit: Permit, result: &Ended) {
-        let lane = self.lanes.entry(permit.group).or_default();
-        lane.running -= 1;
-        lane.writing -= usize::from(permit.may_write);
-        let cause = result.as_ref().err().map(|failure| &failure.cause);
-        let is_answered = !matches!(
-            cause,
-            Some(Cause::Deadline { .. } | Cause::Unavailable { .. } | Cause::Overloaded)
-        );
-        if is_answered {
-            lane.unanswered_since = (lane.running > 0).then_some(now);
-        }
-        // An update that writes nothing needs no disk, and so says nothing of the others.
-        let is_saved = result.as_ref().is_ok_and(|success| success.certificate.is_some());
-        lane.has_failed_write =
-            !is_saved && (lane.has_failed_write || permit.may_write && !is_answered);
-        if is_saved || lane.writing == 0 && !lane.has_failed_write {
-            lane.unsaved_since = (lane.writing > 0).then_some(now);
-        }
-        let Ok(Success { found, .. }) = result else { return };
-        let found = found.as_deref().unwrap_or_default();
-        if Envelope::decode(found).is_none_or(|it| it.space == Space::User) {
-            let mean = self.value_bytes.map(|mean| (7 * mean + found.len()) / 8);
-            self.value_bytes = mean.or(Some(found.len()));
+    pub(super) fn ended(&mut self, permit: Permit, result: &Ended) {
+        self.lanes.entry(permit.group).or_default().running -= 1;
+        if let (Ok(success), true) = (result, permit.is_sample) {
+            let mean = self.value_bytes.map(|mean| (7 * mean + success.bytes_read()) / 8);
+            self.value_bytes = mean.or(Some(success.bytes_read()));
         }
     }
 

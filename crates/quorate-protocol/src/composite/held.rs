@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::executor::all;
-use super::resolve::Seen;
 use crate::error::{Error, Reason};
 use crate::time::Micros;
+use crate::transactions::version::Version;
 
 /// How many keys are read before any size is known, and the bytes that each later wave aims at.
 pub(super) const FIRST_WAVE: usize = 16;
@@ -26,10 +26,14 @@ impl Held {
         Self { bytes: Arc::default(), expired: Arc::default(), limit }
     }
 
+    pub(super) fn has_limit(&self) -> bool {
+        self.limit != usize::MAX
+    }
+
     /// A value that has expired by `now` raises the limit by its size. Its caller sees an absent key,
     /// and would be refused on every try.
-    pub(super) fn add(&self, seen: &Seen, now: Micros) -> Result<(), Error> {
-        if let Some(content) = &seen.content {
+    pub(super) fn add(&self, version: &Version, now: Micros) -> Result<(), Error> {
+        if let Some(content) = &version.content {
             if content.deadline.is_some_and(|deadline| deadline <= now) {
                 self.expired.fetch_add(content.bytes.len(), Relaxed);
             }
@@ -45,7 +49,7 @@ impl Held {
         steps: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
     ) -> Result<Vec<T>, E> {
         let (mut steps, mut outputs) = (steps.into_iter().peekable(), Vec::new());
-        let mut wave = if self.limit == usize::MAX { usize::MAX } else { FIRST_WAVE };
+        let mut wave = if self.has_limit() { FIRST_WAVE } else { usize::MAX };
         while steps.peek().is_some() {
             let before = self.bytes.load(Relaxed);
             outputs.extend(all(steps.by_ref().take(wave)).await?);
@@ -54,7 +58,7 @@ impl Held {
         Ok(outputs)
     }
 
-    pub(super) fn check(&self) -> Result<(), Error> {
+    fn check(&self) -> Result<(), Error> {
         let fits =
             self.bytes.load(Relaxed) <= self.limit.saturating_add(self.expired.load(Relaxed));
         fits.then_some(()).ok_or(Error::NotApplied(Reason::KeysTooLarge(self.limit)))

@@ -23,6 +23,23 @@ pub enum CleanupStep<'a> {
     Done,
 }
 
+/// How the keys of a decided attempt are unlocked.
+#[derive(Clone, Copy, Debug)]
+pub struct Unlocking {
+    id: AttemptId,
+    /// If not, a key that lacks the intent needs an identity write, which shuts out one that its prepare
+    /// has not seen.
+    pub has_committed: bool,
+}
+
+impl Unlocking {
+    /// What replaces a key's parent, as housekeeping, if that is the attempt's intent.
+    pub fn replacement<'a>(&self, parent: &'a Body) -> Option<&'a Version> {
+        let Body::Intent(intent) = parent else { return None };
+        (intent.id == self.id).then_some(if self.has_committed { &intent.new } else { &intent.old })
+    }
+}
+
 /// The end of one attempt.
 #[derive(Clone, Debug)]
 pub struct Cleanup {
@@ -36,7 +53,8 @@ pub struct Cleanup {
 }
 
 impl Cleanup {
-    /// The cleanups for a record's entries whose limits are below `now`, the sweeper's next ballot.
+    /// The cleanups for a record's entries that have committed, or whose limits are below `now`, the
+    /// sweeper's next ballot.
     pub fn sweep(namespace: Namespace, record: u8, copy: &StatusCopy, now: Ballot) -> Vec<Self> {
         let cleanup = |entry: &Entry| Self {
             id: AttemptId { namespace, record, serial: entry.serial },
@@ -45,7 +63,8 @@ impl Cleanup {
             limit: entry.limit,
             needs_receipt: true,
         };
-        copy.status.entries().iter().filter(|entry| entry.limit < now).map(cleanup).collect()
+        let is_due = |entry: &&Entry| entry.state == State::Committed || entry.limit < now;
+        copy.status.entries().iter().filter(is_due).map(cleanup).collect()
     }
 
     /// The cleanup by an owner that sends no more intents, and has `sent` these. It must be told of the
@@ -82,15 +101,10 @@ impl Cleanup {
         if self.state == Some(State::Aborted) { self.limit } else { Ballot::ZERO }
     }
 
-    /// What replaces a key's parent. `None` calls for an identity write, which shuts out an intent that
-    /// this prepare has not seen. Both are housekeeping. A [missing](super::writes::missing) key gets a tombstone.
-    pub fn replacement<'a>(&self, parent: &'a Body) -> Option<&'a Version> {
-        let Body::Intent(intent) = parent else { return None };
-        match self.state.filter(|_| intent.id == self.id)? {
-            State::Committed => Some(&intent.new),
-            State::Aborted => Some(&intent.old),
-            State::Open => None,
-        }
+    /// What must be written on each key, once the attempt is decided.
+    pub fn unlocking(&self) -> Option<Unlocking> {
+        let state = self.state.filter(|state| *state != State::Open)?;
+        Some(Unlocking { id: self.id, has_committed: state == State::Committed })
     }
 
     /// A write of the status record is saved. Its decision counts, whatever the cleanup had asked for.

@@ -17,10 +17,12 @@
 //! | [`attempt`] | The owner's steps from opening to answering |
 //! | [`cleanup`] | How an owner or a sweep ends an attempt |
 //! | [`resolve`] | How an attempt ended, and the receipts that outlast aborts |
+//! | [`id`] | The id that a caller resolves |
 //! | [`upgrade`] | The unfinished transactions of 0.3.0 |
 
 pub mod attempt;
 pub mod cleanup;
+pub mod id;
 pub mod plaintext;
 pub mod reads;
 pub mod resolve;

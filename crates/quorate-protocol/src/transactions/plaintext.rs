@@ -9,9 +9,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::status::AttemptId;
+use super::upgrade::OldId;
 use super::version::{Body, Intent, MAX_UNLOCKED, Premises, Stamp, Version};
 use crate::crypto::encode;
-use crate::envelope::{self, Content, MAX_ANNOTATION, Space, TransactionId};
+use crate::envelope::{self, Content, MAX_ANNOTATION, Space};
 use crate::error::Reason;
 use crate::formats::ballot::Ballot;
 use crate::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
@@ -44,14 +45,15 @@ pub struct Plaintext {
 struct Outline {
     stamp: Option<Stamp>,
     content: Option<Content<u32>>,
-    annotation: Option<Vec<u8>>,
+    /// The annotation, and whether the deadline is shared. Most versions have neither.
+    extras: Option<(Vec<u8>, bool)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Lock {
     None,
     Intent { id: AttemptId, new: Box<Outline>, shares_value: bool, premises: Premises },
-    Old(TransactionId),
+    Old(OldId),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -73,8 +75,8 @@ impl Outline {
     fn of(version: &Version, origin: Ballot) -> Self {
         let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
         let stamp = Some(version.stamp).filter(|stamp| *stamp != Stamp::Written(origin));
-        let annotation = Some(version.annotation.to_vec()).filter(|it| !it.is_empty());
-        Self { stamp, content, annotation }
+        let extras = (version.annotation.to_vec(), version.is_deadline_shared);
+        Self { stamp, content, extras: Some(extras).filter(|it| *it != Default::default()) }
     }
 
     /// Takes its value from the front of `values`.
@@ -83,7 +85,8 @@ impl Outline {
         let bytes = (length <= values.len()).then(|| values.split_to(length))?;
         let content = self.content.map(|content| with_bytes(&content, bytes));
         let stamp = self.stamp.unwrap_or(Stamp::Written(origin));
-        Some(Version { stamp, content, annotation: self.annotation.unwrap_or_default().into() })
+        let (annotation, is_deadline_shared) = self.extras.unwrap_or_default();
+        Some(Version { stamp, content, annotation: annotation.into(), is_deadline_shared })
     }
 }
 
@@ -173,6 +176,8 @@ impl Plaintext {
             stamp: Stamp::Written(origin),
             content: old.content.map(|it| with_bytes(&it, plaintext.slice_ref(it.bytes))),
             annotation: plaintext.slice_ref(old.annotation),
+            is_deadline_shared: old.mark.is_some()
+                && old.content.is_some_and(|it| it.deadline.is_some()),
         };
         let body = match old.intent {
             Some(id) => Body::OldIntent(id, version),
@@ -197,10 +202,10 @@ impl Plaintext {
         space: Space,
         name: &[u8],
         ballot: Ballot,
-        content: Content<Bytes>,
+        content: Option<Content<Bytes>>,
     ) -> Self {
-        let (stamp, content) = (Stamp::Written(ballot), Some(content));
-        let body = Body::Plain(Version { stamp, content, annotation: Bytes::new() });
+        let blank = Version::missing(Default::default());
+        let body = Body::Plain(Version { stamp: Stamp::Written(ballot), content, ..blank });
         Self { space, name: Bytes::copy_from_slice(name), body }
     }
 

@@ -53,6 +53,11 @@ impl Reader {
         }
     }
 
+    /// Spares a [`ReadStep::LookUp`], if the client's present `copies` have the attempt's decision.
+    pub fn recall<'a>(intent: &'a Intent, copies: &Copies) -> Option<ReadStep<'a>> {
+        Some(Self::read(intent, copies.lasting_decision(intent.id)?, false))
+    }
+
     /// Takes the results of a [`ReadStep::LookUp`]. The later time must be from after them.
     pub fn looked_up<'a>(
         &mut self,

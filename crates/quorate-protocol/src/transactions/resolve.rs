@@ -44,7 +44,7 @@ pub fn receipt_name(id: AttemptId) -> Vec<u8> {
 /// An attempt's abort receipt, to be written at `ballot`.
 pub fn receipt(id: AttemptId, ballot: Ballot) -> Plaintext {
     let content = Content { deadline: Some(expiry(id)), ..Content::string(Bytes::new()) };
-    Plaintext::hidden(Space::Receipt, &receipt_name(id), ballot, content)
+    Plaintext::hidden(Space::Receipt, &receipt_name(id), ballot, Some(content))
 }
 
 fn expiry(id: AttemptId) -> Micros {

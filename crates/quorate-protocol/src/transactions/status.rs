@@ -1,9 +1,7 @@
 //! Status records, which list a namespace's unfinished attempts. It has 256, in a hidden space.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::rc::Rc;
-use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -50,25 +48,6 @@ pub struct AttemptId {
     pub serial: Serial,
 }
 
-impl fmt::Display for AttemptId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(encode(self)))
-    }
-}
-
-/// A text that no [`AttemptId`] is displayed as.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a transaction's id is 80 hexadecimal digits")]
-pub struct BadAttemptId;
-
-impl FromStr for AttemptId {
-    type Err = BadAttemptId;
-
-    fn from_str(text: &str) -> Result<Self, BadAttemptId> {
-        borsh::from_slice(&hex::decode(text).map_err(|_| BadAttemptId)?).map_err(|_| BadAttemptId)
-    }
-}
-
 /// What an entry says. Only an open one ever changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum State {
@@ -89,6 +68,8 @@ pub struct Entry {
     pub state: State,
     /// The highest ballot that one of its intents may have.
     pub limit: Ballot,
+    /// How long its owner asks others to wait at one of its intents, before they abort it.
+    pub patience: Micros,
     /// The keys that it may lock.
     pub keys: Vec<Id>,
 }
@@ -135,9 +116,9 @@ impl Status {
     }
 
     /// The plaintext of its write at `ballot`.
-    pub fn encode(&self, record: u8, ballot: Ballot) -> Vec<u8> {
+    pub fn plaintext(&self, record: u8, ballot: Ballot) -> Plaintext {
         let content = Content::string(encode(self).into());
-        Plaintext::hidden(Space::Status, &Self::name(record), ballot, content).encode(ballot)
+        Plaintext::hidden(Space::Status, &Self::name(record), ballot, Some(content))
     }
 
     /// Its entries.
@@ -163,7 +144,12 @@ impl Status {
 
     /// Adds an open entry to the write at `ballot`, which is above this record's. `latest` is the highest
     /// counter that the owner has reason to use.
-    pub fn open(&mut self, ballot: Ballot, latest: Micros, keys: Vec<Id>) -> Result<&Entry, Full> {
+    pub fn open(
+        &mut self,
+        ballot: Ballot,
+        (latest, patience): (Micros, Micros),
+        keys: Vec<Id>,
+    ) -> Result<&Entry, Full> {
         let place = match self.entries.last().map(|entry| entry.serial) {
             Some(last) if last.ballot == ballot => last.place.checked_add(1).ok_or(Full)?,
             last => {
@@ -172,7 +158,8 @@ impl Status {
             }
         };
         let limit = Ballot::at(ballot.era, ballot.counter.max(latest).saturating_add(LIMIT_AHEAD));
-        let entry = Entry { serial: Serial { ballot, place }, state: State::Open, limit, keys };
+        let entry =
+            Entry { serial: Serial { ballot, place }, state: State::Open, limit, patience, keys };
         if !borsh::object_length(&(&*self, &entry)).is_ok_and(|length| length <= MAX_VALUE) {
             return Err(Full);
         }
@@ -230,6 +217,17 @@ impl Copies {
         if self.0.get(&record).is_none_or(|known| known.origin < copy.origin) {
             Rc::make_mut(&mut self.0).insert(record, copy.clone());
         }
+    }
+
+    /// An attempt's entry, if its record's copy has that.
+    pub fn entry(&self, id: AttemptId) -> Option<&Entry> {
+        self.0.get(&id.record)?.status.entry(id.serial)
+    }
+
+    /// The decision of an attempt that is not gone, if they show it. That holds for any of its intents.
+    pub fn lasting_decision(&self, id: AttemptId) -> Option<State> {
+        let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
+        copy.status.state(id.serial).filter(|state| *state != State::Open)
     }
 
     /// The decision for an intent that was read after these copies, if they show it. An attempt that was

@@ -4,11 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::status::AttemptId;
-use crate::envelope::{Content, TransactionId};
+use super::upgrade::OldId;
+use crate::envelope::Content;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::Horizon;
 use crate::record::Id;
-use crate::rules::clock::Times;
+use crate::rules::clock::{CLOCK_AGREEMENT, Times};
 use crate::time::Micros;
 
 /// The most keys that an attempt reads without locking them. Each of its intents lists them all, so it
@@ -33,6 +34,8 @@ pub struct Version {
     pub content: Option<Content<Bytes>>,
     /// See [`Annotated::annotation`](crate::envelope::Annotated::annotation).
     pub annotation: Bytes,
+    /// Whether a transaction may have given its deadline to other keys too.
+    pub is_deadline_shared: bool,
 }
 
 /// What a caller writes.
@@ -47,7 +50,8 @@ pub struct Change {
 impl Version {
     /// The version of a key that has no write.
     pub fn missing(horizon: Horizon) -> Self {
-        Self { stamp: Stamp::Missing(horizon), content: None, annotation: Bytes::new() }
+        let (content, annotation, is_deadline_shared) = Default::default();
+        Self { stamp: Stamp::Missing(horizon), content, annotation, is_deadline_shared }
     }
 
     /// When its value expires.
@@ -60,22 +64,32 @@ impl Version {
     pub fn is_live(&self, times: Times) -> Option<bool> {
         match self.deadline() {
             None => Some(self.content.is_some()),
-            Some(deadline) if times.has_passed(deadline) => Some(false),
+            Some(deadline) if times.has_passed_for_all(deadline) => Some(false),
             Some(deadline) => times.is_before(deadline).then_some(true),
         }
+    }
+
+    /// The earlier time from which a writer may delete its value. If other keys may expire with it, every
+    /// right clock must have passed the deadline first.
+    pub fn deletable_from(&self) -> Option<Micros> {
+        let margin = if self.is_deadline_shared { CLOCK_AGREEMENT } else { 0 };
+        Some(self.deadline()?.saturating_add(margin))
     }
 
     /// What a writer saves if no caller changes the key. It deletes an expired value.
     #[must_use]
     pub fn kept(&self, is_live: bool) -> Self {
-        Self { content: self.content.clone().filter(|_| is_live), ..self.clone() }
+        let content = self.content.clone().filter(|_| is_live);
+        Self { content, is_deadline_shared: self.is_deadline_shared && is_live, ..self.clone() }
     }
 
     /// The version that a caller writes over this one at `ballot`.
     #[must_use]
     pub fn changed(&self, ballot: Ballot, Change { content, annotation }: Change) -> Self {
         let annotation = if annotation.is_empty() { self.annotation.clone() } else { annotation };
-        Self { stamp: Stamp::Written(ballot), content, annotation }
+        let deadline = content.as_ref().and_then(|content| content.deadline);
+        let is_deadline_shared = self.is_deadline_shared && deadline == self.deadline();
+        Self { stamp: Stamp::Written(ballot), content, annotation, is_deadline_shared }
     }
 }
 
@@ -129,7 +143,7 @@ pub enum Body {
     /// The key is locked.
     Intent(Box<Intent>),
     /// A transaction of 0.3.0 locked the key at this version. Only [`upgrade`](super::upgrade) reads it.
-    OldIntent(TransactionId, Version),
+    OldIntent(OldId, Version),
 }
 
 impl Body {

@@ -3,13 +3,15 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::client::Cause;
-use crate::envelope::TransactionId;
 use crate::error::Error;
+use crate::transactions::id::TransactionId;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
     #[default]
     Open,
+    /// It waits to be admitted.
+    Queued,
     /// This attempt may commit its writes.
     Committing(TransactionId),
     /// It has committed, and its result is on the way.
@@ -28,6 +30,7 @@ impl Commitment {
         let mut stage = self.stage();
         let error = match *stage {
             Stage::Open => Cause::Locked.into(),
+            Stage::Queued => Cause::Overloaded.into(),
             Stage::Committing(id) => Error::undecided(id, Cause::Locked.into()),
             Stage::Answered | Stage::GivenUp => return None,
         };
@@ -39,19 +42,23 @@ impl Commitment {
         *self.stage() == Stage::GivenUp
     }
 
+    pub(super) fn queue(&self) {
+        self.advance(Stage::Queued);
+    }
+
     /// Returns whether the attempt `id` may commit it.
     pub(super) fn begin(&self, id: TransactionId) -> bool {
         self.advance(Stage::Committing(id))
     }
 
-    /// Notes that its attempt will never commit.
+    /// Notes that no attempt so far can commit it.
     pub(super) fn reopen(&self) {
         self.advance(Stage::Open);
     }
 
-    /// Returns whether its caller will hear of its commit. Otherwise that takes a receipt.
-    pub(super) fn answer(&self) -> bool {
-        self.advance(Stage::Answered)
+    /// Notes that its result is on the way.
+    pub(super) fn answer(&self) {
+        self.advance(Stage::Answered);
     }
 
     fn advance(&self, next: Stage) -> bool {

@@ -1,7 +1,7 @@
 //! Transactions whose functions find their keys as they go, and run in their callers' tasks.
 //!
 //! The first run shows which keys the function needs. If those hold other contents once they are
-//! locked, the attempt asks the caller for another run.
+//! prepared, the attempt asks the caller for another run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,19 +9,17 @@ use futures_channel::{mpsc, oneshot};
 use futures_util::future::{self, Either, select};
 use futures_util::{FutureExt, StreamExt};
 
-use super::scheduler::{self, Claim, Ending, Function, Seniority, Turn};
-use super::snapshot::{OPTIMISTIC_PASSES, back_off, changed, get_all, is_between};
-use super::{Committed, Declared, check_names, cost, intent};
-use crate::client::Operation;
-use crate::composite::executor::{Handle, Spawned, Spawner, all};
-use crate::composite::expiry;
-use crate::composite::resolve::Seen;
-use crate::envelope::{Content, Space};
+use super::scheduler::{self, Claim, Ending, Function, Seniority, Shown, Terms};
+use super::snapshot::{OPTIMISTIC_PASSES, Seen, back_off, get_all, has_changed};
+use super::{Committed, Declared, check_names, cost};
+use crate::composite::executor::{Handle, Spawned, Spawner};
+use crate::envelope::Content;
 use crate::error::Error;
 use crate::time::Micros;
+use crate::transactions::version::Change;
 
 type Name = Vec<u8>;
-type Reply = oneshot::Sender<Vec<Option<Content>>>;
+type Reply = oneshot::Sender<Vec<Option<Change>>>;
 
 /// One run of a transaction's function. It reads keys, and buffers writes until the commit.
 ///
@@ -33,7 +31,7 @@ pub struct Transaction {
     known: BTreeMap<Name, Seen>,
     reads: BTreeSet<Name>,
     writes: BTreeMap<Name, Option<Content>>,
-    /// Present while an attempt holds its locks for this run's result.
+    /// Present while an attempt keeps its turns for this run's result.
     reply: Option<Reply>,
     /// A run whose read has failed can't commit, whatever the function makes of the error.
     failure: Option<Error>,
@@ -107,7 +105,7 @@ impl Transaction {
             let fetched = async {
                 check_names(self.reads.iter())?;
                 self.spawner
-                    .run((self.deadline, Error::NotApplied), |handle| glance(handle, new))
+                    .run((self.deadline, Error::NotApplied), |handle| read(handle, new))
                     .await
             };
             let fetched = fetched.await.inspect_err(|error| self.failure = Some(error.clone()))?;
@@ -142,17 +140,17 @@ impl Transaction {
             if passes > OPTIMISTIC_PASSES {
                 back_off(&handle, passes).await?;
             }
-            get_all(&handle, &own).await
+            read(handle, own).await
         });
         let again = again.await?;
-        let after = changed(&names, self.seen().map(|(_, seen)| seen), &again);
-        let after = BTreeSet::from_iter(after.into_iter().cloned());
-        let is_snapshot = after.is_empty()
-            || self
-                .checked
-                .as_ref()
-                .is_some_and(|(all, before)| *all == names && is_between(before, &after));
-        self.known = names.iter().cloned().zip(again).collect();
+        let changed =
+            self.seen().filter(|(name, seen)| has_changed(seen.version, again[*name].version));
+        let after = BTreeSet::from_iter(changed.map(|(name, _)| name.clone()));
+        // One key may have changed before and after the run's reads, since the others held when it was read.
+        let is_between =
+            |(all, before): &(_, BTreeSet<_>)| *all == names && before.union(&after).count() <= 1;
+        let is_snapshot = after.is_empty() || self.checked.as_ref().is_some_and(is_between);
+        self.known = again;
         self.checked = Some((names, after));
         Ok(is_snapshot)
     }
@@ -166,37 +164,33 @@ impl Transaction {
     ) -> Spawned<Ending> {
         let read =
             |key: &Declared| self.known.get(&key.name).filter(|_| self.reads.contains(&key.name));
-        let run = keys.iter().map(|key| (read(key).cloned(), self.writes.get(&key.name).cloned()));
+        let change = |key: &Declared| self.writes.get(&key.name).cloned().map(Change::from);
+        let run = keys.iter().map(|key| (read(key).map(|seen| seen.content.clone()), change(key)));
         let (keys, run) = (keys.to_vec(), Vec::from_iter(run));
         let contents = self.seen().map(|(_, seen)| &seen.content).chain(self.writes.values());
         let values = contents.flatten().map(|content| content.bytes.len()).sum();
         self.spawner.run_charged(cost(self.deadline, &keys, values), async move |handle| {
-            let claim =
-                |(key, (read, _)): (_, &(Option<Seen>, _))| Claim::new(&handle, key, read.clone());
-            let mut claims = Vec::from_iter(keys.into_iter().zip(&run).map(claim));
+            let mut claims = Vec::from_iter(keys.into_iter().map(|key| Claim::new(&handle, key)));
             claims.iter_mut().for_each(|claim| claim.locks |= locks_reads);
             let mut last = Some(run);
-            let function: Function<_> = Box::new(move |seen| {
-                let is_same = |((read, _), now): (&(Option<Seen>, _), &Seen)| {
-                    read.as_ref().is_none_or(|read| read.content == now.content)
+            let function: Function = Box::new(move |shown| {
+                let is_same = |((read, _), now): (&(Option<Option<Content>>, _), &Shown)| {
+                    let now = now.version.content.as_ref().map(Content::borrowed);
+                    read.as_ref().is_none_or(|read| read.as_ref().map(Content::borrowed) == now)
                 };
-                last.take_if(|run| !run.iter().zip(&seen).all(is_same));
+                last.take_if(|run| !run.iter().zip(&shown).all(is_same));
                 let Some(run) = &last else {
-                    let (reply, contents) = oneshot::channel();
-                    _ = reruns.unbounded_send((seen, reply));
-                    return contents.map(|contents| Ok(contents.ok())).boxed_local();
+                    // What an attempt shows may not have taken effect, so no later check may rest on it.
+                    let unsure = |shown| Seen { version: None, ..Seen::from(shown) };
+                    let (reply, changes) = oneshot::channel();
+                    _ = reruns.unbounded_send((shown.into_iter().map(unsure).collect(), reply));
+                    return changes.map(|changes| Ok(changes.ok())).boxed_local();
                 };
-                let contents =
-                    run.iter().zip(seen).map(|((_, new), old)| new.clone().unwrap_or(old.content));
-                future::ready(Ok(Some(contents.collect()))).boxed_local()
+                let changes = run.iter().map(|(_, change)| change.clone());
+                future::ready(Ok(Some(changes.collect()))).boxed_local()
             });
-            scheduler::submit(
-                &handle,
-                claims,
-                (function, Turn::InOrder),
-                (seniority, Default::default()),
-            )
-            .await
+            let standing = (seniority, Default::default());
+            scheduler::submit(&handle, claims, (function, Terms::default()), standing).await
         })
     }
 
@@ -205,21 +199,15 @@ impl Transaction {
         let is_written = |key: &&Declared| key.may_write && self.writes.contains_key(&key.name);
         let fits = keys.iter().filter(is_written).count() == self.writes.len();
         if let Some(reply) = self.reply.take().filter(|_| fits) {
-            let content = |name| self.writes.get(name).unwrap_or_else(|| &self.known[name].content);
-            _ = reply.send(keys.iter().map(|key| content(&key.name).clone()).collect());
+            let change = |key: &Declared| self.writes.get(&key.name).cloned().map(Change::from);
+            _ = reply.send(keys.iter().map(change).collect());
         }
     }
 }
 
-/// Reads keys for a run, and takes the old content under any intent. The commit checks them anyway.
-async fn glance(handle: Handle, names: Vec<Name>) -> Result<Vec<(Name, Seen)>, Error> {
-    let read = async |name: Name| {
-        let (id, began) = (handle.id(Space::User, &name), handle.now());
-        let found = intent::unlocked(id, handle.start(id, Operation::Get).await?, None);
-        let found = expiry::read_through(&handle, (id, began), found).await?;
-        Seen::new(&name, &found).map(|seen| (name, seen))
-    };
-    all(names.into_iter().map(read)).await
+async fn read(handle: Handle, names: Vec<Name>) -> Result<BTreeMap<Name, Seen>, Error> {
+    let seen = get_all(&handle, &names).await?;
+    Ok(names.into_iter().zip(seen.into_iter().map(|seen| Shown::from(seen).into())).collect())
 }
 
 impl Spawner {

@@ -1,49 +1,62 @@
-//! Strictly serializable transactions and snapshots, made of gets and updates.
+//! Drives transactions and snapshots by the rules of [`crate::transactions`], with gets and writes.
 //!
-//! An *intent* is a lock: a key's record with its old content and a transaction's id. A transaction
-//! places one on each key that it writes, and adds an open entry to a [status record](status). It then
-//! validates its intents and the versions of the keys that it only read, and commits by one update
-//! of that entry. Cleanup replaces the intents afterwards. The design follows Cherry Garcia, but the
-//! decision lies in a reusable record that no put can reach.
-//!
-//! A put may erase an intent at any time. So a transaction is serialized at its commit, or just before
-//! the first change to a key that it has validated.
+//! | Module | Its job |
+//! |---|---|
+//! | `declared`, `interactive`, `renewal` | Turn a caller's function into a *member* of attempts |
+//! | `admission`, `scheduler` | Decide when a member may begin, and with which others |
+//! | `attempt`, `turn`, `commitment` | Run one attempt |
+//! | `status`, `sharing` | Share the reads and writes of status records |
+//! | `reading`, `waiting`, `snapshot` | Take other calls past intents |
+//! | `recovery`, `upgrade` | End attempts, and resolve their ids |
+//! | `groups` | Notice a group that has stalled |
 
+mod admission;
 mod attempt;
 mod commitment;
-mod cut;
-pub(super) mod intent;
+mod declared;
+mod groups;
 mod interactive;
+mod reading;
 mod recovery;
-pub(super) mod renewal;
+mod renewal;
 mod scheduler;
 mod sharing;
 mod snapshot;
 mod status;
+mod turn;
+mod upgrade;
+mod waiting;
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use futures_util::FutureExt;
-use futures_util::future::{self, select};
-
+use self::admission::Admission;
 pub use self::commitment::Commitment;
-pub use self::cut::{Copied, Decisions, Round, has_same_put};
+use self::groups::Groups;
 pub use self::interactive::Transaction;
-use self::scheduler::{Claim, Ending, Function, Scheduler, Seniority, Turn};
+use self::reading::Checks;
+pub(super) use self::reading::read_through;
+use self::recovery::Sightings;
+pub(super) use self::renewal::renew;
+use self::scheduler::{Claim, Scheduler};
 use self::sharing::Waiters;
-pub use self::snapshot::{Keep, Provenance};
-use self::status::{Status, Statuses};
-use super::executor::{Handle, Spawned, Spawner};
-use super::resolve::Seen;
+pub use self::snapshot::{Keep, Provenance, Seen};
+use self::status::Statuses;
+pub(super) use self::waiting::version_under;
+use self::waiting::{Pace, Waits};
+use super::executor::{Spawned, Spawner};
 use crate::certificate::Certificate;
-use crate::envelope::{Annotated, Content, MAX_ANNOTATION, Nonce, TransactionId};
+use crate::client::Cause;
+use crate::envelope::Content;
 use crate::error::{Error, Reason};
-use crate::record::{Id, MAX_NAME, Version};
+use crate::formats::ballot::Era;
+use crate::record::{MAX_NAME, Version};
+use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros};
+use crate::transactions::id::TransactionId;
+use crate::transactions::status::{Copies, Serial, StatusCopy};
+use crate::transactions::upgrade::{OldId, OldStatus};
 
 /// The most keys of a transaction or a snapshot. Its entry lists them all, in one record.
 pub const MAX_TRANSACTION_KEYS: usize = 8192;
@@ -54,19 +67,48 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 
 /// What the transactions of one client share.
 pub(super) struct Transactions {
+    admission: Admission,
     scheduler: Scheduler,
     statuses: Statuses,
-    /// Who waits for a status record, for the keys that have changed under a transaction, and for an abort.
-    reads: Waiters<u8, Rc<Status>>,
-    checks: Waiters<Nonce, Rc<[Id]>>,
-    aborts: Waiters<Nonce, ()>,
+    groups: Groups,
+    pace: Pace,
+    waits: Waits,
+    sightings: Sightings,
+    /// The era that the last restore or salvage began.
+    recovered: Era,
+    /// Who waits for a status record, and for the gets of an attempt's unlocked keys.
+    reads: Waiters<u8, StatusCopy>,
+    checks: Waiters<(u8, Serial), Checks>,
+    /// The same for 0.3.0's records, and those of them that have nothing left to finish.
+    old_reads: Waiters<(u8, bool), Rc<OldStatus>>,
+    old_checks: Waiters<OldId, bool>,
+    old_swept: BTreeSet<u8>,
 }
 
 impl Transactions {
     pub(super) fn new(seed: u64, patience: Micros) -> Self {
-        let (scheduler, statuses) = (Scheduler::new(seed), Statuses::new(seed as u8, patience));
-        let (reads, checks, aborts) = Default::default();
-        Self { scheduler, statuses, reads, checks, aborts }
+        Self {
+            admission: Admission::new(patience / 2),
+            scheduler: Scheduler::new(seed),
+            statuses: Statuses::new(seed as u8),
+            groups: Groups::default(),
+            pace: Pace { least_patience: patience, round: 0 },
+            waits: Waits::default(),
+            sightings: Sightings::new(),
+            recovered: Era(0),
+            reads: Waiters::new(),
+            checks: Waiters::new(),
+            old_reads: Waiters::new(),
+            old_checks: Waiters::new(),
+            old_swept: BTreeSet::new(),
+        }
+    }
+
+    /// A restore or a salvage may have erased the writes of which it has copies.
+    pub(super) fn learn_eras(&mut self, eras: &Eras) {
+        if let Some(recovered) = eras.last_recovery().filter(|era| *era > self.recovered) {
+            (self.recovered, self.statuses.copies) = (recovered, Copies::default());
+        }
     }
 }
 
@@ -115,26 +157,32 @@ impl Spawner {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
-        self.transact_revocably(deadline, keys, move |_, contents, _| {
+        self.transact_revocably(deadline, keys, move |_, contents, _, _| {
             Poll::Ready(function(contents))
         })
         .0
     }
 
     /// The same, with the means to give it up. `function` may also change the keys' annotations, and may
-    /// have to be polled again. If that takes long, the keys are unlocked until it is ready.
+    /// flag a key as written although it leaves it as it was. It may have to be polled again. If that takes
+    /// long, others get the keys until it is ready.
     pub fn transact_revocably<T: Send + 'static>(
         &self,
         deadline: Micros,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+        function: impl FnMut(
+            &mut Context,
+            &mut [Option<Content>],
+            &mut [Vec<u8>],
+            &mut [bool],
+        ) -> Poll<T>
         + Send
         + 'static,
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let commitment = Commitment::default();
         let own = commitment.clone();
         let cost = cost(deadline, &keys, 0);
-        let task = |handle| declared(handle, (keys, own), function);
+        let task = |handle| declared::run(handle, (keys, own), function);
         (self.run_charged(cost, task), commitment)
     }
 
@@ -142,7 +190,7 @@ impl Spawner {
     pub fn snapshot(&self, deadline: Micros, names: Vec<Vec<u8>>) -> Spawned<Vec<Seen>> {
         self.run((deadline, Error::NotApplied), async move |handle| {
             check_names(names.iter())?;
-            snapshot::snapshot(&handle, &names).await
+            Ok(snapshot::snapshot(&handle, &names).await?.into_iter().map(Seen::from).collect())
         })
     }
 
@@ -159,18 +207,20 @@ impl Spawner {
         })
     }
 
-    /// A version of `name` to require. It finishes an intent first, whose cleanup would change that.
+    /// A version of `name` to require.
     pub fn watch(&self, deadline: Micros, name: Vec<u8>) -> Spawned<Version> {
         self.run((deadline, Error::NotApplied), async move |handle| {
             check_names([&name].into_iter())?;
-            intent::lasting_version(&handle, &name).await
+            Ok(reading::get(&handle, &name).await?.public())
         })
     }
 
     /// Whether a transaction of unknown outcome committed. If it is undecided, this aborts it.
     pub fn resolve(&self, deadline: Micros, id: TransactionId) -> Spawned<bool> {
-        self.run((deadline, Error::NotApplied), async move |handle| {
-            recovery::resolve(&handle, id).await.map_err(Error::into_not_applied)
+        self.run((deadline, Error::NotApplied), async move |handle| match id {
+            _ if !handle.may_write() => Err(Cause::ReadOnly.into()),
+            TransactionId::Attempt(id) => recovery::resolve(&handle, id).await,
+            TransactionId::Old(id) => upgrade::resolve(&handle, id).await,
         })
     }
 
@@ -178,71 +228,4 @@ impl Spawner {
     pub fn sweep(&self, deadline: Micros) -> Spawned<()> {
         self.run((deadline, Error::NotApplied), async move |handle| recovery::sweep(&handle).await)
     }
-}
-
-async fn declared<T: 'static>(
-    handle: Handle,
-    (keys, commitment): (Vec<Declared>, Commitment),
-    mut function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T> + 'static,
-) -> Result<Option<Committed<T>>, Error> {
-    check_names(keys.iter().map(|key| &key.name))?;
-    if BTreeSet::from_iter(keys.iter().map(|key| &key.name)).len() < keys.len() {
-        return Err(Error::NotApplied(Reason::Undeclared));
-    }
-    let last = Rc::new(RefCell::new(None));
-    let (own, may_write) = (last.clone(), Vec::from_iter(keys.iter().map(|key| key.may_write)));
-    let poll = move |context: &mut Context, seen: &[Seen]| {
-        let mut contents = Vec::from_iter(seen.iter().map(|seen| seen.content.clone()));
-        let mut annotations = Vec::from_iter(seen.iter().map(|seen| seen.annotation.clone()));
-        let value =
-            catch_unwind(AssertUnwindSafe(|| function(context, &mut contents, &mut annotations)));
-        *own.borrow_mut() = Some(ready!(value.map_err(|_| Reason::Panicked)?));
-        let written = contents.into_iter().zip(annotations);
-        let written =
-            Vec::from_iter(written.map(|(content, annotation)| Annotated { content, annotation }));
-        if let Some(long) = written.iter().find(|new| new.annotation.len() > MAX_ANNOTATION) {
-            return Poll::Ready(Err(Reason::ValueTooLong(long.annotation.len())));
-        }
-        let is_allowed = |at: usize| may_write[at] || seen[at].holds(&written[at]);
-        let is_declared = (0..seen.len()).all(is_allowed);
-        Poll::Ready(if is_declared { Ok(Some(written)) } else { Err(Reason::Undeclared) })
-    };
-    let poll = Rc::new(RefCell::new(poll));
-    let unfinished = Rc::new(Cell::new(Vec::new()));
-    let own = unfinished.clone();
-    let run = move |seen: Vec<Seen>| {
-        let (poll, unfinished) = (poll.clone(), own.clone());
-        let poll = move |context: &mut Context| {
-            let decision = poll.borrow_mut()(context, &seen);
-            unfinished.set(if decision.is_pending() { seen.clone() } else { Vec::new() });
-            decision
-        };
-        future::poll_fn(poll).boxed_local()
-    };
-    let certificates = if keys.iter().any(|key| key.may_write) {
-        let claims = Vec::from_iter(keys.into_iter().map(|key| Claim::new(&handle, key, None)));
-        let mut seniority = Seniority::default();
-        loop {
-            let function: Function = Box::new(run.clone());
-            let (function, standing) = ((function, Turn::InOrder), (seniority, commitment.clone()));
-            match scheduler::submit(&handle, claims.clone(), function, standing).await? {
-                Ending::Committed(certificates) => break certificates,
-                Ending::Changed => return Ok(None),
-                Ending::Withdrawn(kept) => seniority = kept,
-            }
-            select(run(unfinished.take()), handle.sleep_until(handle.deadline)).await;
-        }
-    } else {
-        let names = Vec::from_iter(keys.iter().map(|key| key.name.clone()));
-        let seen = snapshot::snapshot(&handle, &names).await?;
-        if keys
-            .iter()
-            .zip(&seen)
-            .any(|(key, it)| key.required.is_some() && key.required != it.version)
-        {
-            return Ok(None);
-        }
-        run(seen).await.map(|_| Vec::new()).map_err(Error::NotApplied)?
-    };
-    Ok(last.take().map(|value| Committed { value, certificates }))
 }

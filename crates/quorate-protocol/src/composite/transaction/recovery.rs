@@ -1,105 +1,206 @@
-//! Ends the transactions that their owners have not seen through.
+//! Ends attempts: their owners' cleanup, sweeps for those that were left, and `resolve`.
 
-use std::task::Poll;
+use std::collections::BTreeMap;
 
 use futures_channel::oneshot;
-use futures_util::future::{join_all, select};
+use futures_util::future::{join, join_all};
 
-use super::intent::clean;
-use super::status::{self, Entry, Writes};
-use crate::client::{Cause, Growth, Operation};
+use super::reading::Stored;
+use super::sharing::by_deadline;
+use super::status::{self, Edit, Saved};
+use super::upgrade;
+use super::waiting::LONGEST_PATIENCE;
+use crate::client::{Cause, Decision, Found, Growth, Operation, Write};
 use crate::composite::executor::Handle;
-use crate::crypto::encode;
-use crate::envelope::{Envelope, Space, TransactionId};
-use crate::error::Error;
+use crate::envelope::Space;
+use crate::error::{Error, Reason};
+use crate::formats::ballot::Ballot;
 use crate::record::Id;
+use crate::register::{Goal, Purpose};
+use crate::time::{Micros, SECOND};
+use crate::transactions::cleanup::{Cleanup, CleanupStep, Unlocking};
+use crate::transactions::plaintext::Plaintext;
+use crate::transactions::resolve::{self, Resolution, ResolveStep, Resolver};
+use crate::transactions::status::{AttemptId, Entry, Serial, State};
+use crate::transactions::version::{Body, Stamp, Version};
+use crate::transactions::writes;
+
+/// An entry whose limit passed this long ago is stale at first sight.
+const ANCIENT: Micros = 60 * SECOND;
+
+/// When the client's sweeps first saw each entry of each record.
+pub(super) type Sightings = BTreeMap<u8, BTreeMap<Serial, Micros>>;
 
 /// A handle for work that no caller waits for. What that leaves undone is left to a sweep.
 pub(super) fn in_background(handle: &Handle) -> Handle {
-    handle.until(handle.now().steady + 20 * handle.with(|it| it.statuses.patience()))
+    handle.until(handle.now().steady + 20 * handle.with(|it| it.pace.patience(0)))
 }
 
-/// Replaces a transaction's intents. Returns whether each is known to be gone.
-pub(super) async fn clean_all(
+pub(super) fn housekeeping(plaintext: &Plaintext, ballot: Ballot, wall: Micros) -> Decision {
+    Decision::Write(writes::replacement(
+        plaintext,
+        ballot,
+        Goal::Update,
+        Purpose::Housekeeping,
+        wall,
+    ))
+}
+
+/// Housekeeping that gives a key the version which `replace` makes of its body and origin, if any.
+pub(super) fn rewrite(
     handle: &Handle,
-    id: TransactionId,
-    keys: impl IntoIterator<Item = Id>,
-    writes: Option<&Writes>,
-) -> bool {
-    let handle = in_background(handle);
-    let cleanups = join_all(keys.into_iter().map(|key| clean(&handle, key, id, writes)));
-    cleanups.await.iter().all(Result::is_ok)
+    replace: impl Fn(&Body, Ballot) -> Option<Version> + Send + 'static,
+    otherwise: Decision,
+) -> Write {
+    let wall = handle.now().wall;
+    let write = Write::new(move |turn| {
+        let Found::Plaintext(found) = turn.found else { return otherwise.clone() };
+        let new = Plaintext::decode(found, turn.origin).and_then(|old| {
+            Some(Plaintext { body: Body::Plain(replace(&old.body, turn.origin)?), ..old })
+        });
+        new.map_or(otherwise.clone(), |new| housekeeping(&new, turn.parent.ballot, wall))
+    });
+    Write { takes_rubbish: true, ..write }
 }
 
-/// Makes sure that a transaction is decided. Returns its entry if that says that it has committed.
-pub(super) async fn abort(handle: &Handle, id: TransactionId) -> Result<Option<Entry>, Error> {
-    let abort = move |status: &mut status::Status| Poll::Ready(status.abort(id));
-    let found = status::update(handle, (id.status, true), abort).await?.found;
-    match found.entries.into_iter().find(|entry| entry.id == id) {
-        Some(open @ Entry { writes: None, .. }) => {
-            let own = handle.clone();
-            handle.spawn(async move { _ = clean_all(&own, id, open.locked(), None).await });
-            Ok(None)
+/// Starts a write that ends earlier work. It keeps no turn, and goes before new work.
+pub(super) fn finishing(write: Write) -> Operation {
+    Operation::Overdraw(Growth::Create, Box::new(Write { longest_hold: 0, ..write }.into()))
+}
+
+/// Gives a hidden key the plaintext that `make` gives for a ballot.
+pub(super) async fn save_hidden(
+    handle: &Handle,
+    make: impl Fn(Ballot) -> Plaintext + Send + 'static,
+) -> Result<(), Error> {
+    let (Plaintext { space, name, .. }, wall) = (make(Ballot::ZERO), handle.now().wall);
+    let write =
+        Write::new(move |turn| housekeeping(&make(turn.parent.ballot), turn.parent.ballot, wall));
+    let write = finishing(Write { takes_rubbish: true, ..write });
+    handle.start(handle.id(space, &name), write).await.map(drop)
+}
+
+/// Starts to tidy a key or to roll it back. Gives the ballot of the write, if that was needed.
+fn unlock(
+    handle: &Handle,
+    (key, above): (Id, Ballot),
+    unlocking: Unlocking,
+) -> impl Future<Output = Result<Option<Ballot>, Error>> + use<> {
+    let otherwise = if unlocking.has_committed { Decision::Keep } else { Decision::Repeat };
+    let write = rewrite(handle, move |body, _| unlocking.replacement(body).cloned(), otherwise);
+    let saved = handle.start(key, finishing(Write { above, ..write }));
+    async move { Ok(saved.await?.ballot) }
+}
+
+/// Runs a cleanup. The entry's removal is left to the client's next write of the record.
+pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<(), Error> {
+    let id @ AttemptId { record, serial, .. } = cleanup.id();
+    while handle.now().steady < handle.deadline {
+        match cleanup.step() {
+            CleanupStep::Abort => {
+                cleanup
+                    .saved_status(&status::edit(handle, record, Edit::Abort(serial)).await?.copy);
+            }
+            CleanupStep::Unlock(keys, above) => {
+                let (keys, unlocking) = (keys.clone(), cleanup.unlocking().expect("it is decided"));
+                let writes =
+                    join_all(keys.iter().map(|&key| unlock(handle, (key, above), unlocking)));
+                for (saved, key) in writes.await.into_iter().zip(keys) {
+                    // With no write, a chosen one has already replaced the committed intent.
+                    let tidied = unlocking.has_committed.then_some(Ballot::MAX);
+                    cleanup.saved_key(key, saved?.or(tidied).unwrap_or_default());
+                }
+            }
+            CleanupStep::SaveReceipt => {
+                save_hidden(handle, move |ballot| resolve::receipt(id, ballot)).await?;
+                cleanup.saved_receipt();
+            }
+            CleanupStep::Remove => {
+                status::remove(handle, record, serial);
+                return Ok(());
+            }
+            CleanupStep::Done => return Ok(()),
         }
-        committed => Ok(committed),
+    }
+    Err(Cause::Locked.into())
+}
+
+/// What the client now knows of the namespace in which it has saved this write.
+pub(super) fn resolver(handle: &Handle, saved: &Saved) -> Resolver {
+    Resolver {
+        namespace: saved.certificate.key.namespace,
+        recovered: handle.with(|it| it.recovered),
     }
 }
 
-/// Aborts a transaction, or cleans up for it if it has committed.
-pub(super) async fn recover(handle: Handle, id: TransactionId) {
-    if let Ok(Some(entry)) = abort(&in_background(&handle), id).await {
-        finish(&handle, &entry, false).await;
+pub(super) async fn receipt_stamp(handle: &Handle, name: &[u8]) -> Result<Stamp, Error> {
+    match Stored::read(handle, handle.id(Space::Receipt, name)).await?.body {
+        Body::Plain(version) => Ok(version.stamp),
+        _ => Err(Cause::BadStatus.into()),
     }
 }
 
-/// Cleans up for a committed transaction, and drops its entry. That takes a receipt, unless every
-/// caller has been told of the commit.
-pub(super) async fn finish(handle: &Handle, entry: &Entry, is_reported: bool) {
-    let is_clean = clean_all(handle, entry.id, entry.locked(), entry.writes.as_ref()).await;
-    if is_clean && (is_reported || save_receipt(&in_background(handle), entry.id).await) {
-        status::drop_entry(handle, entry.id);
+pub(super) async fn resolve(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
+    let saved = status::edit(handle, id.record, Edit::Abort(id.serial)).await?;
+    let resolution = match resolver(handle, &saved).by_status(id, &saved.copy) {
+        ResolveStep::Done(resolution) => resolution,
+        ResolveStep::ReadReceipt => {
+            let stamp = receipt_stamp(handle, &resolve::receipt_name(id)).await?;
+            resolver(handle, &saved).by_receipt(id, stamp)
+        }
+        ResolveStep::Abort => unreachable!("an abort leaves no open entry"),
+    };
+    match resolution {
+        Resolution::Unknown => Err(Error::NotApplied(Reason::Unresolvable)),
+        known => Ok(known == Resolution::Committed),
     }
 }
 
-async fn save_receipt(handle: &Handle, id: TransactionId) -> bool {
-    let name = encode(&id);
-    let receipt = Envelope { space: Space::Receipt, ..Envelope::plain(&name, Some(b"")) }.encode();
-    let create = Operation::Update(Box::new(move |found| found.is_none().then(|| receipt.clone())));
-    let create = Operation::Overdraw(Growth::Create, Box::new(create));
-    handle.start(handle.id(Space::Receipt, &name), create).await.is_ok()
-}
-
-pub(super) async fn has_receipt(handle: &Handle, id: TransactionId) -> Result<bool, Error> {
-    let receipt = handle.start(handle.id(Space::Receipt, &encode(&id)), Operation::Get).await?;
-    Ok(receipt.found.is_some())
-}
-
-pub(super) async fn resolve(handle: &Handle, id: TransactionId) -> Result<bool, Error> {
-    Ok(abort(handle, id).await?.is_some() || has_receipt(handle, id).await?)
-}
-
-/// Recovers the stale entries of every record, and succeeds only once they are gone.
+/// Decides the stale entries of every record, and ends those that can be ended.
 pub(super) async fn sweep(handle: &Handle) -> Result<(), Error> {
-    let numbers = (0..=u8::MAX).filter(|_| handle.may_write());
-    let sweeps = join_all(numbers.map(|number| sweep_record(handle, number)));
-    sweeps.await.into_iter().collect::<Result<(), _>>().map_err(Error::into_not_applied)
+    let records = || (0..=u8::MAX).filter(|_| handle.may_write());
+    let own = join_all(records().map(|record| sweep_record(handle, record)));
+    let (own, old) = join(own, join_all(records().map(|it| upgrade::sweep(handle, it)))).await;
+    own.into_iter().chain(old).collect::<Result<(), _>>().map_err(Error::into_not_applied)
 }
 
-async fn sweep_record(handle: &Handle, number: u8) -> Result<(), Error> {
-    let stale = status::read_stale(handle, number).await?;
-    if stale.is_empty() {
-        return Ok(());
-    }
+/// Notes a record's entries, and gives those that have stayed in it too long.
+fn stale<'a>(handle: &Handle, record: u8, entries: &'a [Entry]) -> Vec<&'a Entry> {
+    let now = handle.now();
+    let earlier = handle.with(|it| it.sightings.remove(&record)).unwrap_or_default();
+    let since = |entry: &Entry| earlier.get(&entry.serial).copied().unwrap_or(now.steady);
+    let sightings = entries.iter().map(|entry| (entry.serial, since(entry))).collect();
+    handle.with(|it| it.sightings.insert(record, sightings));
+    let is_stale = |entry: &&Entry| {
+        now.steady - since(entry) >= 3 * entry.patience.min(LONGEST_PATIENCE)
+            || now.wall.saturating_sub(entry.limit.counter) > ANCIENT
+    };
+    entries.iter().filter(is_stale).collect()
+}
+
+async fn sweep_record(handle: &Handle, record: u8) -> Result<(), Error> {
+    let copy = status::read(handle, record).await?;
+    let stale = stale(handle, record, copy.status.entries());
+    if stale.is_empty() { Ok(()) } else { Box::pin(recover(handle, record, stale)).await }
+}
+
+async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<(), Error> {
+    let next = Operation::Admitted(Box::new(Operation::NextBallot));
+    let next = handle.start(status::id_of(handle, record), next).await?.ballot.unwrap_or_default();
+    // An aborted entry holds nobody up, and its intents may be on their way until its limit.
+    stale.retain(|entry| entry.state != State::Aborted || entry.limit < next);
+    let aborts = stale.iter().map(|entry| status::edit(handle, record, Edit::Abort(entry.serial)));
+    let Some(saved) = join_all(aborts).await.pop().transpose()? else { return Ok(()) };
+    let mut cleanups = Cleanup::sweep(saved.certificate.key.namespace, record, &saved.copy, next);
+    cleanups.retain(|it| stale.binary_search_by_key(&it.id().serial, |entry| entry.serial).is_ok());
     // They go on after the sweep's deadline.
-    let recoveries = join_all(stale.iter().map(|&id| recover(handle.clone(), id)));
+    let background = in_background(handle);
+    let background = background.until(background.deadline.max(handle.deadline));
     let (sender, ended) = oneshot::channel();
-    handle.spawn(async move { _ = sender.send(recoveries.await) });
-    select(ended, handle.sleep_until(handle.deadline)).await;
-    status::drop_finished(handle, number).await?;
-    let status = status::read(handle, number).await?;
-    if stale.iter().any(|&id| status.entry(id).is_some()) {
-        Err(Cause::Locked.into())
-    } else {
-        Ok(())
-    }
+    handle.spawn(async move {
+        let cleanups = join_all(cleanups.into_iter().map(|it| clean_up(&background, it)));
+        _ = sender.send(cleanups.await.into_iter().collect::<Result<(), _>>());
+    });
+    by_deadline(handle, status::id_of(handle, record), ended).await?;
+    status::edit(handle, record, Edit::Flush).await.map(drop)
 }

@@ -5,74 +5,80 @@
 //! attempt, so a hot key is locked once for hundreds of them.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
 use futures_util::future::{Either, LocalBoxFuture, select};
 
-use super::{Commitment, Declared, attempt};
+use super::admission::{Places, Term};
+use super::groups::{self, Need};
+use super::{Commitment, Declared, MAX_TRANSACTION_BYTES, attempt};
 use crate::certificate::Certificate;
 use crate::client::Cause;
 use crate::composite::executor::Handle;
-use crate::composite::resolve::Seen;
-use crate::envelope::{Annotated, Space};
+use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::map::GroupId;
-use crate::record::{Id, Version};
+use crate::record::{self, Id};
 use crate::table::{Table, table};
 use crate::time::{Micros, SECOND};
+use crate::transactions::seen::Seen;
+use crate::transactions::version::{Change, MAX_UNLOCKED, Version};
 
-/// Past this many waiting transactions, a client refuses more.
-const MAX_WAITING: usize = 1 << 14;
 /// An attempt takes no further member that would give it more keys than this.
 const MAX_MERGED_KEYS: usize = 1024;
-/// For how long attempts lock a key that they only read, after an update of it has failed one.
+/// For how long attempts lock a key that they only read, after it has failed a validation.
 const CONTENDED: Micros = SECOND;
 
-/// Maps what a member's keys hold to their new contents, or to `None` if it needs other keys.
-pub(super) type Function<T = Annotated> =
-    Box<dyn FnMut(Vec<Seen>) -> LocalBoxFuture<'static, Decision<T>>>;
-pub(super) type Decision<T> = Result<Option<Vec<T>>, Reason>;
+/// What a function is shown of a key.
+#[derive(Clone)]
+pub(super) struct Shown {
+    /// It has no content if that has expired.
+    pub(super) version: Version,
+    /// Absent if an earlier member of the attempt has written the key.
+    pub(super) public: Option<record::Version>,
+}
+
+impl From<Seen> for Shown {
+    fn from(seen: Seen) -> Self {
+        Self { version: seen.version.kept(seen.is_live), public: Some(seen.public()) }
+    }
+}
+
+/// Maps what a member's keys hold to what it writes to each, or to `None` if it needs other keys.
+pub(super) type Function = Box<dyn FnMut(Vec<Shown>) -> LocalBoxFuture<'static, Decision>>;
+pub(super) type Decision = Result<Option<Vec<Option<Change>>>, Reason>;
 
 /// A key of a member.
 #[derive(Clone)]
 pub(super) struct Claim {
     pub(super) id: Id,
     pub(super) name: Vec<u8>,
-    /// Whether the member may change it. A key that it only reads may be locked too.
-    pub(super) may_write: bool,
+    /// A key that the member may write is locked, and one that it only reads may be.
     pub(super) locks: bool,
-    pub(super) required: Option<Version>,
-    /// What an earlier read has found, if there was one.
-    pub(super) seen: Option<Seen>,
-    /// Why it is not locked, although it may be written: a full namespace has no room for its record.
-    pub(super) refusal: Option<Error>,
+    pub(super) required: Option<record::Version>,
 }
 
 impl Claim {
-    pub(super) fn new(handle: &Handle, key: Declared, seen: Option<Seen>) -> Self {
-        let Declared { name, may_write, required } = key;
-        Self {
-            id: handle.id(Space::User, &name),
-            name,
-            may_write,
-            locks: may_write,
-            required,
-            seen,
-            refusal: None,
-        }
+    pub(super) fn new(handle: &Handle, Declared { name, may_write, required }: Declared) -> Self {
+        Self { id: handle.id(Space::User, &name), name, locks: may_write, required }
+    }
+
+    pub(super) fn need(&self, handle: &Handle) -> (GroupId, Need) {
+        (handle.group_of(&self.id), if self.locks { Need::Writes } else { Need::Reads })
     }
 }
 
 /// What a transaction keeps from one attempt to the next.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Seniority {
-    /// When it was first submitted, since the Unix epoch, or 0 before that.
-    pub(super) birth: Micros,
-    /// How many of its attempts have failed, and how many of those were too slow.
+    /// How many of its attempts have failed. Of those, how many were too slow for others, and how many
+    /// for a deadline.
     pub(super) failures: u32,
     pub(super) aborts: u32,
+    pub(super) overdue: u32,
 }
 
 /// How a member's part in attempts has ended, unless it has failed.
@@ -84,14 +90,19 @@ pub(super) enum Ending {
     Withdrawn(Seniority),
 }
 
-/// When a member's function runs, among those of its attempt.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Turn {
-    /// Before any has written. All members share one mark, which must never stand for some of them.
-    First,
-    InOrder,
-    /// Last. It has one key, and may write a value that is too large for an entry.
-    Renewal,
+/// How an attempt treats a member's function.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// Whether it runs before any other has written, so that each key has a public version.
+    pub(super) goes_first: bool,
+    /// The most bytes of values that it may write.
+    pub(super) max_written: usize,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self { goes_first: false, max_written: MAX_TRANSACTION_BYTES }
+    }
 }
 
 /// Only members of one cohort are merged, so that what keeps failing some does not fail the others.
@@ -100,10 +111,6 @@ pub(super) enum Cohort {
     Open,
     /// Their attempt has failed in a way that newcomers could repeat for ever.
     Retry,
-    /// A put of this key, which they claim, has failed a validation.
-    Overwritten(Id),
-    /// The same, for a key that they only read. Their attempts read it last, and don't validate it.
-    ReadsLast(Id),
     /// They have waited for this group, which has answered since.
     Slow(GroupId),
     /// It is merged with no other.
@@ -126,8 +133,8 @@ impl Retries {
 pub(super) struct Member {
     pub(super) claims: Vec<Claim>,
     pub(super) function: Function,
-    pub(super) turn: Turn,
-    pub(super) deadline: Micros,
+    pub(super) terms: Terms,
+    pub(super) term: Term,
     pub(super) max_held: usize,
     pub(super) seniority: Seniority,
     pub(super) cohort: Cohort,
@@ -175,12 +182,12 @@ impl Scheduler {
         self.contended.insert(id, now + CONTENDED);
     }
 
-    fn lock_contended(&self, member: &mut Member, now: Micros) {
+    /// Has a member lock the contended keys that it reads, or all if they are too many for an intent to list.
+    fn lock_reads(&self, member: &mut Member, now: Micros) {
+        let are_many = member.claims.iter().filter(|claim| !claim.locks).count() > MAX_UNLOCKED;
         for claim in member.claims.iter_mut().filter(|claim| !claim.locks) {
-            claim.locks = self.contended.get(&claim.id).is_some_and(|&until| now < until)
-                && claim.required.is_none()
-                && claim.refusal.is_none()
-                && member.cohort != Cohort::ReadsLast(claim.id);
+            claim.locks =
+                are_many || self.contended.get(&claim.id).is_some_and(|&until| now < until);
         }
     }
 
@@ -194,7 +201,7 @@ impl Scheduler {
 
     /// Starts an attempt for `member`, or has it wait for its keys.
     pub(super) fn admit(&mut self, handle: &Handle, mut member: Member) {
-        self.lock_contended(&mut member, handle.now().steady);
+        self.lock_reads(&mut member, handle.now().steady);
         if member.locked().all(|id| self.is_free(id)) {
             self.start(handle, vec![member]);
         } else {
@@ -202,45 +209,44 @@ impl Scheduler {
         }
     }
 
-    fn enqueue(&mut self, mut member: Member) {
-        // What it has only read would be stale by its turn, and fail the whole attempt.
-        member.claims.iter_mut().filter(|claim| !claim.locks).for_each(|claim| claim.seen = None);
+    fn enqueue(&mut self, member: Member) {
         self.wanted.extend(member.locked().map(|id| (id, ())));
         self.waiting.push_back(member);
     }
 
     fn start(&mut self, handle: &Handle, members: Vec<Member>) {
         self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
-        let deadline = members.iter().map(|member| member.deadline).max().unwrap_or(0);
+        let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
         members.iter().for_each(|member| member.running_until.set(Some(deadline)));
         handle.spawn(attempt::run(handle.until(deadline), members));
     }
 
     /// Takes the members that can go on together, and leaves the others in their order.
     fn next_members(&mut self, now: Micros) -> Vec<Member> {
-        // Each of their keys, with whether it is locked and the version that it must have.
-        let (mut members, mut keys) = (Vec::<Member>::new(), BTreeMap::new());
+        let (mut members, mut locked, mut read) =
+            (Vec::<Member>::new(), BTreeSet::new(), BTreeSet::new());
         self.wanted.clear();
         for mut member in std::mem::take(&mut self.waiting) {
-            self.lock_contended(&mut member, now);
+            self.lock_reads(&mut member, now);
             let fits = members.first().is_none_or(|first| {
-                keys.len() + member.claims.len() <= MAX_MERGED_KEYS
+                locked.len() + member.claims.len() <= MAX_MERGED_KEYS
                     && first.cohort == member.cohort
                     && member.cohort != Cohort::Alone
             });
-            let may_join = |claim: &Claim| match keys.get(&claim.id) {
-                // A version stands for the key before the attempt, so no other member may write it.
-                Some(&(locks, required)) if claim.required.or(required).is_some() => {
-                    claim.required == required && !claim.locks && !locks
-                }
-                Some((true, _)) => true,
-                _ => !claim.locks || self.is_free(claim.id),
+            let is_new_read = |claim: &Claim| !claim.locks && !read.contains(&claim.id);
+            let has_room = fits
+                && read.len() + member.claims.iter().filter(|it| is_new_read(it)).count()
+                    <= MAX_UNLOCKED;
+            let must_lock = |claim: &Claim| claim.locks || !has_room && is_new_read(claim);
+            let may_join = |claim: &Claim| {
+                !must_lock(claim) || locked.contains(&claim.id) || self.is_free(claim.id)
             };
             if member.commitment.is_given_up() {
                 continue;
             } else if fits && member.claims.iter().all(may_join) {
+                member.claims.iter_mut().for_each(|claim| claim.locks = must_lock(claim));
                 for claim in &member.claims {
-                    keys.entry(claim.id).or_insert((false, claim.required)).0 |= claim.locks;
+                    if claim.locks { &mut locked } else { &mut read }.insert(claim.id);
                 }
                 members.push(member);
             } else {
@@ -267,26 +273,25 @@ impl Scheduler {
 }
 
 /// Makes attempts at a transaction until one ends it, or the deadline does.
-pub(super) async fn submit<T: Into<Annotated> + 'static>(
+pub(super) async fn submit(
     handle: &Handle,
     claims: Vec<Claim>,
-    (mut function, turn): (Function<T>, Turn),
-    (mut seniority, commitment): (Seniority, Commitment),
+    (function, terms): (Function, Terms),
+    (seniority, commitment): (Seniority, Commitment),
 ) -> Result<Ending, Error> {
-    let function: Function = Box::new(move |seen| {
-        let decision = function(seen);
-        Box::pin(async { Ok(decision.await?.map(|new| new.into_iter().map(T::into).collect())) })
-    });
-    if seniority.birth == 0 {
-        seniority.birth = handle.now().wall;
+    if !handle.may_write() {
+        return Err(Cause::ReadOnly.into());
     }
+    let term @ Term { began, deadline } =
+        Term { began: handle.now().steady, deadline: handle.deadline };
+    let places = Places::take(handle, claims.len(), term, &commitment).await?;
+    let needs = Vec::from_iter(BTreeSet::from_iter(claims.iter().map(|claim| claim.need(handle))));
     let ((caller, ending), running_until) = (oneshot::channel(), Rc::<Cell<_>>::default());
-    let deadline = handle.deadline;
     let member = Member {
         claims,
         function,
-        turn,
-        deadline,
+        terms,
+        term,
         max_held: handle.max_held,
         seniority,
         cohort: Cohort::Open,
@@ -294,15 +299,15 @@ pub(super) async fn submit<T: Into<Annotated> + 'static>(
         commitment: commitment.clone(),
         caller,
     };
-    handle.with(|it| match &mut it.scheduler {
-        _ if !handle.may_write() => Err(Cause::ReadOnly),
-        scheduler if scheduler.waiting.len() >= MAX_WAITING => Err(Cause::Overloaded),
-        scheduler => {
-            scheduler.admit(handle, member);
-            Ok(())
-        }
-    })?;
-    let ended = match select(ending, handle.sleep_until(deadline)).await {
+    handle.with(|it| it.scheduler.admit(handle, member));
+    // Those that wait for a stalled group must not keep the places of the others.
+    let give_way = pin!(async {
+        let longest = handle.with(|it| it.pace.longest_silence(deadline.saturating_sub(began)));
+        groups::until_silent(handle, &needs, longest).await;
+        drop(places);
+        std::future::pending::<()>().await;
+    });
+    let ended = match select(ending, select(handle.sleep_until(deadline), give_way)).await {
         Either::Left((ended, _)) => ended,
         // The attempt is about to fail, and can say why.
         Either::Right((_, ending)) if running_until.get() == Some(deadline) => ending.await,

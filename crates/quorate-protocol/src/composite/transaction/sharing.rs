@@ -1,4 +1,4 @@
-//! Lets the calls that wait for one transaction share their reads of it, and its abort.
+//! Lets the calls that wait for one transaction share their reads of it.
 
 use std::collections::BTreeMap;
 
@@ -43,6 +43,15 @@ pub(super) async fn share<K: Ord + Copy + 'static, T: Clone + 'static>(
             }
         });
     }
+    by_deadline(handle, record, result).await
+}
+
+/// Waits for the `result` of work on `record` that another task does.
+pub(super) async fn by_deadline<T>(
+    handle: &Handle,
+    record: Id,
+    result: oneshot::Receiver<Result<T, Error>>,
+) -> Result<T, Error> {
     match select(result, handle.sleep_until(handle.deadline)).await {
         Either::Left((result, _)) => result.expect("every waiter is answered"),
         // A get that has no time left fails at once, and names the replicas that are to blame.

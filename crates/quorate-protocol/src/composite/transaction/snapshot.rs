@@ -9,34 +9,57 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt, future};
 
-use super::scheduler::{self, Claim, Turn};
-use super::{Declared, MAX_TRANSACTION_KEYS};
-use crate::client::Success;
-use crate::composite::MAX_BYTES;
+use super::scheduler::{self, Claim, Function, Shown, Terms};
+use super::{Declared, MAX_TRANSACTION_KEYS, reading};
+use crate::client::Operation;
 use crate::composite::executor::{Handle, all};
 use crate::composite::held::Held;
-use crate::composite::resolve::{self, Seen};
+use crate::composite::{Answer, MAX_BYTES};
+use crate::envelope::{Content, Space};
 use crate::error::Error;
-use crate::record::Version;
+use crate::record;
+use crate::transactions::seen::{self, is_unchanged};
+use crate::transactions::snapshot::{Outset, Snapshot};
+use crate::transactions::version::Version;
 
 /// After this many passes that differ from the one before, a writer locks the keys.
 pub(super) const OPTIMISTIC_PASSES: u32 = 2;
 /// Keys that have changed are read by themselves if they are at most one in this many.
 const FEW: usize = 16;
 
-/// Which record a get has found, and how much it read.
+/// What a key was found to hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seen {
+    /// `None` for an absent key.
+    pub content: Option<Content>,
+    /// Its [public version](seen::public). A content that is not saved yet has none.
+    pub version: Option<record::Version>,
+    /// See [`Annotated::annotation`](crate::envelope::Annotated::annotation).
+    pub annotation: Vec<u8>,
+}
+
+impl From<Shown> for Seen {
+    fn from(Shown { version: Version { content, annotation, .. }, public }: Shown) -> Self {
+        // The value can then take over the plaintext's buffer.
+        let annotation = { annotation }.to_vec();
+        Self { content: content.map(|it| it.map(Vec::from)), version: public, annotation }
+    }
+}
+
+/// Which version a get has found, and how much it read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Provenance {
-    version: Option<Version>,
+    version: Option<record::Version>,
     bytes_read: u32,
 }
 
 impl Provenance {
     /// That of a get's result.
-    pub fn of(success: &Success) -> Self {
-        Self { version: success.version, bytes_read: success.bytes_read() as u32 }
+    pub fn of(answer: &Answer) -> Self {
+        Self { version: answer.version, bytes_read: answer.bytes_read as u32 }
     }
 
     /// The length of the longest record that the get read. A key that has expired shows none of it.
@@ -54,48 +77,54 @@ pub enum Keep {
     Presence,
 }
 
-pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
+pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<seen::Seen>, Error> {
     let held = Held::new(handle.max_held);
     let get = async |name: &Vec<u8>| {
-        let seen = resolve::get(handle, name).await?;
-        held.add(&seen, handle.now().wall).map(|()| seen)
+        let seen = reading::get(handle, name).await?;
+        held.add(&seen.version, handle.now().wall).map(|()| seen)
     };
     held.in_waves(names.iter().map(get)).await
 }
 
-/// The keys that changed between two passes. If none did, all held their contents at one instant.
-pub(super) fn changed<'a, 'b>(
-    names: &'a [Vec<u8>],
-    first: impl IntoIterator<Item = &'b Seen>,
-    second: &[Seen],
-) -> BTreeSet<&'a Vec<u8>> {
-    let passes = names.iter().zip(first.into_iter().zip(second));
-    passes.filter(|(_, (first, second))| has_changed(first, second)).map(|it| it.0).collect()
-}
-
 /// Equal contents would not show that a key has held still, since a transfer may have been made and
 /// reversed. Expiry changes the version too.
-fn has_changed(first: &Seen, second: &Seen) -> bool {
-    first.version != second.version
-}
-
-/// Whether the second of three passes is a snapshot, given the keys that changed `before` and `after`
-/// it. One key may have, since the others held their contents when it was read.
-pub(super) fn is_between<T: Ord>(before: &BTreeSet<T>, after: &BTreeSet<T>) -> bool {
-    before.union(after).count() <= 1
+pub(super) fn has_changed(first: Option<record::Version>, second: Option<record::Version>) -> bool {
+    !first.zip(second).is_some_and(|(first, second)| is_unchanged(first, second))
 }
 
 /// Waits a little longer before each pass, for a reader that can do nothing else about writers.
 pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> {
-    let longest = handle.with(|it| it.statuses.patience()) >> 10u32.saturating_sub(passes).max(4);
+    let longest = handle.with(|it| it.pace.patience(0)) >> 10u32.saturating_sub(passes).max(4);
     handle.pause(handle.random() % (longest + 1)).await
 }
 
-pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
-    let seen = get_all(handle, names).await?;
-    if names.len() <= 1 {
-        return Ok(seen);
+/// What the client knows before it reads `names`, which takes no round.
+async fn outset(handle: &Handle, names: &[Vec<u8>]) -> Result<Outset, Error> {
+    let watermark = |name: &Vec<u8>| {
+        let operation = Operation::Admitted(Box::new(Operation::Watermark));
+        handle
+            .start(handle.id(Space::User, name), operation)
+            .map_ok(|it| it.ballot.unwrap_or_default())
+    };
+    let watermarks = all(names.iter().map(watermark)).await?;
+    Ok(Outset { watermarks, copies: handle.with(|it| it.statuses.copies.clone()), time: 0 })
+}
+
+pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+    if let [name] = names {
+        return Ok(vec![get_all(handle, std::slice::from_ref(name)).await?.remove(0).into()]);
     }
+    let (outset, mut snapshot, mut seen) =
+        (outset(handle, names).await?, Snapshot::default(), Vec::new());
+    // That is enough unless several keys keep changing.
+    for _ in 0..3 {
+        seen = get_all(handle, names).await?;
+        if let Some(found) = snapshot.add(&outset, seen.clone()) {
+            return Ok(found.into_iter().map(Shown::from).collect());
+        }
+    }
+    drop(snapshot);
+    let seen = seen.into_iter().map(Shown::from).collect();
     Passes { handle, names, keep: Keep::Value, sizes: Vec::new(), seen }.finish().await
 }
 
@@ -106,10 +135,12 @@ pub(super) async fn after_gets(
     keep: Keep,
 ) -> Result<Vec<Seen>, Error> {
     let first = |(name, it): (_, Provenance)| {
-        (name, it.bytes_read(), Seen { version: it.version, ..Seen::default() })
+        let version = Version::missing(Default::default());
+        (name, it.bytes_read(), Shown { version, public: it.version })
     };
     let (names, sizes, seen): (Vec<_>, _, _) = gets.into_iter().map(first).collect();
-    Passes { handle, names: &names, keep, sizes, seen }.finish().await
+    let seen = Passes { handle, names: &names, keep, sizes, seen }.finish().await?;
+    Ok(seen.into_iter().map(Seen::from).collect())
 }
 
 /// The passes after the first. They name each key by its place.
@@ -120,11 +151,11 @@ struct Passes<'a> {
     /// Needed for [`Keep::Presence`].
     sizes: Vec<usize>,
     /// Each key's last read.
-    seen: Vec<Seen>,
+    seen: Vec<Shown>,
 }
 
 impl Passes<'_> {
-    async fn finish(mut self) -> Result<Vec<Seen>, Error> {
+    async fn finish(mut self) -> Result<Vec<Shown>, Error> {
         self.align(&Vec::from_iter(0..self.names.len())).await?;
         Ok(self.seen)
     }
@@ -174,56 +205,56 @@ impl Passes<'_> {
         self.handle.may_write() && keys.len() <= MAX_TRANSACTION_KEYS.min(self.fitting(keys))
     }
 
-    async fn read(&self, mut keys: &[usize]) -> Result<Vec<Seen>, Error> {
+    async fn read(&self, mut keys: &[usize]) -> Result<Vec<Shown>, Error> {
         if self.keep == Keep::Value {
-            return get_all(self.handle, &self.names_of(keys)).await;
+            let seen = get_all(self.handle, &self.names_of(keys)).await?;
+            return Ok(seen.into_iter().map(Shown::from).collect());
         }
         let mut seen = Vec::with_capacity(keys.len());
         while !keys.is_empty() {
             let batch;
             (batch, keys) = keys.split_at(self.fitting(keys).max(1));
             let get = |&key: &usize| {
-                resolve::get(self.handle, &self.names[key]).map_ok(|seen| self.kept(seen))
+                reading::get(self.handle, &self.names[key]).map_ok(|seen| self.kept(seen.into()))
             };
             seen.extend(all(batch.iter().map(get)).await?);
         }
         Ok(seen)
     }
 
-    fn kept(&self, mut seen: Seen) -> Seen {
-        if let (Keep::Presence, Some(content)) = (self.keep, &mut seen.content) {
-            content.bytes = Vec::new();
+    fn kept(&self, mut seen: Shown) -> Shown {
+        if let (Keep::Presence, Some(content)) = (self.keep, &mut seen.version.content) {
+            (content.bytes, seen.version.annotation) = (Bytes::new(), Bytes::new());
         }
         seen
     }
 
     /// Takes in later reads, and gives the keys that have changed.
-    fn replace(&mut self, keys: &[usize], reads: Vec<Seen>) -> BTreeSet<usize> {
-        let replace = |(&key, read): (&usize, Seen)| {
+    fn replace(&mut self, keys: &[usize], reads: Vec<Shown>) -> BTreeSet<usize> {
+        let replace = |(&key, read): (&usize, Shown)| {
             let read = self.kept(read);
             let last = std::mem::replace(&mut self.seen[key], read);
-            has_changed(&last, &self.seen[key]).then_some(key)
+            has_changed(last.public, self.seen[key].public).then_some(key)
         };
         keys.iter().zip(reads).filter_map(replace).collect()
     }
 }
 
 /// Reads the keys in a transaction that locks them and changes nothing.
-async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Seen>, Error> {
-    let mut distinct = BTreeMap::from_iter(names.iter().map(|name| (name, Seen::default())));
+async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+    let distinct = BTreeSet::from_iter(names);
     let declared =
-        |name: &Vec<u8>| Declared { name: name.clone(), may_write: false, required: None };
-    let claim = |name| Claim { locks: true, ..Claim::new(handle, declared(name), None) };
-    let claims = distinct.keys().copied().map(claim).collect();
+        |name: &Vec<u8>| Declared { name: name.clone(), may_write: true, required: None };
+    let claims = distinct.iter().map(|name| Claim::new(handle, declared(name))).collect();
     let last = Rc::new(Cell::new(Vec::new()));
     let own = last.clone();
-    let function = move |seen: Vec<Seen>| {
-        let contents = seen.iter().map(|seen| seen.content.clone()).collect();
-        own.set(seen);
-        future::ready(Ok(Some(contents))).boxed_local()
-    };
-    scheduler::submit(handle, claims, (Box::new(function), Turn::First), Default::default())
-        .await?;
-    distinct.values_mut().zip(last.take()).for_each(|(place, seen)| *place = seen);
-    Ok(names.iter().map(|name| distinct[name].clone()).collect())
+    let function: Function = Box::new(move |shown| {
+        let changes = vec![None; shown.len()];
+        own.set(shown);
+        future::ready(Ok(Some(changes))).boxed_local()
+    });
+    let terms = Terms { goes_first: true, ..Terms::default() };
+    scheduler::submit(handle, claims, (function, terms), Default::default()).await?;
+    let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
+    Ok(names.iter().map(|name| found[name].clone()).collect())
 }

@@ -1,0 +1,157 @@
+//! Runs the members' functions in order, each on what the earlier ones have left.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+
+use super::{Key, Owner, Part};
+use crate::client::Operation;
+use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
+use crate::envelope::{Content, Space};
+use crate::error::{Error, Reason};
+use crate::formats::ballot::Ballot;
+use crate::map::GroupId;
+use crate::record::MAX_VALUE;
+use crate::time::Micros;
+use crate::transactions::plaintext::Plaintext;
+use crate::transactions::seen::public;
+use crate::transactions::version::{Body, Change, Premise, Stamp, Version};
+
+/// For each group that is full, why no value may grow there.
+pub(super) type Shortages = BTreeMap<GroupId, Error>;
+
+fn size(content: &Option<Content<Bytes>>) -> usize {
+    content.as_ref().map_or(0, |content| content.bytes.len())
+}
+
+/// Whether a change gives a key its first value, or takes it into a larger size class.
+fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
+    let length = |content: &Option<Content<Bytes>>| {
+        let body = Body::Plain(Version { content: content.clone(), ..old.clone() });
+        let name = Bytes::copy_from_slice(name);
+        Plaintext { space: Space::User, name, body }.encode(Ballot::MAX).len()
+    };
+    new.content.is_some()
+        && (matches!(old.stamp, Stamp::Missing(_)) || length(&new.content) > length(&old.content))
+}
+
+impl Key {
+    fn shown(&self) -> Shown {
+        let found = self.found();
+        match &self.change {
+            Some(change) => {
+                Shown { version: found.version.changed(Ballot::ZERO, change.clone()), public: None }
+            }
+            None => Shown {
+                version: found.version.kept(found.is_live),
+                public: Some(public(&found.version, found.is_live, found.watermark)),
+            },
+        }
+    }
+
+    fn lacks(&self, claim: &Claim) -> bool {
+        let holds = |it: Premise| it.holds(&self.found().version, self.found().is_live);
+        let watch = claim.required.map(|version| Premise::of_public(claim.id, version));
+        watch.is_some_and(|watch| self.change.is_some() || !holds(watch))
+    }
+}
+
+impl Owner {
+    /// Together they get half of the attempt's patience, so that one whose caller is slow does not cost
+    /// them all their turns.
+    pub(super) async fn run_functions(&mut self) {
+        self.check_room().await;
+        let end = self.handle.deadline.min(self.handle.now().steady + self.patience / 2);
+        for (mut member, _) in std::mem::take(&mut self.members) {
+            let changed = member.claims.iter().find(|claim| self.keys[&claim.id].lacks(claim));
+            if let Some(key) = changed.map(|claim| &self.keys[&claim.id]) {
+                match key.change.is_none() && key.found().is_certain() {
+                    true => _ = member.caller.send(Ok(Ending::Changed)),
+                    false => self.members.push((member, Part::Changed(key.claim.id))),
+                }
+                continue;
+            }
+            if member.commitment.is_given_up()
+                || self.handle.now().steady >= end
+                || self.would_find_expired(&member).await
+            {
+                self.defer(member, true);
+                continue;
+            }
+            match self.run(&mut member, end).await {
+                Ok(part) => self.members.push((member, part)),
+                Err(answer) => _ = member.caller.send(answer),
+            }
+        }
+    }
+
+    /// Runs one function. It fails with the member's answer, if that has no part in the attempt.
+    async fn run(
+        &mut self,
+        member: &mut Member,
+        end: Micros,
+    ) -> Result<Part, Result<Ending, Error>> {
+        let shown = member.claims.iter().map(|claim| self.keys[&claim.id].shown());
+        let function = (member.function)(shown.collect());
+        let changes = match select(function, self.handle.sleep_until(end)).await {
+            Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
+            Either::Right(_) => {
+                member.seniority.aborts += 1;
+                None
+            }
+        };
+        let changes =
+            member.claims.iter().zip(changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?);
+        let changes = Vec::from_iter(changes.filter_map(|(claim, change)| Some((claim, change?))));
+        let bytes: usize = changes.iter().map(|(_, change)| size(&change.content)).sum();
+        if bytes > member.terms.max_written.min(MAX_VALUE) {
+            return Err(Err(Error::NotApplied(Reason::TransactionTooLarge)));
+        }
+        for (claim, change) in &changes {
+            if let Some(error) = self.shortage(claim)
+                && grows(&claim.name, &self.keys[&claim.id].found().version, change)
+            {
+                return Err(Err(error.clone()));
+            }
+        }
+        let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
+        for (claim, mut change) in changes {
+            let key = self.keys.get_mut(&claim.id).expect("it has the keys of its members");
+            if let Some(earlier) = key.change.take().filter(|_| change.annotation.is_empty()) {
+                change.annotation = earlier.annotation;
+            }
+            key.change = Some(change);
+        }
+        Ok(part)
+    }
+
+    /// Whether an earlier member has given one of its keys a deadline that may have passed.
+    async fn would_find_expired(&mut self, member: &Member) -> bool {
+        let deadline =
+            |claim: &Claim| self.keys[&claim.id].change.as_ref()?.content.as_ref()?.deadline;
+        let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));
+        let Some((soonest, key)) = deadlines.min() else { return false };
+        let is_live = self.cutoff(key).await.is_ok_and(|cutoff| cutoff < soonest);
+        if is_live {
+            self.deadlines.own = self.deadlines.own.into_iter().chain([soonest]).min();
+        }
+        !is_live
+    }
+
+    /// Asks the client why groups were full at the prepares, which takes no round.
+    async fn check_room(&mut self) {
+        let is_full = |key: &Key| key.found.iter().flat_map(|it| &it.prepare).any(|it| it.is_full);
+        let full = self.keys.iter().filter(|(_, key)| is_full(key));
+        for (group, key) in BTreeMap::from_iter(full.map(|(id, _)| (self.handle.group_of(id), *id)))
+        {
+            let check = Operation::Admitted(Box::new(Operation::CheckRoom));
+            self.shortages.extend(self.handle.start(key, check).await.err().map(|it| (group, it)));
+        }
+    }
+
+    /// Why the key may not grow. What the attempt itself adds is refused by no client, since it is given back.
+    pub(super) fn shortage(&self, claim: &Claim) -> Option<&Error> {
+        self.shortages.get(&self.handle.group_of(&claim.id))
+    }
+}
