@@ -191,9 +191,9 @@ impl<'a> Envelope<'a> {
             &FORMAT => Self::decode_version_2(plaintext),
             _ => None,
         }?;
-        let value = envelope.value().unwrap_or_default();
+        let value = envelope.content.map_or(0, |content| content.bytes.len());
         let fits = envelope.name.len() <= MAX_NAME
-            && value.len() <= MAX_VALUE
+            && value <= MAX_VALUE
             && envelope.annotation.len() <= MAX_ANNOTATION;
         fits.then_some(envelope)
     }

@@ -316,8 +316,9 @@ impl Executor {
             }
             Waiter::Get(id, timing) => match ended.map(read::conclude) {
                 Ok(Ok(answer)) => answer,
-                Ok(Err(get)) => {
-                    return self.go_on(token, get.go_on(self.handle.clone(), id, timing));
+                Ok(Err(first)) => {
+                    return self
+                        .go_on(token, read::go_on(timing.resumed(&self.handle), id, *first));
                 }
                 Err(failure) => Err(failure.into()),
             },
@@ -421,7 +422,7 @@ impl Handle {
         operation: Operation,
     ) -> impl Future<Output = Result<Success, Error>> + use<> {
         let (caller, receiver) = oneshot::channel();
-        self.shared.calls.borrow_mut().push(Call {
+        self.shared.calls.borrow_mut().push(calls::Call {
             id,
             operation,
             deadline: self.deadline,

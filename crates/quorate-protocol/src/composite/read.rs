@@ -1,14 +1,13 @@
 //! Makes a get's answer from the write that it has read.
 //!
 //! Most writes give it at once. A get goes on only if it has found an intent, or a deadline that may have
-//! passed. A writer deletes an expired value before it answers.
+//! passed.
 
 use bytes::Bytes;
 
-use super::call::{Answer, Mode, Name, Update};
-use super::executor::{Handle, Timing};
+use super::call::{Answer, Name};
+use super::executor::Handle;
 use super::transaction::read_through;
-use super::write::Writer;
 use crate::client::Success;
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
@@ -17,14 +16,6 @@ use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen;
 use crate::transactions::version::{Body, Version};
 
-/// A get that has no answer yet.
-pub(super) struct Unfinished {
-    name: Name,
-    first: Success,
-    /// Whether it has found a plain value whose deadline the later time has reached.
-    is_due: bool,
-}
-
 fn answer(version: Version, public: record::Version, bare: Answer) -> Answer {
     let Version { content, annotation, .. } = version;
     // The value is then the last slice of its plaintext, and takes over that buffer.
@@ -32,8 +23,8 @@ fn answer(version: Version, public: record::Version, bare: Answer) -> Answer {
     Answer { content: content.map(|it| it.map(Vec::from)), version: Some(public), ..bare }
 }
 
-/// Takes the result of a get's first read.
-pub(super) fn conclude(mut first: Success) -> Result<Result<Answer, Error>, Box<Unfinished>> {
+/// Takes the result of a get's first read, and gives that back if the get must [go on](go_on).
+pub(super) fn conclude(mut first: Success) -> Result<Result<Answer, Error>, Box<Success>> {
     let source = first.source.expect("a get has a source");
     let found = |version: Version, bare| {
         let public = seen::public(&version, version.content.is_some(), source.watermark);
@@ -61,34 +52,17 @@ pub(super) fn conclude(mut first: Success) -> Result<Result<Answer, Error>, Box<
             found(version, bare(name))
         }
         body => {
-            let is_due = matches!(body, Body::Plain(_)) && first.times.is_some();
             drop(body);
             first.found = Some(plaintext.into());
-            Err(Box::new(Unfinished { name, first, is_due }))
+            Err(Box::new(first))
         }
     }
 }
 
-impl Unfinished {
-    pub(super) async fn go_on(
-        self,
-        handle: Handle,
-        id: Id,
-        timing: Timing,
-    ) -> Result<Answer, Error> {
-        let (Self { name, first, is_due }, handle) = (self, timing.resumed(&handle));
-        let (bytes_read, own_name) = (first.bytes_read(), Some((Space::User, name.clone())));
-        if !(is_due && handle.may_write()) {
-            let (_, seen) = read_through(&handle, id, first).await?;
-            if seen.is_live || seen.version.content.is_none() || !handle.may_write() {
-                let bare = Answer { name: own_name, bytes_read, ..Answer::default() };
-                return Ok(answer(seen.version.kept(seen.is_live), seen.public(), bare));
-            }
-        }
-        // Any update deletes a value that has expired.
-        let keep = Update::new(&name, Mode::Modify, |_| Ok(None));
-        let kept = Writer::new(&handle, id, keep, timing).go_on(handle).await;
-        let kept = kept.map_err(Error::into_not_applied)?;
-        Ok(Answer { name: own_name, bytes_read: bytes_read.max(kept.bytes_read), ..kept })
-    }
+pub(super) async fn go_on(handle: Handle, id: Id, first: Success) -> Result<Answer, Error> {
+    let bytes_read = first.bytes_read();
+    let (name, seen) = read_through(&handle, id, first).await?;
+    let name = name.map(|(space, name)| (space, Name::from_slice(&name)));
+    let bare = Answer { name, bytes_read, ..Answer::default() };
+    Ok(answer(seen.version.kept(seen.is_live), seen.public(), bare))
 }
