@@ -12,8 +12,9 @@ use crate::rotation::FIRST_GENERATION;
 pub const MAX_NAME: usize = 1 << 10;
 /// The longest value, in bytes.
 pub const MAX_VALUE: usize = 1 << 20;
-/// The longest ciphertext: a name, a value, and room for the nonce, tag and lengths.
-pub const MAX_CIPHERTEXT: usize = MAX_NAME + MAX_VALUE + 256;
+/// The longest ciphertext. It is a transaction's lock, which has a name, two values, its premises, a nonce
+/// and a tag.
+pub const MAX_CIPHERTEXT: usize = MAX_NAME + 2 * MAX_VALUE + 4096 + 40;
 
 byte_string!(
     /// Names a namespace. The operator picks it at random.

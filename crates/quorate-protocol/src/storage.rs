@@ -1,23 +1,22 @@
 //! What a replica needs of its disk.
 
-mod held;
+pub mod memory;
 pub mod writes;
 
 use std::borrow::Cow;
 use std::task::Poll;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use smallvec::SmallVec;
 
-pub use held::Held;
-
-use self::writes::Update;
+use self::writes::{Listing, Update, WriteStore};
 use crate::envelope::padded;
-use crate::formats::write::Header;
+use crate::formats::ballot::Ballot;
+use crate::formats::batch::SignedWrite;
+use crate::formats::write::{Header, Write};
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
-use crate::record::{Fingerprint, Height, Key, MAX_NAME, Namespace, Proof, Record, Version};
+use crate::record::{Fingerprint, Id, Key, MAX_NAME, Namespace, Proof};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -28,7 +27,7 @@ pub type Note = (Vec<u8>, Vec<u8>);
 /// A read failed its checksum, or the disk failed. It never stands for "absent".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damaged {
-    /// This key's current record is [unreadable](Storage::unreadable). Other keys are unharmed.
+    /// This key's top is [unreadable](WriteStore::unreadable_tops). Other keys are unharmed.
     #[error("a record is unreadable")]
     Record(Key),
     /// The store can't tell what it has lost.
@@ -116,134 +115,78 @@ pub enum Retain {
     Nothing,
 }
 
-/// A stretch of the change feed.
+/// A stretch of the change feed, as one namespace's clients list it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FeedPage {
-    /// Every record in the stretch that is still its key's current one. Superseded ones may be
-    /// listed too, but each costs a follower that missed it a needless fetch.
-    pub entries: Vec<(Key, Fingerprint)>,
+    /// Every top of the namespace in the stretch.
+    pub entries: Vec<(Id, Fingerprint)>,
     /// Where the next page starts.
     pub next: Position,
-    /// The feed's end. `next` equals it only if, at some moment during the call, every current
-    /// record lay before `next`.
-    pub end: Position,
+    /// Whether, at some moment during the call, every top lay before `next`.
+    pub is_last: bool,
 }
 
-/// Reads of a store. They show a commit only once it is durable and the marker covers it.
+impl From<Listing> for FeedPage {
+    fn from(Listing { entries, next, is_last }: Listing) -> Self {
+        let entries = entries.into_iter().map(|it| (it.key.id, it.fingerprint)).collect();
+        Self { entries, next, is_last }
+    }
+}
+
+/// What a replica reads, beyond what its passes do. A read shows a commit only once it is durable and
+/// the marker covers it.
 ///
-/// The feed lists records in the order written. Overwriting or moving a record puts it at the end
-/// again. Positions only grow, and survive restarts.
-pub trait Storage {
-    /// The fingerprint of the current record. Most reads need no more.
-    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged>;
-
-    /// Appends the fingerprint of each of `keys` to `out`. It costs less than a call for each, and
-    /// needs no [`Storage::prefetch`]. A commit may land between any two of the keys.
-    fn fingerprints(
-        &self,
-        keys: &[Key],
-        out: &mut Vec<Option<Fingerprint>>,
-    ) -> Result<(), Damaged> {
-        for key in keys {
-            let found = Damaged::tolerate(self.fingerprint(key))?;
-            out.push(found.unwrap_or(Some(Fingerprint::NO_ANSWER)));
-        }
-        Ok(())
+/// The provided methods are shortcuts, which a store should make cheaper.
+pub trait Storage: WriteStore {
+    /// Appends the fingerprint of each key's top to `out`: [`Fingerprint::ABSENT`] if it has none, and
+    /// [`Fingerprint::NO_ANSWER`] if that is unreadable. A commit may land between any two of the keys.
+    fn fingerprints(&self, keys: &[Key], out: &mut Vec<Fingerprint>) {
+        let unreadable = self.unreadable_tops();
+        out.extend(keys.iter().map(|key| match self.entry(key) {
+            _ if unreadable.contains(key) => Fingerprint::NO_ANSWER,
+            entry => entry.map_or(Fingerprint::ABSENT, |it| it.fingerprint),
+        }));
     }
 
-    /// The current record.
-    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged>;
+    /// Like [`WriteStore::try_write`], but it waits for the disk.
+    fn write(&self, key: &Key) -> Result<Option<SignedWrite>, Damaged>;
 
-    /// The same, unless that would wait for the disk. The store then fetches it in the background,
-    /// and a later call may find it. Nothing says when, and only [`Storage::record`] is sure to.
-    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        self.record(key).map(Poll::Ready)
-    }
-
-    /// Appends to `out` the records of the first few `keys`, and perhaps none. It stops before one
-    /// that would wait for the disk, and then fetches later ones in the background too. It fails with
-    /// [`Damaged::Record`] only for the first key. It costs least for keys in the feed's order.
-    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
-        if let Some(Poll::Ready(record)) =
-            keys.first().map(|key| self.try_record(key)).transpose()?
-        {
-            out.push(record);
-        }
-        Ok(())
-    }
-
-    /// Like [`Storage::try_record`], for a reader that wants only the version and the ciphertext.
-    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
-        let value = |record: Record| (record.version, record.ciphertext);
-        Ok(self.try_record(key)?.map(|record| record.map(value)))
-    }
-
-    /// A shortcut past [`Storage::record`]: true only if the key is absent or its record is
-    /// strictly lower than `height`. False is always allowed.
-    fn is_surely_below(&self, key: &Key, height: Height) -> bool;
-
-    /// Appends [`Storage::is_surely_below`] of each key and height to `out`. It costs less than a
-    /// call for each.
-    fn are_surely_below(&self, heights: &[(Key, Height)], out: &mut Vec<bool>) {
-        out.extend(heights.iter().map(|(key, height)| self.is_surely_below(key, *height)));
+    /// Like [`WriteStore::try_write`], but without the proof, which may lie in another page of the disk.
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
+        Ok(self.try_write(key)?.map(|found| found.map(|signed| signed.write)))
     }
 
     /// A hint that these keys are about to be looked up.
     fn prefetch(&self, _keys: &[Key]) {}
 
-    /// Lists the feed from `from`, looking at about `limit` records. It always makes progress.
-    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged>;
-
-    /// The same, unless that would wait for the disk. It acts like [`Storage::try_record`].
-    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
-        self.feed(from, limit).map(Poll::Ready)
-    }
-
-    /// A place to go on from, for a reader of the feed that wants only one namespace. No current
-    /// record of it lies between `from` and there. It needs no read, and `from` is always allowed.
-    fn skip_to(&self, _namespace: &Namespace, from: Position) -> Position {
-        from
-    }
-
-    /// Like [`Storage::try_feed`], but it may leave out other namespaces' records, and then look at a
-    /// far longer stretch.
+    /// Lists one namespace's tops from `from` on. It looks at about `limit`, and always makes progress.
     fn try_list(
         &self,
-        _namespace: &Namespace,
+        namespace: &Namespace,
         from: Position,
         limit: usize,
     ) -> Result<Poll<FeedPage>, Damaged> {
-        self.try_feed(from, limit)
+        let wanted = [(*namespace, Ballot::ZERO)].into();
+        Ok(self.try_entries(&wanted, from, limit)?.map(FeedPage::from))
     }
 
-    /// The feed's end.
+    /// The feed's end. Positions only grow, and survive restarts.
     fn feed_end(&self) -> Position;
 
-    /// The [`size`] of the current record. It needs no read.
+    /// The [`size`] of the key's top. It needs no read.
     fn size(&self, key: &Key) -> Option<u64>;
 
-    /// What a namespace's records take. Dropped records count until the store has swept them out of
+    /// What a namespace's tops take. Dropped ones count until the store has swept them out of
     /// its index, which it starts on at once.
     fn usage(&self, namespace: &Namespace) -> Usage;
 
-    /// The same for every namespace that has a record, in order.
+    /// The same for every namespace that has a top, in order.
     fn usages(&self) -> Vec<(Namespace, Usage)>;
 
     /// How much room is left. It is cheap, and may be a moment out of date.
     fn space(&self) -> Space;
 
-    /// The keys whose current records have been found damaged, in order, with those records'
-    /// fingerprints. It is cheap while there are none. A restart forgets them until they are read.
-    ///
-    /// Every read of such a key fails with [`Damaged::Record`], except that [`Storage::fingerprints`]
-    /// gives [`Fingerprint::NO_ANSWER`]. The feed, sizes and [`Storage::is_surely_below`] still go by
-    /// the record. That lasts until a commit replaces or discards it, or a retention rule drops it.
-    /// It also ends if the disk [gave an error](Storage::may_be_intact), and a later read succeeds.
-    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
-        Vec::new()
-    }
-
-    /// Whether the key's record is unreadable because the disk gave an error, and not because its
+    /// Whether the key's top is unreadable because the disk gave an error, and not because its
     /// bytes are wrong. Such an error may pass.
     fn may_be_intact(&self, _key: &Key) -> bool {
         false
@@ -260,14 +203,7 @@ pub trait Storage {
 /// its space comes back.
 #[derive(Clone, Debug, Default)]
 pub struct Commit {
-    /// Those of these keys that are still [unreadable](Storage::unreadable) become absent, before
-    /// `records` are stored. A restart may bring back the discarded record, or an older one.
-    pub discard: Vec<Key>,
-    /// Each replaces its key's current record, and is higher, or the same if that is unreadable.
-    /// No key occurs twice.
-    /// Records of one writer's batch are mostly adjacent.
-    pub records: Vec<Held>,
-    /// Changes to tops, in order. They take effect after `records`.
+    /// Changes to tops, in order. A namespace may occur several times.
     pub updates: Vec<(Namespace, Update)>,
     /// Small named values, to set or to delete, in order. Few are live at once, but they change
     /// often, and one may be as long as a record.
@@ -278,13 +214,6 @@ pub struct Commit {
     pub retain: Vec<(Namespace, Retain)>,
     /// Whether it may use the space that the store holds in reserve for a full disk.
     pub is_essential: bool,
-}
-
-impl Commit {
-    /// Its records, in the order in which a store writes them.
-    pub fn record_refs(&self) -> impl Iterator<Item = RecordRef<'_>> {
-        self.records.iter().map(Held::as_ref)
-    }
 }
 
 /// A write of either form that borrows its bytes, from a commit or from a block on disk.
@@ -309,18 +238,6 @@ pub struct RecordRef<'a> {
 }
 
 impl<'a> RecordRef<'a> {
-    /// Borrows `record`, which has this `fingerprint`.
-    pub fn new(record: &'a Record, fingerprint: Fingerprint) -> Self {
-        let Record { key, version, ciphertext, proof } = record;
-        Self::with_proof(
-            *key,
-            Cow::Owned(Header::of_record(*version)),
-            fingerprint,
-            ciphertext,
-            proof,
-        )
-    }
-
     /// Borrows a write that has a proof of its own.
     pub fn with_proof(
         key: Key,

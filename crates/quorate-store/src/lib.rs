@@ -16,11 +16,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Poll;
 
-use bytes::Bytes;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::bounds::State;
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
+use quorate_protocol::formats::write::Write;
+use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Space, Storage, Usage};
 
@@ -185,7 +185,7 @@ pub struct Reader {
 
 impl Reader {
     /// The first damage that a read or the scrub has found since the store opened, other than
-    /// that of [single records](Storage::unreadable). Cheap to poll.
+    /// that of [single records](WriteStore::unreadable_tops). Cheap to poll.
     ///
     /// To repair it, drop the store and open it again: that salvages the rest, and sets
     /// [`Opened::damaged`]. After [`Damaged::Unread`] it has nothing to salvage.
@@ -207,52 +207,20 @@ impl Reader {
 }
 
 impl Storage for Reader {
-    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        self.watch(self.source.fingerprint(key))
+    fn fingerprints(&self, keys: &[Key], out: &mut Vec<Fingerprint>) {
+        self.source.fingerprints(keys, out);
     }
 
-    fn fingerprints(
-        &self,
-        keys: &[Key],
-        out: &mut Vec<Option<Fingerprint>>,
-    ) -> Result<(), Damaged> {
-        self.watch(self.source.fingerprints(keys, out))
+    fn write(&self, key: &Key) -> Result<Option<SignedWrite>, Damaged> {
+        self.watch(self.source.write(key))
     }
 
-    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        self.watch(self.source.record(key))
-    }
-
-    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        self.watch(self.source.try_record(key))
-    }
-
-    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
-        self.watch(self.source.try_records(keys, out))
-    }
-
-    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         self.watch(self.source.try_value(key))
-    }
-
-    fn is_surely_below(&self, key: &Key, height: Height) -> bool {
-        self.source.is_surely_below(key, height)
-    }
-
-    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
-        self.source.are_surely_below(probes, out);
     }
 
     fn prefetch(&self, keys: &[Key]) {
         self.source.prefetch(keys);
-    }
-
-    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
-        self.watch(self.source.feed(from, limit.max(1)))
-    }
-
-    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
-        self.watch(self.source.try_feed(from, limit.max(1)))
     }
 
     fn try_list(
@@ -262,10 +230,6 @@ impl Storage for Reader {
         limit: usize,
     ) -> Result<Poll<FeedPage>, Damaged> {
         self.watch(self.source.try_list(namespace, from, limit.max(1)))
-    }
-
-    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
-        self.source.skip_to(namespace, from)
     }
 
     fn feed_end(&self) -> Position {
@@ -286,10 +250,6 @@ impl Storage for Reader {
 
     fn space(&self) -> Space {
         self.source.space()
-    }
-
-    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
-        self.source.unreadable()
     }
 
     fn may_be_intact(&self, key: &Key) -> bool {

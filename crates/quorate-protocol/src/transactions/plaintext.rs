@@ -19,14 +19,13 @@ use crate::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
 const FORMAT: u8 = 3;
 const TRAILER: usize = 5;
 
-/// The longest plaintext: an intent with two values and every premise. A plain version fits
-/// [`MAX_CIPHERTEXT`].
-pub const MAX_PLAINTEXT: usize = 2 * MAX_VALUE + MAX_NAME + 4096;
+/// The longest plaintext: an intent with two values and every premise.
+pub const MAX_PLAINTEXT: usize = MAX_CIPHERTEXT - 40;
 
 /// The step between the size classes of intents that are longer than any plain version.
 const LARGE_STEP: usize = 128 << 10;
-/// The longest padded plain version. A nonce and a tag take the rest of a ciphertext.
-const LARGEST_PLAIN: usize = MAX_CIPHERTEXT - 40;
+/// The longest padded plain version.
+const LARGEST_PLAIN: usize = MAX_NAME + MAX_VALUE + 216;
 
 /// A key's name, and what one write says of it.
 #[derive(Clone, Debug, PartialEq, Eq)]

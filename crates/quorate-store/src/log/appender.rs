@@ -43,8 +43,7 @@ pub struct Appender {
     active: Arc<Segment>,
     /// How much of the active segment's file has space on the disk.
     allocated: u64,
-    /// About how long a checkpoint would be now. It holds every note, so it grows and shrinks with
-    /// the replica's open proposals.
+    /// About how long a checkpoint would be now. It holds every note, and the marks of open tops.
     pub checkpoint_bytes: u64,
     /// How long a segment should be in a store of this size, if its checkpoint is short.
     pub segment_bytes: u64,
@@ -319,20 +318,18 @@ impl Appender {
             self.unless_failed(|this| this.leave_damage_behind(claim))?;
         }
         let Plan { writes, marks } = Plan::new(&self.state, commit);
-        let given_up = commit.discard.iter().chain(marks.erasures.iter().map(|it| &it.key));
+        let given_up = marks.erasures.iter().map(|it| &it.key);
         self.state.keep_files_of(given_up).map_err(|error| self.refusal(error))?;
         let rules = Change { keep_only: commit.keep_only.clone(), retain: commit.retain.clone() };
         let meta = Meta { notes: (&commit.notes).into(), rules, marks, ..Meta::default() };
         let mut frame = std::mem::take(&mut self.frame);
         frame.begin(&meta);
-        commit.record_refs().for_each(|record| frame.push(&record));
         writes.iter().for_each(|write| frame.push(&write.stored()));
         let appended = self.append(claim, &meta, &mut frame, on_durable);
         if frame.bytes.capacity() <= MAX_IDLE_BUFFER {
             self.frame = frame;
         }
         let bytes = appended?;
-        self.state.discard(&commit.discard);
         self.orders.note(&commit.updates);
         self.commit_bytes = (self.commit_bytes * 7 + bytes) / 8;
         self.publish(false);
@@ -420,7 +417,7 @@ impl Appender {
             this.state.directory.check_exists()?;
             on_durable()?;
             if claim != Claim::Compaction {
-                this.state.namespaces.cover(&frame.summary.entries, &frame.heights);
+                this.state.namespaces.cover(&frame.summary.entries);
             }
             let marks = this.state.marks.lock().bytes();
             this.state.show(&this.active, meta, &frame.summary, start + length as u64);

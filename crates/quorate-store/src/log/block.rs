@@ -57,11 +57,15 @@ struct Header {
     step_bytes: u8,
 }
 
-const _: () = assert!(FIXED + LONGEST_REST + MAX_CIPHERTEXT < 1 << 21);
-const _: () = assert!(MAX_SHARED / (PREFIX + FIXED) < Header::PROOFS as usize);
+const _: () = assert!(FIXED + LONGEST_REST + MAX_CIPHERTEXT < 2 * Header::LONG_LENGTH);
+const _: () = assert!(MAX_SHARED / (PREFIX + FIXED) < Header::LONG as usize);
 
 impl Header {
     const PROOFS: u8 = 127;
+    /// The length has 21 bits. A longer value is alone in its block, so its index is zero, and this
+    /// stands in its place for one more bit.
+    const LONG: u8 = 126;
+    const LONG_LENGTH: usize = 1 << 21;
     /// The value is a [`Form::Write`]. The form is kept here since a writer can choose every bit of a ballot.
     const WRITE: u8 = 9;
     /// The value was superseded before it was written, and is no record of the log.
@@ -69,6 +73,8 @@ impl Header {
 
     fn encode(self) -> [u8; 4] {
         let Self { length, index, step_bytes } = self;
+        let excess = length.checked_sub(Self::LONG_LENGTH);
+        let (length, index) = excess.map_or((length, index), |excess| (excess, Self::LONG));
         (length as u32 | u32::from(index) << 21 | u32::from(step_bytes) << 28).to_le_bytes()
     }
 
@@ -76,8 +82,11 @@ impl Header {
     #[inline]
     fn of(bytes: &[u8]) -> Option<Self> {
         let word = u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?);
-        let length = word as usize % (1 << 21);
-        Some(Self { length, index: (word >> 21) as u8 % 128, step_bytes: (word >> 28) as u8 })
+        let (length, index) = match (word as usize % Self::LONG_LENGTH, (word >> 21) as u8 % 128) {
+            (excess, Self::LONG) => (Self::LONG_LENGTH + excess, 0),
+            short => short,
+        };
+        Some(Self { length, index, step_bytes: (word >> 28) as u8 })
     }
 }
 

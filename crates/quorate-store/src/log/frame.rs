@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::crypto::{Digest, HashDomain};
-use quorate_protocol::record::Height;
 use quorate_protocol::storage::{Position, RecordRef};
 
 use super::block::{self, Encoder, Reader};
@@ -17,7 +16,7 @@ use super::marks;
 use super::retention::{Change, Retention};
 use super::segment::{Segment, if_sound};
 use super::state::NoteChange;
-use super::summary::{self, Entry, Summary, Totals};
+use super::summary::{Entry, Summary, Totals};
 use super::{append, checksum, log1};
 use crate::name::Name;
 
@@ -77,8 +76,6 @@ pub struct Seal {
 pub struct Frame {
     pub bytes: Vec<u8>,
     pub summary: Summary,
-    /// The height of each entry's record.
-    pub heights: Vec<Height>,
     meta_end: usize,
     encoder: Encoder,
 }
@@ -89,7 +86,6 @@ impl Frame {
         self.encoder.close(&mut self.bytes);
         self.encoder.parts.clear();
         self.bytes.clear();
-        self.heights.clear();
         self.summary.entries.clear();
         self.summary.totals = Totals::default();
         append(&mut self.bytes, &([0_u8; HEADER], 0_u32, meta));
@@ -119,7 +115,6 @@ impl Frame {
     pub fn push(&mut self, record: &RecordRef) {
         let at = self.encoder.push(&mut self.bytes, record);
         self.summary.push(record, at);
-        self.heights.push(summary::height(record.header.ballot));
     }
 
     /// Takes back those records, in the order pushed, for which `keep` is false.
@@ -129,12 +124,11 @@ impl Frame {
             if !keep {
                 block::void(&mut self.bytes[entries[n].offset as usize..]);
             } else if kept < n {
-                (entries[kept], self.heights[kept]) = (entries[n], self.heights[n]);
+                entries[kept] = entries[n];
             }
             kept += usize::from(keep);
         }
         entries.truncate(kept);
-        self.heights.truncate(kept);
     }
 
     /// Finishes it as the frame at `offset`, whose first record has `position`.

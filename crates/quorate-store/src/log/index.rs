@@ -170,12 +170,15 @@ impl Index {
     }
 
     /// Appends the fingerprint of each key.
-    pub fn fingerprints(&self, keys: &[Key], out: &mut Vec<Option<Fingerprint>>) {
+    pub fn fingerprints(&self, keys: &[Key], out: &mut Vec<Fingerprint>) {
         let look_up = |_: &[Key], hashes: &[Hash]| {
             let tables = self.tables.read();
             prefetch(&tables, hashes);
             let cells = hashes.iter().map(|&hash| table_of(&tables, hash).get(hash));
-            out.extend(cells.map(|cell| cell.map(|cell| Fingerprint(cell.fingerprint))));
+            out.extend(
+                cells
+                    .map(|cell| cell.map_or(Fingerprint::ABSENT, |it| Fingerprint(it.fingerprint))),
+            );
         };
         self.in_runs(keys, |key| key, look_up);
     }

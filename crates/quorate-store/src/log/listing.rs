@@ -6,7 +6,9 @@
 
 use std::task::Poll;
 
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Damaged, FeedPage, Position, Storage};
 
 use super::state::State;
@@ -67,10 +69,12 @@ impl State {
         from: Position,
         limit: usize,
     ) -> Result<Poll<FeedPage>, Damaged> {
-        match self.read_id_list(namespace, from, limit) {
-            Some(page) => Ok(page),
-            None => self.try_feed(from, limit),
+        let from = self.skip(from, |totals, ordinal| totals.bound(*namespace)?.next(ordinal));
+        if let Some(page) = self.read_id_list(namespace, from, limit) {
+            return Ok(page);
         }
+        let wanted = [(*namespace, Ballot::ZERO)].into();
+        Ok(self.try_entries(&wanted, from, limit)?.map(FeedPage::from))
     }
 
     /// `None` if there is no sound list for that place.
@@ -99,13 +103,13 @@ impl State {
         let keys = Vec::from_iter(current.map(|(_, id)| Key { namespace, id }));
         drop(live);
         let mut fingerprints = Vec::with_capacity(keys.len());
-        self.fingerprints(&keys, &mut fingerprints).ok()?;
+        self.fingerprints(&keys, &mut fingerprints);
         // The feed has the true fingerprint of an unreadable record.
-        (!fingerprints.contains(&Some(Fingerprint::NO_ANSWER))).then_some(())?;
-        let entries =
-            keys.into_iter().zip(fingerprints).filter_map(|(key, found)| Some((key, found?)));
+        (!fingerprints.contains(&Fingerprint::NO_ANSWER)).then_some(())?;
+        let entries = keys.iter().map(|key| key.id).zip(fingerprints);
+        let entries = entries.filter(|(_, found)| *found != Fingerprint::ABSENT).collect();
         let next = rows.next().map_or(segment.end(), |(n, _)| segment.name.first + n as u64);
         // Read last, so that it covers whatever superseded the records that were left out.
-        Some(Poll::Ready(FeedPage { entries: entries.collect(), next, end: self.settled_end() }))
+        Some(Poll::Ready(FeedPage { entries, next, is_last: next == self.settled_end() }))
     }
 }

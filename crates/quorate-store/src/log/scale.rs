@@ -4,16 +4,19 @@
 //! DIR=new-directory KEYS=250000000 cargo test --release -p quorate-store --lib scale -- --ignored --nocapture
 //! ```
 
+use std::borrow::Cow;
 use std::fs::{self, File};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::Instant;
 
-use bytes::Bytes;
 use quorate_protocol::crypto::{PublicKey, Signature};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::write::Header;
 use quorate_protocol::merkle::Path;
-use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Proof, Record, Version};
-use quorate_protocol::storage::{RecordRef, Storage};
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Proof};
+use quorate_protocol::storage::RecordRef;
+use quorate_protocol::storage::writes::WriteStore;
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -40,18 +43,15 @@ fn write(dir: &str, keys: u64) {
     let state = Arc::new(state);
     let mut appender = Appender::new(state.clone(), Vec::new(), &Options::default()).unwrap();
     let (signer, signature) = (PublicKey([0; 32]), Signature([0; 64]));
-    let mut record = Record {
-        key: key(0),
-        version: Version { generation: 1, ..Version::ABSENT },
-        ciphertext: Bytes::from_static(&[0; 344]),
-        proof: Proof { signer, signature, path: Path::default() },
-    };
+    let header = Header { ballot: Ballot::first_of(Era::FIRST), ..Header::default() };
+    let proof = Proof { signer, signature, path: Path::default() };
     for first in (0..keys).step_by(SEGMENT as usize) {
         let segment = state.segments.read().order.last().unwrap().clone();
         let (mut summary, mut length) = (Summary::default(), segment.length());
         for number in first..keys.min(first + SEGMENT) {
-            record.key = key(number);
-            summary.push(&RecordRef::new(&record, Fingerprint([1; 24])), length as u32);
+            let (header, fingerprint) = (Cow::Borrowed(&header), Fingerprint([1; 24]));
+            let record = RecordRef::with_proof(key(number), header, fingerprint, &[0; 344], &proof);
+            summary.push(&record, length as u32);
             summary.totals.blocks += STORED;
             length += STORED;
         }
@@ -82,7 +82,7 @@ fn open_from_summaries() {
     let (store, wall, cpu) = (store.unwrap(), start.elapsed(), cpu() - before);
     let stats = store.reader.stats();
     assert!(!store.damaged && stats.keys == keys);
-    assert!((0..keys).step_by(1009).all(|n| store.reader.fingerprint(&key(n)).unwrap().is_some()));
+    assert!((0..keys).step_by(1009).all(|n| store.reader.entry(&key(n)).is_some()));
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     let index = stats.index_bytes as f64 / keys as f64;

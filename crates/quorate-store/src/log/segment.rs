@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ const MAX_GAP: u64 = 16 << 10;
 const SHORT_VALUE: usize = 1024;
 /// More than a trailer takes if each record of the largest commit has a namespace of its own.
 const MAX_TRAILER: u64 = 128 << 20;
+/// A read in the background reports no error, so one that is still repeated after this long waits for the disk.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Segment {
     pub name: Name,
@@ -58,6 +61,8 @@ pub struct Segment {
     pub has_bad_block: AtomicBool,
     /// Its entries, until they are on disk and too old to be in demand.
     recent: Mutex<Option<Vec<Entry>>>,
+    /// The offset of one read in the background, and when it began.
+    awaited: Mutex<Option<(u64, Instant)>>,
 }
 
 impl Segment {
@@ -75,6 +80,7 @@ impl Segment {
             dropped: 0.into(),
             has_bad_block: false.into(),
             recent: Mutex::new(Some(Vec::new())),
+            awaited: Mutex::default(),
         }
     }
 
@@ -355,8 +361,19 @@ impl Segment {
         if cached == bytes.len() as u64 {
             return Ok(Poll::Ready(()));
         }
+        if self.is_overdue(start) {
+            return self.fill(start, bytes).map(Poll::Ready);
+        }
         self.load(start + cached..start + bytes.len() as u64);
         Ok(Poll::Pending)
+    }
+
+    /// Whether the read at `start` has been tried in vain for long. It times one read at a time.
+    fn is_overdue(&self, start: u64) -> bool {
+        let (mut awaited, now) = (self.awaited.lock(), Instant::now());
+        awaited.take_if(|(other, since)| *other != start && now > *since + 2 * PATIENCE);
+        awaited.get_or_insert((start, now));
+        awaited.take_if(|(timed, since)| *timed == start && now > *since + PATIENCE).is_some()
     }
 
     /// Has the kernel fetch these bytes in the background.

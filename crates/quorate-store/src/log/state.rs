@@ -9,14 +9,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::task::Poll;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use prefetch_index::prefetch_index;
-use quorate_protocol::formats::ballot::{Ballot, Form};
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::write::Write;
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Version};
-use quorate_protocol::storage::writes::WriteStore;
+use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::{Damaged, FeedPage, Position, RecordRef, Space, Storage, Usage};
 
 use super::frame::Meta;
@@ -238,14 +235,6 @@ impl State {
         })
     }
 
-    /// True if the key is absent, or all of its namespace's records in its segment are below `height`.
-    fn is_segment_below(&self, key: &Key, height: Height) -> bool {
-        let segments = self.segments.read();
-        let bound = |location| segments.at(location).totals.lock().bound(key.namespace);
-        let is_below = |location| bound(location).is_some_and(|bound| bound.highest() < height);
-        self.index.get(key).is_none_or(|(_, location)| is_below(location))
-    }
-
     /// Reads the key's current record with `read`, and marks it as unreadable if that fails.
     pub fn read<T>(
         &self,
@@ -317,39 +306,19 @@ impl State {
         next.map_or(end, |next| next.min(end)).max(from)
     }
 
-    /// The entries of the feed's page at `from`, or else the empty page at its end.
+    /// The entries of the feed's page at `from`, or else the feed's end.
     pub fn stretch(
         &self,
         from: Position,
         limit: usize,
-    ) -> Result<(Arc<Segment>, Range<usize>), FeedPage> {
+    ) -> Result<(Arc<Segment>, Range<usize>), Position> {
         let (_showing, segments) = (self.showing.lock(), self.segments.read());
         let passed = segments.order.partition_point(|segment| segment.end() <= from);
         let Some(segment) = segments.order[passed..].iter().find(|s| s.count() > 0) else {
-            let end = self.feed_end();
-            return Err(FeedPage { entries: Vec::new(), next: end, end });
+            return Err(self.feed_end());
         };
         let start = from.saturating_sub(segment.name.first) as usize;
         Ok((segment.clone(), start..segment.count().min(start.saturating_add(limit))))
-    }
-
-    /// Makes a page of the entries `listed` from the ordinal `start`, before which a sweep was or was
-    /// not under way.
-    fn page(
-        &self,
-        segment: &Segment,
-        start: usize,
-        listed: &[Entry],
-        is_sweeping: bool,
-    ) -> FeedPage {
-        let is_hidden = |key, position| is_sweeping && self.rules.retention().hides(key, position);
-        let first = segment.name.first + start as u64;
-        let entries = ((first..).zip(listed))
-            .filter(|(position, entry)| !entry.is_hole && !is_hidden(&entry.key, *position))
-            .map(|(_, entry)| (entry.key, entry.fingerprint))
-            .collect();
-        // Read again, so that it covers whatever superseded the entries that were left out.
-        FeedPage { entries, next: first + listed.len() as u64, end: self.settled_end() }
     }
 
     pub fn stats(&self) -> Stats {
@@ -358,31 +327,12 @@ impl State {
     }
 }
 
-fn version(ballot: Ballot) -> Version {
-    Ballot { form: Form::Record, ..ballot }.record_version().expect("it has a record's form")
-}
-
-fn record(key: &Key, SignedWrite { write, proof }: SignedWrite) -> Record {
-    Record { key: *key, version: version(write.header.ballot), ciphertext: write.ciphertext, proof }
-}
-
 pub fn transpose<T>(found: Option<Poll<T>>) -> Poll<Option<T>> {
     found.map_or(Poll::Ready(None), |poll| poll.map(Some))
 }
 
 impl Storage for State {
-    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        match self.find(key) {
-            Some((Fingerprint::NO_ANSWER, _)) => Err(Damaged::Record(*key)),
-            found => Ok(found.map(|(fingerprint, _)| fingerprint)),
-        }
-    }
-
-    fn fingerprints(
-        &self,
-        keys: &[Key],
-        out: &mut Vec<Option<Fingerprint>>,
-    ) -> Result<(), Damaged> {
+    fn fingerprints(&self, keys: &[Key], out: &mut Vec<Fingerprint>) {
         let (start, was_sweeping) = (out.len(), self.rules.is_sweeping());
         self.index.fingerprints(keys, out);
         // The commit that brings a rule may bring records that the rule drops.
@@ -392,67 +342,23 @@ impl Storage for State {
                 Vec::from_iter((0..keys.len()).filter(|&n| retention.may_hide(&keys[n])));
             drop(retention);
             for n in doubtful {
-                out[start + n] = self.find(&keys[n]).map(|(fingerprint, _)| fingerprint);
+                out[start + n] = self.find(&keys[n]).map_or(Fingerprint::ABSENT, |found| found.0);
             }
         }
-        Ok(())
     }
 
-    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        self.read(key, |segment, location| Ok(record(key, segment.record(key, location)?)))
+    fn write(&self, key: &Key) -> Result<Option<SignedWrite>, Damaged> {
+        self.read(key, |segment, location| segment.record(key, location))
     }
 
-    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        Ok(self.try_write(key)?.map(|found| found.map(|write| record(key, write))))
-    }
-
-    fn try_records(&self, keys: &[Key], out: &mut Vec<Option<Record>>) -> Result<(), Damaged> {
-        self.fetch(keys, |key, found| out.push(found.map(|write| record(key, write))))
-    }
-
-    fn try_value(&self, key: &Key) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
-        let value = |write: Write| (version(write.header.ballot), write.ciphertext);
-        let read = |segment: &Segment, location| Ok(segment.try_value(key, location)?.map(value));
-        self.read(key, read).map(transpose)
+    fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
+        self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
     }
 
     fn prefetch(&self, keys: &[Key]) {
         if keys.len() > 1 {
             self.index.prefetch(keys);
         }
-    }
-
-    fn is_surely_below(&self, key: &Key, height: Height) -> bool {
-        self.namespaces.is_below(key, height) || self.is_segment_below(key, height)
-    }
-
-    fn are_surely_below(&self, probes: &[(Key, Height)], out: &mut Vec<bool>) {
-        let start = out.len();
-        self.namespaces.are_below(probes, out);
-        let open = probes.iter().zip(&out[start..]).filter(|(_, is_below)| !**is_below);
-        self.prefetch(&Vec::from_iter(open.map(|((key, _), _)| *key)));
-        for ((key, height), is_below) in probes.iter().zip(&mut out[start..]) {
-            *is_below = *is_below || self.is_segment_below(key, *height);
-        }
-    }
-
-    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
-        let (segment, range) = match self.stretch(from, limit) {
-            Ok(stretch) => stretch,
-            Err(empty) => return Ok(empty),
-        };
-        let is_sweeping = self.rules.is_sweeping();
-        Ok(self.page(&segment, range.start, &segment.entries(range.clone())?, is_sweeping))
-    }
-
-    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
-        let (segment, range) = match self.stretch(from, limit) {
-            Ok(stretch) => stretch,
-            Err(empty) => return Ok(Poll::Ready(empty)),
-        };
-        let is_sweeping = self.rules.is_sweeping();
-        let listed = segment.try_entries(range.clone())?;
-        Ok(listed.map(|listed| self.page(&segment, range.start, &listed, is_sweeping)))
     }
 
     fn try_list(
@@ -462,10 +368,6 @@ impl Storage for State {
         limit: usize,
     ) -> Result<Poll<FeedPage>, Damaged> {
         self.list(namespace, from, limit)
-    }
-
-    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
-        self.skip(from, |totals, ordinal| totals.bound(*namespace)?.next(ordinal))
     }
 
     fn feed_end(&self) -> Position {
@@ -486,11 +388,6 @@ impl Storage for State {
 
     fn space(&self) -> Space {
         *self.space.lock()
-    }
-
-    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
-        let records = self.unreadable_records().into_iter();
-        records.map(|(key, fingerprint, _)| (key, fingerprint)).collect()
     }
 
     fn may_be_intact(&self, key: &Key) -> bool {

@@ -101,8 +101,8 @@ impl WriteStore for State {
         });
         let (segment, range) = match self.stretch(from, limit) {
             Ok(stretch) => stretch,
-            Err(empty) => {
-                let listing = Listing { entries: Vec::new(), next: empty.next, is_last: true };
+            Err(next) => {
+                let listing = Listing { entries: Vec::new(), next, is_last: true };
                 return Ok(Poll::Ready(listing));
             }
         };

@@ -144,13 +144,4 @@ impl State {
             .filter_map(|key| self.segment_of_unreadable(key, self.unreadable_location(key)?))
             .try_for_each(|segment| rescue::keep(&self.directory.files, &segment.name.to_string()))
     }
-
-    /// Takes those of `keys` that are unreadable out of the index. The caller must hold the appender.
-    pub fn discard(&self, keys: &[Key]) {
-        for key in keys {
-            if let Some(location) = self.unreadable_location(key) {
-                self.remove(key, location);
-            }
-        }
-    }
 }

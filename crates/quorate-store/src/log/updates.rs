@@ -34,9 +34,7 @@ impl<'a> Plan<'a> {
 
         // The tops that this commit has changed so far.
         let mut changed = HashMap::<Key, Option<(Fingerprint, Position)>>::with_capacity(count);
-        let records = (state.feed_end()..).zip(&commit.records);
-        changed.extend(records.map(|(at, it)| (it.key(), Some((it.fingerprint(), at)))));
-        let (first, mut states) = (state.feed_end() + commit.records.len() as u64, Vec::new());
+        let (first, mut states) = (state.feed_end(), Vec::new());
         for (key, change) in changes {
             let stored = || state.entry(&key).map(|it| (it.fingerprint, it.position));
             let top = || changed.get(&key).copied().unwrap_or_else(stored);
