@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::ballot::Rank;
 use super::votes::acceptance;
 use super::write::Link;
-use crate::certificate::{CertificateError, Vote, verify_quorum};
+use crate::certificate::{AttachedMap, CertificateError, Vote, verify_quorum};
 use crate::crypto::Digest;
 use crate::map::{Epoch, Map};
 use crate::merkle::Path;
@@ -20,6 +20,13 @@ pub struct VoteSet {
     pub path: Path,
     /// The votes.
     pub votes: Arc<[Vote]>,
+}
+
+impl VoteSet {
+    /// What the votes are cast for, if they accept the write of this rank.
+    fn subject(&self, write: Rank) -> Option<Digest> {
+        Some(acceptance(&self.path.root(Digest(write.fingerprint.0))?))
+    }
 }
 
 /// Shows that a write has taken effect. Anyone with the map of its epoch can check it offline.
@@ -36,9 +43,22 @@ pub struct Certificate {
     pub ancestors: Vec<Link>,
     /// For the chosen write.
     pub votes: Vec<VoteSet>,
+    /// See [`Certificate::map`].
+    #[borsh(skip)]
+    pub map: AttachedMap,
 }
 
 impl Certificate {
+    /// The certificate of the `chosen` write itself.
+    pub fn new(epoch: Epoch, key: Key, chosen: Link, votes: Vec<VoteSet>) -> Self {
+        Self { epoch, key, chosen, ancestors: Vec::new(), votes, map: AttachedMap::default() }
+    }
+
+    /// The map of its epoch. A certificate that a client has made has it, and a decoded one does not.
+    pub fn map(&self) -> Option<&Map> {
+        self.map.0.as_ref()
+    }
+
     /// The rank of the write that the votes are for.
     pub fn rank(&self) -> Rank {
         self.chosen.rank(&self.key)
@@ -47,6 +67,17 @@ impl Certificate {
     /// The write that it certifies.
     pub fn subject(&self) -> &Link {
         self.ancestors.last().unwrap_or(&self.chosen)
+    }
+
+    /// Every vote in it. A member may have cast several.
+    pub fn all_votes(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().flat_map(|set| set.votes.iter())
+    }
+
+    /// Whether it has this vote, and a server in `map` cast that for the chosen write.
+    pub(crate) fn has_genuine(&self, map: &Map, vote: &Vote) -> bool {
+        let mut sets = self.votes.iter().filter(|set| set.votes.contains(vote));
+        sets.any(|set| set.subject(self.rank()).is_some_and(|it| vote.is_genuine(map, &it)))
     }
 
     /// Checks that 2f+1 distinct members of the key's group accepted the chosen write, that none of
@@ -59,10 +90,10 @@ impl Certificate {
         if !lineage.all(follows) {
             return Err(CertificateError::Malformed);
         }
-        let leaf = Digest(self.rank().fingerprint.0);
+        let chosen = self.rank();
         let mut votes = Vec::new();
         for set in &self.votes {
-            let subject = acceptance(&set.path.root(leaf).ok_or(CertificateError::Malformed)?);
+            let subject = set.subject(chosen).ok_or(CertificateError::Malformed)?;
             votes.extend(set.votes.iter().map(|vote| (subject, vote)));
         }
         verify_quorum(map, self.epoch, &self.key.id, &votes)
