@@ -38,8 +38,10 @@ pub use identity_note::IdentityNote;
 pub use state::format;
 
 use crate::crypto::{SecretKey, Signed};
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Bounds;
 use crate::map::{Draft, Map};
-use crate::record::Namespace;
+use crate::record::{Id, Key, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Storage};
 use crate::time::{Micros, Now, SECOND};
@@ -89,22 +91,34 @@ pub struct Replica<S> {
 }
 
 impl<S: Storage> Replica<S> {
-    /// Tells a session that its request failed.
+    /// Tells a session if its request has failed.
     fn conclude(&mut self, session: SessionId, request: RequestId, outcome: Outcome) {
-        match outcome {
-            Ok(()) => {}
-            Err(RequestError::Refused(why)) => {
-                if why == Refusal::Overloaded {
-                    self.staging.make_room();
-                }
-                self.sessions.refuse(session, request, why);
-            }
-            Err(RequestError::Denied(why)) => self.sessions.deny(session, why),
-            Err(RequestError::Damaged(Damaged::Record(_))) => {
-                self.sessions.refuse(session, request, Refusal::CatchingUp);
-            }
-            Err(RequestError::Damaged(damage)) => self.stop(Output::Damaged(damage)),
+        self.conclude_with(session, outcome, |why| Reply::Refused { request, why });
+    }
+
+    /// The same for a read of one key, or its prepare or write at `ballot`.
+    fn decline(&mut self, session: SessionId, id: Id, ballot: Option<Ballot>, outcome: Outcome) {
+        self.conclude_with(session, outcome, |why| Reply::Declined { id, ballot, why });
+    }
+
+    fn conclude_with(
+        &mut self,
+        session: SessionId,
+        outcome: Outcome,
+        refusal: impl FnOnce(Refusal) -> Reply,
+    ) {
+        let why = match outcome {
+            Ok(()) => return,
+            Err(RequestError::Refused(why)) => why,
+            Err(RequestError::Denied(why)) => return self.sessions.deny(session, why),
+            Err(RequestError::Damaged(Damaged::Record(_))) => Refusal::CatchingUp,
+            Err(RequestError::Damaged(damage)) => return self.stop(Output::Damaged(damage)),
+        };
+        if why == Refusal::Overloaded {
+            self.staging.make_room();
         }
+        self.sessions.refused += 1;
+        self.sessions.reply(session, refusal(why));
     }
 
     /// Makes `last` the only output that is left.
@@ -141,6 +155,7 @@ impl<S: Storage> Replica<S> {
         if let Some(state) = stage.state {
             self.enter(state);
         }
+        self.release_new_writers();
     }
 
     fn sweep(&mut self) {
@@ -184,6 +199,7 @@ impl<S: Storage> Machine for Replica<S> {
             }
             self.poll_clients();
             self.poll_sync();
+            self.send_offers();
             if self.commit_due() <= now.steady {
                 self.commit();
             }
@@ -213,6 +229,6 @@ impl<S: Storage> Machine for Replica<S> {
     }
 
     fn backlog(&self, _namespace: &Namespace) -> Vec<(&'static str, usize)> {
-        vec![("staged bytes", self.staging.bytes()), ("entries of passes", self.sets.backlog())]
+        vec![("staged bytes", self.staged_bytes()), ("entries of passes", self.sets.backlog())]
     }
 }

@@ -200,6 +200,14 @@ impl Acceptor {
         self.tops.write(id).filter(|_| self.active.get(id).is_none_or(|it| it.staged == 0))
     }
 
+    /// The same, if its batch came at `since` or later.
+    pub fn fresh_write(&self, id: &Id, since: Micros) -> Option<Held> {
+        self.durable_write(id).filter(|write| match write {
+            Held::Batched(batch, _) => self.recent.arrival(&batch.root()) >= Some(since),
+            Held::Loose(_) => false,
+        })
+    }
+
     /// The open tops below the minimum ballot, lowest first. A watermark may not pass one.
     pub fn overdue(&self) -> impl Iterator<Item = (Ballot, Id)> {
         self.tops.overdue()
@@ -444,6 +452,11 @@ impl Acceptor {
             self.recent.expire(now, &self.settings);
         }
         out.append(&mut self.notices);
+    }
+
+    /// Hands over what it has to say so far, without a poll.
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        take(&mut self.notices)
     }
 
     /// When to poll if nothing else happens.

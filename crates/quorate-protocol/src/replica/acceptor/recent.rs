@@ -19,6 +19,7 @@ use crate::time::Micros;
 
 struct RecentBatch {
     batch: CheckedBatch,
+    arrival: Micros,
     /// The writer's session, until it has been asked for its votes.
     unasked: Option<SessionId>,
 }
@@ -56,13 +57,17 @@ impl Recent {
         let kept = self.batches.entry(batch.root()).or_insert_with(|| {
             self.batch_order.push_back((now, batch.root()));
             self.batch_bytes += batch.weight();
-            RecentBatch { batch: batch.clone(), unasked: None }
+            RecentBatch { batch: batch.clone(), arrival: now, unasked: None }
         });
         kept.unasked = from.or(kept.unasked);
     }
 
     pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
         self.batches.get(root).map(|kept| &kept.batch)
+    }
+
+    pub(super) fn arrival(&self, root: &Digest) -> Option<Micros> {
+        self.batches.get(root).map(|kept| kept.arrival)
     }
 
     /// Asks the batch's writer for its votes, unless it has been asked.

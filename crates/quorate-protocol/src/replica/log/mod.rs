@@ -1,5 +1,3 @@
-//! The records on disk, and group commit.
+//! Group commit.
 
-pub(super) mod memtable;
-pub(super) mod records;
 pub(super) mod staging;

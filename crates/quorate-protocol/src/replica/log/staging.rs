@@ -2,28 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use ahash::RandomState;
-
-use super::memtable::{HashedKey, Memtable};
 use crate::incarnation::Condition;
 use crate::map::SlotSet;
-use crate::record::{Fingerprint, Hashed, Key, Namespace, Stamp};
-use crate::replica::paxos::line::QueuedPrepare;
-use crate::replica::serve::writes::OwedVote;
+use crate::record::Namespace;
 use crate::replica::session::budget::Account;
 use crate::replica::state::{Commits, Identity, Name, State};
 use crate::replica::{Marker, Output, SessionId};
-use crate::rotation::{Checkpoint, Rank};
-use crate::storage::{Commit, Held, Retain, size};
-use crate::table::hasher;
+use crate::storage::writes::{Change, Update};
+use crate::storage::{Commit, Retain, size};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::RequestId;
 
 /// How long a note that nobody waits for may stay in memory.
 const LAZY: Micros = SECOND;
-/// How long records from peers wait for others to share a commit with, and how many bytes suffice.
-const REPAIR_LINGER: Micros = 25 * MILLISECOND;
-const REPAIR_BYTES: usize = 512 << 10;
 /// The least time from the start of one commit to that of one which only tests the disk.
 const TEST_INTERVAL: Micros = 100 * MILLISECOND;
 const FULL_DISK_RETRY: Micros = 200 * MILLISECOND;
@@ -33,92 +24,60 @@ const BUSY_BATCHES: usize = 6;
 
 pub(crate) type Note = (Vec<u8>, Option<Vec<u8>>);
 
-/// Something to do once a commit is durable.
-pub(crate) enum Waiter {
-    Vote(OwedVote),
-    WriteBack {
-        session: SessionId,
-        request: RequestId,
-        key: Key,
-        stamp: Stamp,
-        bytes: usize,
-    },
-    Promise(QueuedPrepare),
-    Done {
-        session: SessionId,
-        request: RequestId,
-    },
-    Ceiling(Namespace, Micros),
-    /// The namespace's ballots start afresh in this generation.
-    Generation(Namespace, u32),
-    Rotation(Namespace, Rank),
-    Checkpoint(Namespace, Checkpoint),
-}
+/// A request that is answered once a commit is durable.
+pub(crate) type Waiter = (SessionId, RequestId);
 
-impl Waiter {
-    /// The bytes that are charged to a client while it waits.
-    pub(crate) fn charge(&self) -> Option<(Account, usize)> {
-        match *self {
-            Self::Vote(OwedVote { account, bytes, .. }) => Some((account, bytes)),
-            Self::WriteBack { session, key: Key { namespace, .. }, bytes, .. } => {
-                Some((Account { session, namespace }, bytes))
-            }
-            _ => None,
-        }
-    }
-
-    /// The request that waits, if one does.
-    pub(crate) fn request(&self) -> Option<(SessionId, RequestId)> {
-        match *self {
-            Self::Vote(OwedVote { account: Account { session, .. }, request, .. })
-            | Self::WriteBack { session, request, .. }
-            | Self::Promise(QueuedPrepare { session, request, .. })
-            | Self::Done { session, request } => Some((session, request)),
-            Self::Ceiling(..)
-            | Self::Generation(..)
-            | Self::Rotation(..)
-            | Self::Checkpoint(..) => None,
-        }
-    }
+/// A client's batch, and the bytes that it is charged while it waits for the disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Charge {
+    pub(crate) account: Account,
+    pub(crate) request: RequestId,
+    pub(crate) bytes: usize,
 }
 
 /// One commit, and what waits for it.
 pub(crate) struct Stage {
-    /// All of the commit but its records.
-    pub(crate) commit: Commit,
-    pub(crate) records: Memtable,
+    /// Acceptors keep its updates until it begins.
+    commit: Commit,
+    pub(crate) batches: Vec<Charge>,
     pub(crate) waiters: Vec<Waiter>,
     /// The state that takes effect with it.
     pub(crate) state: Option<State>,
-    /// The receipts that cover its records.
-    pub(crate) receipts: Vec<Fingerprint>,
     /// Where the notes that a later one replaces are in the commit.
     replaceable: BTreeMap<Vec<u8>, usize>,
     bytes: usize,
-    /// The part of `bytes` that clients' writes and write-backs brought.
-    client_bytes: usize,
-    /// The [`size`] of each namespace's records.
+    /// The [`size`] of each namespace's writes. Those from peers count only once it begins.
     sizes: BTreeMap<Namespace, u64>,
     /// When it should go to the disk.
     due: Micros,
 }
 
 impl Stage {
-    fn new(records: usize) -> Self {
-        // Whatever is staged has been found room, if need be in the reserve.
-        let commit = Commit { is_essential: true, ..Commit::default() };
+    fn new() -> Self {
         Self {
-            commit,
+            // Whatever is staged has been found room, if need be in the reserve.
+            commit: Commit { is_essential: true, ..Commit::default() },
+            batches: Vec::new(),
             waiters: Vec::new(),
             state: None,
-            receipts: Vec::new(),
-            records: Memtable::with_capacity(records),
             replaceable: BTreeMap::new(),
             bytes: 0,
-            client_bytes: 0,
             sizes: BTreeMap::new(),
             due: Micros::MAX,
         }
+    }
+
+    fn take_in(&mut self, updates: Vec<(Namespace, Update)>) {
+        let counted: u64 = std::mem::take(&mut self.sizes).into_values().sum();
+        for (namespace, update) in &updates {
+            let sizes = update.keys.iter().map(|(_, change)| match change {
+                Change::Top(Some(write), _) => size(write.ciphertext().len()),
+                Change::Top(None, _) | Change::State(..) => 0,
+            });
+            *self.sizes.entry(*namespace).or_default() += sizes.sum::<u64>();
+        }
+        self.bytes += self.sizes.values().sum::<u64>().saturating_sub(counted) as usize;
+        self.commit.updates = updates;
     }
 }
 
@@ -133,33 +92,16 @@ pub(crate) struct Staging {
     started: Micros,
     /// Set while the disk is full: when to try the commit in flight again.
     retry: Option<Micros>,
-    /// Hashes the keys of every stage's records.
-    pub(crate) hasher: RandomState,
 }
 
 impl Staging {
-    pub(crate) fn new(commits: Commits, marked: u64, seed: u64) -> Self {
-        let (open, hasher) = (Stage::new(0), hasher(seed));
-        Self {
-            open,
-            in_flight: None,
-            commits,
-            marked,
-            hold_until: 0,
-            started: 0,
-            retry: None,
-            hasher,
-        }
+    pub(crate) fn new(commits: Commits, marked: u64) -> Self {
+        let open = Stage::new();
+        Self { open, in_flight: None, commits, marked, hold_until: 0, started: 0, retry: None }
     }
 
     fn stages(&self) -> impl Iterator<Item = &Stage> {
         std::iter::once(&self.open).chain(self.in_flight.as_ref().map(|(stage, _)| stage))
-    }
-
-    /// The highest record of `key` that is on its way to the disk.
-    pub(crate) fn held(&self, key: &Key) -> Option<&Held> {
-        let key = HashedKey::new(&self.hasher, *key);
-        self.stages().find_map(|stage| stage.records.get(&key))
     }
 
     /// The [`size`] of the records of `namespace` that are on their way to the disk.
@@ -167,22 +109,8 @@ impl Staging {
         self.stages().filter_map(|stage| stage.sizes.get(namespace)).sum()
     }
 
-    pub(crate) fn stamp(&self, key: &Key) -> Option<&Stamp> {
-        self.held(key).map(Held::stamp)
-    }
-
     pub(crate) fn bytes(&self) -> usize {
         self.stages().map(|stage| stage.bytes).sum()
-    }
-
-    /// The bytes that came from peers, or from the replica itself.
-    pub(crate) fn own_bytes(&self) -> usize {
-        self.stages().map(|stage| stage.bytes.saturating_sub(stage.client_bytes)).sum()
-    }
-
-    /// Notes that a client brought all that was staged since [`Staging::bytes`] was `before`.
-    pub(crate) fn attribute_to_client(&mut self, before: usize) {
-        self.open.client_bytes += self.bytes().saturating_sub(before);
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {
@@ -196,7 +124,7 @@ impl Staging {
 
     /// The same, but for a commit that nobody is waiting for.
     pub(crate) fn urgent_commits(&self) -> u64 {
-        let is_awaited = |(stage, _): &(Stage, _)| !stage.waiters.is_empty();
+        let is_awaited = |(stage, _): &(Stage, _)| !stage.batches.is_empty();
         match self.open.due {
             _ if self.is_disk_full() => 0,
             0 => self.commits_owed(),
@@ -233,35 +161,12 @@ impl Staging {
         }
     }
 
-    /// Adds those of a namespace's `records` that outrank what is staged of their keys. They must
-    /// outrank what is on the disk. Whoever needs one soon must wait for it.
-    pub(crate) fn records(
-        &mut self,
-        now: Micros,
-        namespace: Namespace,
-        records: impl IntoIterator<Item = Held>,
-    ) {
-        let (open, mut added) = (&mut self.open, 0);
-        for record in records {
-            let (key, length) =
-                (HashedKey::new(&self.hasher, record.key()), record.ciphertext().len());
-            let in_flight = self.in_flight.as_ref().and_then(|(stage, _)| stage.records.get(&key));
-            if in_flight.is_none_or(|in_flight| in_flight.stamp() < record.stamp())
-                && open.records.offer(&key, record)
-            {
-                added += size(length);
-                open.bytes += length + size_of::<Hashed>();
-            }
-        }
-        if added > 0 {
-            *open.sizes.entry(namespace).or_default() += added;
-            open.due =
-                if open.bytes < REPAIR_BYTES { open.due.min(now + REPAIR_LINGER) } else { 0 };
-        }
-    }
-
-    pub(crate) fn receipt(&mut self, receipt: Fingerprint) {
-        self.open.receipts.push(receipt);
+    /// Counts a client's batch, whose accepted writes have this [`size`].
+    pub(crate) fn batch(&mut self, charge: Charge, size: u64) {
+        *self.open.sizes.entry(charge.account.namespace).or_default() += size;
+        self.open.bytes += charge.bytes.max(size as usize);
+        self.open.batches.push(charge);
+        self.hurry();
     }
 
     pub(crate) fn note(&mut self, now: Micros, note: Note) {
@@ -286,14 +191,6 @@ impl Staging {
         self.open.commit.retain.push((namespace, Retain::Nothing));
     }
 
-    /// Has the store drop the records of those `keys` that are still unreadable.
-    pub(crate) fn discard(&mut self, keys: Vec<Key>) {
-        if !keys.is_empty() {
-            self.open.commit.discard.extend(keys);
-            self.hurry();
-        }
-    }
-
     pub(crate) fn keep_only(&mut self, slots: SlotSet) {
         self.open.commit.keep_only = Some(slots);
     }
@@ -305,49 +202,44 @@ impl Staging {
     }
 
     /// Waits until everything staged so far is durable.
-    pub(crate) fn wait(&mut self, waiter: Waiter) {
-        self.open.waiters.push(waiter);
+    pub(crate) fn wait(&mut self, session: SessionId, request: RequestId) {
+        self.open.waiters.push((session, request));
         self.hurry();
     }
 
-    /// Waits until the first staged record of `key` that reaches `stamp` is durable.
-    pub(crate) fn wait_for(&mut self, key: &Key, stamp: &Stamp, waiter: Waiter) {
-        let key = HashedKey::new(&self.hasher, *key);
-        match &mut self.in_flight {
-            Some((stage, _)) if stage.records.get(&key).map(Held::stamp) >= Some(stamp) => {
-                stage.waiters.push(waiter)
-            }
-            _ => self.wait(waiter),
-        }
-    }
-
-    /// When the next commit should start, or the last be tried again.
-    pub(crate) fn next_wake(&self) -> Micros {
+    /// When the next commit should begin, if the acceptors want one by `wanted`, or the last be tried again.
+    pub(crate) fn next_wake(&self, wanted: Micros) -> Micros {
         match self.in_flight {
             Some(_) => self.retry.unwrap_or(Micros::MAX),
-            None => self.open.due.max(self.hold_until),
+            None => self.open.due.min(wanted).max(self.hold_until),
         }
     }
 
-    /// Sends the open commit to the disk under the random `name`, or the one that found the disk
-    /// full again. Call it at [`Staging::next_wake`].
-    pub(crate) fn launch(&mut self, now: Micros, name: u64, identity: &Identity) -> Output {
+    /// Closes the open commit under the random `name`, with the acceptors' `updates`.
+    pub(crate) fn begin(
+        &mut self,
+        now: Micros,
+        name: u64,
+        identity: &Identity,
+        updates: Vec<(Namespace, Update)>,
+    ) {
+        assert!(self.in_flight.is_none(), "one commit is in flight at a time");
+        let mut stage = std::mem::replace(&mut self.open, Stage::new());
+        stage.take_in(updates);
+        self.commits = Commits { last: name, previous: self.commits.last };
+        stage.commit.notes.push(Name::Commits.set(&self.commits));
+        self.started = now;
+        if identity.condition != Condition::Lost {
+            self.marked = name;
+        }
+        self.in_flight = Some((stage, identity.marker(self.marked)));
+    }
+
+    /// Sends that commit to the disk, again if it found the disk full.
+    pub(crate) fn launch(&mut self) -> Output {
         self.retry = self.retry.and(Some(Micros::MAX));
-        let (stage, marker) = self.in_flight.get_or_insert_with(|| {
-            let next = Stage::new(self.open.records.records().len());
-            let mut stage = std::mem::replace(&mut self.open, next);
-            self.commits = Commits { last: name, previous: self.commits.last };
-            stage.commit.notes.push(Name::Commits.set(&self.commits));
-            self.started = now;
-            if identity.condition != Condition::Lost {
-                self.marked = name;
-            }
-            (stage, identity.marker(self.marked))
-        });
-        Output::Commit(
-            Commit { records: stage.records.records().to_vec(), ..stage.commit.clone() },
-            *marker,
-        )
+        let (stage, marker) = self.in_flight.as_ref().expect("a commit has begun");
+        Output::Commit(stage.commit.clone(), *marker)
     }
 
     /// Takes the commit that is now durable. If several requests shared it, the next one is held
@@ -355,21 +247,23 @@ impl Staging {
     pub(crate) fn land(&mut self, interval: Micros) -> Option<Stage> {
         let (stage, _) = self.in_flight.take()?;
         self.retry = None;
-        let batches =
-            stage.waiters.iter().filter(|waiter| matches!(waiter, Waiter::Vote(_))).count();
-        let intervals = match stage.waiters.len() {
+        let intervals = match stage.batches.len() + stage.waiters.len() {
             0 | 1 => 0,
-            _ if batches < BUSY_BATCHES => 1,
+            _ if stage.batches.len() < BUSY_BATCHES => 1,
             _ => BUSY_INTERVALS,
         };
         self.hold_until = self.started + intervals * interval;
         Some(stage)
     }
 
-    /// Keeps everything staged for a later try, and returns the requests that waited for it.
-    pub(crate) fn stall(&mut self, now: Micros) -> Vec<Waiter> {
+    /// Keeps everything staged for a later try, and returns what waited for it.
+    pub(crate) fn stall(&mut self, now: Micros) -> (Vec<Charge>, Vec<Waiter>) {
         self.retry = Some(now + FULL_DISK_RETRY);
-        let stages = self.in_flight.iter_mut().map(|(stage, _)| stage).chain([&mut self.open]);
-        stages.flat_map(|stage| stage.waiters.extract_if(.., |w| w.request().is_some())).collect()
+        let (mut batches, mut waiters) = (Vec::new(), Vec::new());
+        for stage in self.in_flight.iter_mut().map(|(stage, _)| stage).chain([&mut self.open]) {
+            batches.append(&mut stage.batches);
+            waiters.append(&mut stage.waiters);
+        }
+        (batches, waiters)
     }
 }

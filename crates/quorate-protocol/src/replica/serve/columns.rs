@@ -3,18 +3,26 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use bytes::Bytes;
-
-use super::lookups::{CHUNK, Query};
+use super::reads::{Load, Query, Wanted};
+use super::{CHUNK, UNASKED_BYTES};
 use crate::credential::Holder;
-use crate::record::{Fingerprint, Key, Version};
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::State;
+use crate::formats::messages::Verdict;
+use crate::formats::write::Write;
+use crate::record::{Fingerprint, Key};
+use crate::replica::acceptor::Top;
 use crate::replica::session::budget::Account;
-use crate::replica::{Outcome, Replica, RequestError, SessionId};
+use crate::replica::sync::sets::SetId;
+use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{
-    Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, Refusal, Reply, Request, RequestId, Want,
-    follow_up,
+    Cell, FRAME_BUDGET, Found, Lookup, MANY_READS, OpenTop, Refusal, Reply, RequestId,
 };
+
+/// For this long after a write is accepted, other members may still lack it.
+const FRESH_FOR: Micros = 15 * MILLISECOND;
 
 /// A lookup, who sent it, and the run of its reads whose values are wanted.
 pub(crate) struct Asked {
@@ -29,11 +37,15 @@ pub(crate) struct Asked {
 #[derive(Default)]
 struct Draft {
     found: Found,
-    /// How many more bytes of records it may carry.
+    /// The bytes of its values, and how many it may carry.
+    bytes: usize,
     room: usize,
     /// The reads whose values are on the disk, and those whose values did not fit.
     cold: Vec<u16>,
     late: Vec<u16>,
+    /// The prepares that got no promise, each with its verdict and its key's tail, or else a refusal.
+    verdicts: Vec<((SetId, Key), (Verdict, Ballot))>,
+    refusals: Vec<(Key, Refusal)>,
 }
 
 impl Asked {
@@ -60,45 +72,49 @@ impl Asked {
 impl<S: Storage> Replica<S> {
     pub(crate) fn answer_columns(&mut self, asked: &Asked) -> Outcome {
         let Asked { session, request, holder, .. } = *asked;
-        self.check_closed(&holder.namespace)?;
+        let (namespace, prepare) = (holder.namespace, asked.lookup.prepare);
+        self.check_client(session)?;
         if !self.state.is_voting() {
             return Err(Refusal::CatchingUp.into());
         }
-        let account = Account { session, namespace: holder.namespace };
-        let session_limit = self.tuning.limits.session_reply_bytes;
-        let mut draft = Draft { room: FRAME_BUDGET.min(session_limit), ..Draft::default() };
-        match self.metered_up_to(account, session_limit, |replica| {
-            replica.fill_columns(asked, &mut draft)
-        }) {
-            // Fingerprints come from the index, and need none of the turn's room.
-            Err(RequestError::Refused(Refusal::Overloaded)) => {
-                draft.room = 0;
-                self.fill_columns(asked, &mut draft)?;
-            }
-            outcome => outcome?,
+        if let Some(prepare) = prepare {
+            self.check_prepare(session, holder, prepare.ballot)?;
+            self.sets.ids().for_each(|set| self.deliver_notices(set, namespace));
         }
-        let Draft { found, cold, late, .. } = draft;
+        if !asked.lookup.is_empty() {
+            self.sets.ids().for_each(|set| self.sets[set].note_clients(self.now.steady, 0));
+        }
+        // Fingerprints come from the index, and need none of the turn's room.
+        let account = Account { session, namespace };
+        let most = FRAME_BUDGET.min(self.tuning.limits.session_reply_bytes);
+        let room = self.serving.meter.check(account, 1).map_or(0, |()| most);
+        let mut draft = Draft { room, ..Draft::default() };
+        self.fill_columns(asked, &mut draft)?;
+
+        let Draft { found, bytes, cold, late, verdicts, refusals, .. } = draft;
         self.counters.lookups += asked.lookup.len() as u64;
+        self.serving.meter.charge(account, bytes);
+        self.tell_bounds(account);
         let found = Box::new(Found { clock: self.now.wall, ..found });
         self.sessions.reply(session, Reply::Found { request, found });
-        for number in cold {
-            let (request, id) = (follow_up(request, number), asked.key(number).id);
-            let outcome = self.set_aside(account, Request::Read { request, id, want: Want::Value });
-            self.conclude(session, request, outcome);
+        if let Some(ballot) = prepare.map(|prepare| prepare.ballot) {
+            for (key, said) in verdicts {
+                self.tell_verdict(session, key, ballot, said);
+            }
+            for (key, why) in refusals {
+                self.decline(session, key.id, Some(ballot), Err(why.into()));
+            }
         }
-        self.queries.extend(late.into_iter().map(|number| Query {
-            session,
-            request: follow_up(request, number),
-            key: asked.key(number),
-            want: Want::Value,
-        }));
+        let query = |number| {
+            Query { session, key: asked.key(number), wanted: Wanted::Deferred { request, number } }
+        };
+        cold.into_iter().for_each(|number| self.set_aside(query(number)));
+        self.serving.queries.extend(late.into_iter().map(query));
         Ok(())
     }
 
-    fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Outcome {
-        let (Lookup { reads, prepares, .. }, namespace) = (&*asked.lookup, asked.holder.namespace);
-        let may_promise = prepares
-            .is_some_and(|p| self.may_promise_at_once(asked.session, asked.holder, &p.ballot));
+    fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Result<(), Damaged> {
+        let (reads, namespace) = (&asked.lookup.reads, asked.holder.namespace);
         draft.found.fingerprints.reserve_exact(reads.len());
         let mut keys = Vec::with_capacity(CHUNK.min(reads.len()));
         let mut stored = Vec::with_capacity(keys.capacity());
@@ -106,90 +122,105 @@ impl<S: Storage> Replica<S> {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
             stored.clear();
-            if may_promise {
-                self.acceptor.prefetch(keys.iter().copied());
-            }
-            self.records.storage.fingerprints(&keys, &mut stored)?;
+            self.store.fingerprints(&keys, &mut stored);
             let first = draft.found.fingerprints.len() as u16;
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
-            self.value_cache.prefetch(wanted.filter_map(|(_, held)| held.as_ref()));
-            for (key, &stored) in keys.iter().zip(&stored) {
-                let number = draft.found.fingerprints.len() as u16;
-                let answers = self.check_serves(&key.id).is_ok()
-                    && prepares.is_none_or(|prepares| {
-                        may_promise
-                            && self.acceptor.promise_at_once(self.now.steady, *key, prepares)
-                    });
-                let fingerprint = if answers { stored } else { Some(Fingerprint::NO_ANSWER) };
-                draft.found.fingerprints.push(fingerprint.unwrap_or(Fingerprint::ABSENT));
-                if fingerprint.is_some_and(|held| held != Fingerprint::NO_ANSWER) {
-                    match self.fill_read(asked, number, key, draft) {
-                        Err(RequestError::Damaged(Damaged::Record(_))) => {
-                            draft.found.fingerprints[usize::from(number)] = Fingerprint::NO_ANSWER;
-                        }
-                        outcome => outcome?,
-                    }
+            self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
+            for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
+                let Some(set) = self.promise_in_column(asked, key, draft) else {
+                    draft.found.fingerprints.push(Fingerprint::NO_ANSWER);
+                    continue;
+                };
+                // An unreadable top is still known by its fingerprint, so a put can replace it.
+                let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
+                let top = readable.and_then(|it| self.sets[set].top_by_fingerprint(key, it));
+                let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
+                draft.found.fingerprints.push(rank.fingerprint);
+                if state != State::Final {
+                    draft.found.open.push(OpenTop { number, ballot: rank.ballot, state });
+                }
+                if !rank.is_absent() {
+                    self.fill_cell(asked, (set, number), top, draft)?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Adds the cell of a key that has a record, if it needs one.
-    fn fill_read(&mut self, asked: &Asked, number: u16, key: &Key, draft: &mut Draft) -> Outcome {
-        if !asked.volunteers(number, self.state.map.faults()) {
-            return Ok(());
+    /// The set that answers for `key`, unless none votes on it, or the column's prepare gets no promise.
+    fn promise_in_column(&mut self, asked: &Asked, key: &Key, draft: &mut Draft) -> Option<SetId> {
+        let set = self.sets.voter(key).inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
+        let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else { return Some(set) };
+        let said = self.acceptor_mut(set, key).prepare(now, asked.session, key.id, prepare);
+        if said.0 != Verdict::Promised {
+            draft.verdicts.push(((set, *key), said));
+            return None;
         }
-        let (cell, bytes) = match self.records.fresh(key) {
-            Some(record) if draft.room > 0 => {
-                let record = Box::new(record.record());
-                self.sessions.introduce(asked.session, record.writer(), &self.verifier);
-                let bytes = record.ciphertext.len();
-                (Cell::Record(record), bytes)
+        Some(set)
+    }
+
+    /// Adds the cell of a key that has a write, if it needs one.
+    fn fill_cell(
+        &mut self,
+        asked: &Asked,
+        (set, number): (SetId, u16),
+        top: Top,
+        draft: &mut Draft,
+    ) -> Result<(), Damaged> {
+        let key = asked.key(number);
+        let value = match (asked.wants_value(number), draft.bytes < draft.room) {
+            (true, true) => {
+                let value = self.try_value(asked, (set, &key), top.rank.fingerprint, draft)?;
+                draft.cold.extend(value.is_none().then_some(number));
+                value
             }
-            _ if !asked.wants_value(number) => return Ok(()),
-            _ if draft.room == 0 => {
+            (true, false) => {
                 draft.late.push(number);
-                (Cell::Deferred, 0)
+                None
             }
-            _ => match self.try_value(asked, number, draft)? {
-                Poll::Ready(None) => return Ok(()),
-                Poll::Ready(Some((version, ciphertext))) => {
-                    let bytes = ciphertext.len();
-                    (Cell::Value { version, ciphertext }, bytes)
-                }
-                Poll::Pending => {
-                    draft.cold.push(number);
-                    (Cell::Deferred, 0)
-                }
-            },
+            (false, true)
+                if top.state != State::Final
+                    && asked.volunteers(number, self.state.map.faults())
+                    && let since = self.now.steady.saturating_sub(FRESH_FOR)
+                    && let Some(write) = self.acceptor(set, &key).fresh_write(&key.id, since)
+                    && write.ciphertext().len() <= UNASKED_BYTES =>
+            {
+                Some(write.write())
+            }
+            (false, _) => return Ok(()),
         };
-        self.value_bytes += bytes as u64;
-        draft.room = draft.room.saturating_sub(bytes);
-        draft.found.cells.push((number, cell));
+        draft.bytes += value.as_ref().map_or(0, |write| write.ciphertext.len());
+        draft.found.cells.push((number, value.map_or(Cell::Deferred, Cell::Value)));
         Ok(())
     }
 
-    /// A read's value, from the cache or the store, unless that would wait for the disk.
+    /// The top with the fingerprint `held`, unless that would wait for the disk, or the store can't give it.
     fn try_value(
         &mut self,
         asked: &Asked,
-        number: u16,
+        (set, key): (SetId, &Key),
+        held: Fingerprint,
         draft: &Draft,
-    ) -> Result<Poll<Option<(Version, Bytes)>>, Damaged> {
-        let (key, held) = (asked.key(number), draft.found.fingerprints[usize::from(number)]);
-        if let Some(value) = self.value_cache.get(&held) {
-            return Ok(Poll::Ready(Some(value)));
+    ) -> Result<Option<Write>, Damaged> {
+        let acceptor = self.acceptor(set, key);
+        let recent = || Some(acceptor.durable_write(&key.id)?.write());
+        let at_hand = self.serving.value_cache.get(&held).or_else(recent);
+        if at_hand.is_some() || self.serving.cold.load_after(draft.cold.len()) == Load::Never {
+            return Ok(at_hand);
         }
-        let value = self.records.try_value(&key, self.cold.may_load_after(draft.cold.len()))?;
-        // An update's value is about to be replaced. So may this one have been, since `held` was read.
-        if let Poll::Ready(Some((version, ciphertext))) = &value
-            && asked.lookup.prepares.is_none()
-            && self.value_cache.admits(&held, ciphertext.len())
-            && self.records.storage.fingerprint(&key)? == Some(held)
-        {
-            self.value_cache.insert(&held, *version, ciphertext);
+        let Some(Poll::Ready(Some(write))) = Damaged::tolerate(self.store.try_value(key))? else {
+            return Ok(None);
+        };
+        // The store shows another write only if one is on its way there.
+        if acceptor.staged_tops(&key.id) > 0 {
+            let is_held = self.store.entry(key).is_some_and(|it| it.fingerprint == held);
+            return Ok(is_held.then_some(write));
         }
-        Ok(value)
+        // An update's value is about to be replaced.
+        let cache = &mut self.serving.value_cache;
+        if asked.lookup.prepare.is_none() && cache.admits(&held, write.ciphertext.len()) {
+            cache.insert(&held, &write);
+        }
+        Ok(Some(write))
     }
 }

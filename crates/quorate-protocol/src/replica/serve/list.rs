@@ -11,9 +11,9 @@ use std::task::Poll;
 use super::cold::Stall;
 use crate::map::{SlotSet, slot};
 use crate::record::{Fingerprint, Id, Namespace};
+use crate::replica::session::budget::Account;
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};
-use crate::rotation::{Sweep, is_carried};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, FRAME_BUDGET, Refusal, Reply, RequestId};
@@ -68,31 +68,32 @@ impl<S: Storage> Replica<S> {
         cursor: Cursor,
         with_fingerprints: bool,
     ) -> Outcome {
-        if !self.lists.sessions.insert(session) {
+        if !self.serving.lists.sessions.insert(session) {
             return Err(Refusal::Overloaded.into());
         }
         let (ids, fingerprints) = (Vec::new(), with_fingerprints.then(Vec::new));
         let stall = Stall::default();
         let asked = Asked { session, request, slots, cursor, ids, fingerprints, pages: 0, stall };
-        self.lists.waiting.push(namespace, asked);
+        self.serving.lists.waiting.push(namespace, asked);
         Ok(())
     }
 
     /// Reads a page for the next namespace's first request, if one is due.
     pub(crate) fn poll_lists(&mut self) {
-        while self.lists.next_page <= self.now.steady
-            && let Some((namespace, mut asked)) = self.lists.waiting.pop()
+        while self.serving.lists.next_page <= self.now.steady
+            && let Some((namespace, mut asked)) = self.serving.lists.waiting.pop()
         {
-            let others = self.lists.waiting.len_of(&namespace);
+            let others = self.serving.lists.waiting.len_of(&namespace);
             let share = PAGES.min(self.tuning.page_records) / (others + 1);
             match self.list_page(namespace, &mut asked) {
                 Ok(true) if asked.pages < share.max(1) && asked.bytes() < REPLY_BYTES => {
-                    self.lists.waiting.put_back(namespace, asked);
+                    self.serving.lists.waiting.put_back(namespace, asked);
                 }
                 outcome => {
                     let Asked { session, request, cursor: next, ids, fingerprints, .. } = asked;
                     let fingerprints = fingerprints.unwrap_or_default();
-                    self.lists.sessions.remove(&session);
+                    self.serving.lists.sessions.remove(&session);
+                    self.tell_bounds(Account { session, namespace });
                     let reply = |more| Reply::Listed { request, ids, fingerprints, next, more };
                     let outcome = outcome.map(|more| self.sessions.reply(session, reply(more)));
                     self.conclude(session, request, outcome);
@@ -104,52 +105,29 @@ impl<S: Storage> Replica<S> {
     /// Says whether the feed goes on. A page counts only if it is read while the replica votes on
     /// all of the slots.
     fn list_page(&mut self, namespace: Namespace, asked: &mut Asked) -> Outcome<bool> {
-        if !self.owned.covers(&asked.slots) {
-            return Err(Refusal::Moved.into());
-        }
-        if !self.state.is_voting() || !self.state.identity.merged.covers(&asked.slots) {
-            return Err(Refusal::CatchingUp.into());
-        }
+        self.sets.check_votes(&namespace, &asked.slots)?;
         self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
-        self.lists.next_page = self.now.steady + PAGE_INTERVAL;
-        let (storage, limit) = (&self.records.storage, self.tuning.page_records);
+        self.serving.lists.next_page = self.now.steady + PAGE_INTERVAL;
+        let (storage, limit) = (&self.store, self.tuning.page_records);
         // Another incarnation's feed may have had other records at the same positions.
         let issuer = self.state.identity.nonce();
         let is_own = asked.cursor.issuer == issuer && asked.cursor.position <= storage.feed_end();
-        let from = storage.skip_to(&namespace, if is_own { asked.cursor.position } else { 0 });
+        let from = if is_own { asked.cursor.position } else { 0 };
         asked.cursor = Cursor { issuer, position: from };
-        let page = match storage.try_list(&namespace, from, limit)? {
-            Poll::Ready(page) => page,
-            Poll::Pending if asked.stall.go_on(self.now.steady) => {
-                self.lists.next_page = self.lists.next_page.min(asked.stall.until);
-                return Ok(true);
+        let Poll::Ready(page) = storage.try_list(&namespace, from, limit)? else {
+            if asked.stall.go_on(self.now.steady) {
+                self.serving.lists.next_page = self.serving.lists.next_page.min(asked.stall.until);
             }
-            Poll::Pending => storage.feed(from, limit)?,
+            return Ok(true);
         };
-        asked.stall.advance();
-        asked.cursor.position = page.next;
-        for (key, fingerprint) in page.entries {
-            if key.namespace == namespace && asked.slots.contains(slot(&key.id)) {
-                asked.ids.push(key.id);
+        (asked.stall, asked.cursor.position) = (Stall::default(), page.next);
+        for (id, fingerprint) in page.entries {
+            if asked.slots.contains(slot(&id)) {
+                asked.ids.push(id);
                 asked.fingerprints.iter_mut().for_each(|column| column.push(fingerprint));
             }
         }
         asked.pages += 1;
-        let has_more = page.next < page.end || self.mending.has_any_of(&namespace);
-        if !has_more && asked.fingerprints.is_none() {
-            asked.ids.extend(self.carries(&namespace).filter(|id| asked.slots.contains(slot(id))));
-        }
-        Ok(has_more)
-    }
-
-    /// The keys that a rotation may have carried, though no record shows it. The owner must
-    /// settle those, or one could appear after the rotation has ended.
-    fn carries(&self, namespace: &Namespace) -> impl Iterator<Item = Id> {
-        let generations = self.verifier.generations(namespace);
-        let is_rotating =
-            generations.is_under_way() || matches!(generations.sweep(), Sweep::Running(_));
-        (is_rotating.then(|| self.acceptor.open.all()).into_iter().flatten())
-            .filter(|open| open.key().namespace == *namespace && is_carried(&open.contents().0))
-            .map(|open| open.key().id)
+        Ok(!page.is_last)
     }
 }

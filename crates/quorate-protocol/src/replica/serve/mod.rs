@@ -1,12 +1,90 @@
-//! Answers, votes, listings and audits.
+//! The replica's side toward clients.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | `columns`, `value_cache` | The first round of many gets or writes |
+//! | `reads`, `cold` | Reads of single keys, and those that wait for the disk |
+//! | `promises` | Ceilings, prepares, and what acceptors have to say |
+//! | `writes` | Batches and votes |
+//! | `offers` | What passes ask of writers |
+//! | `admission`, `space` | Quotas and full disks |
+//! | `list`, `testimony` | Listings and audits |
+//! | `meter` | The bytes that one turn may read or show |
 
-pub(super) mod admission;
-pub(super) mod cold;
+mod admission;
+mod cold;
 pub(super) mod columns;
-pub(super) mod list;
-pub(super) mod lookups;
-pub(super) mod reads;
+mod list;
+mod meter;
+mod offers;
+mod promises;
+mod reads;
 pub(super) mod space;
-pub(super) mod testimony;
-pub(super) mod value_cache;
-pub(super) mod writes;
+mod testimony;
+mod value_cache;
+mod writes;
+
+use super::session::inbound::Inbound;
+use super::{Replica, Tuning};
+use crate::storage::Storage;
+use crate::time::Micros;
+
+/// How many keys are prefetched together.
+const CHUNK: usize = 64;
+/// Longer ciphertexts are not worth sending unasked.
+const UNASKED_BYTES: usize = 4096;
+
+/// Clients' requests that are under way.
+pub(crate) struct Serving {
+    pub(super) inbound: Inbound,
+    pub(super) writes: writes::Writes,
+    pub(super) audits: testimony::Audits,
+    /// Reads of single keys wait for the end of their burst, so that their trips to memory overlap.
+    queries: Vec<reads::Query>,
+    cold: cold::Cold,
+    value_cache: value_cache::ValueCache,
+    lists: list::Lists,
+    meter: meter::Meter,
+    offers: offers::Offers,
+    overdrafts: space::Overdrafts,
+}
+
+impl Serving {
+    pub(crate) fn new(tuning: &Tuning) -> Self {
+        Self {
+            inbound: Inbound::default(),
+            writes: Default::default(),
+            audits: Default::default(),
+            queries: Vec::new(),
+            cold: cold::Cold::new(&tuning.limits),
+            value_cache: value_cache::ValueCache::new(tuning.value_cache_bytes),
+            lists: Default::default(),
+            meter: meter::Meter::new(&tuning.limits),
+            offers: Default::default(),
+            overdrafts: Default::default(),
+        }
+    }
+
+    pub(crate) fn end_turn(&mut self) {
+        self.meter.reset();
+    }
+
+    pub(crate) fn next_wake(&self) -> Micros {
+        let parts = [self.inbound.next_wake(), self.lists.next_wake(), self.audits.next_wake()];
+        parts.into_iter().fold(self.cold.next_wake(), Micros::min)
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    /// Does the clients' work that is batched or due.
+    pub(crate) fn poll_clients(&mut self) {
+        self.end_holds();
+        self.release_due_lookups();
+        self.answer_queries();
+        self.poll_lists();
+        self.poll_audits();
+        if self.commit_due() <= self.now.steady {
+            self.stage_unchecked();
+        }
+    }
+}

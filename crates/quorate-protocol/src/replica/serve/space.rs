@@ -5,23 +5,22 @@
 //! of its key could not finish. So a full namespace has an *overdraft*, which limits how far it grows
 //! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve.
 //!
-//! | A record that | Is stored |
+//! | A write that | Is stored |
 //! |---|---|
-//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, half for repair, all for write-backs |
-//! | Does not | While half the reserve is left. After that, as much again as the overdraft |
-//! | Is a proposal that is open here already, is adopted, or would halve its key | While a quarter of the reserve is left. After that, as much again as the overdraft |
-//! | Halves its key, as deletes of large values do, closes its open proposal, or comes in a merge | While an eighth of the reserve is left |
+//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, and all for identity writes |
+//! | Does not | While half the reserve is left. After that, half as much again as the overdraft |
+//! | Shrinks its key, as the end of a lock does, or is an identity write that does not grow it | While a quarter of the reserve is left. After that, as much again as the overdraft |
+//! | Comes from a peer | While a quarter of the reserve is left. It needs room in the quota only if it is undecided |
+//! | Halves its key, as deletes of large values do | While an eighth of the reserve is left |
 //!
-//! Compaction gains little while proposals are open, since each new segment repeats them. So new ones stop
-//! well before the room to finish the open ones is gone, and a quota never refuses the record that closes one.
-//!
-//! Credentials, revocations and decrees have an overdraft of their own, half as large, so that a thief
+//! Credentials, revocations and eras' certificates have an overdraft of their own, half as large, so that a thief
 //! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
 
 use std::collections::BTreeMap;
 
 use crate::record::Namespace;
-use crate::storage::{Space, grows, size};
+use crate::replica::log::staging::Staging;
+use crate::storage::{Space, Storage, grows, size};
 use crate::wire::Refusal;
 
 /// The longest ciphertext of a small write. Receipts and aborts are small, and they let a client drop
@@ -37,7 +36,9 @@ pub(crate) enum Change {
     Grows,
     /// It leaves garbage, which compaction turns back into room.
     Replaces,
-    /// The same, but a key can't be halved for ever.
+    /// The same, but a key can't shrink for ever.
+    Shrinks,
+    /// It frees more than it takes.
     Halves,
 }
 
@@ -46,22 +47,19 @@ impl Change {
     pub(crate) fn of(old: Option<u64>, new: u64) -> Self {
         match old {
             Some(old) if 2 * new <= old => Self::Halves,
+            Some(old) if new < old => Self::Shrinks,
             Some(old) if !grows(old, new) => Self::Replaces,
             _ => Self::Grows,
         }
     }
 }
 
-/// How a record came.
+/// What a write is for. A writer that lies about it uses up only its own namespace's overdraft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    Write,
-    Proposal,
-    /// A proposal that leads to more room: it finishes an open one, or would halve its key.
-    Relief,
-    Repair,
-    WriteBack,
-    Merge,
+    Caller,
+    /// It repeats an earlier write, so that reads of its key can finish.
+    Identity,
 }
 
 /// What a replica may still write.
@@ -84,11 +82,6 @@ impl Room {
         bytes <= self.free || self.reserve_left >= self.reserve_size / part + bytes
     }
 
-    /// Whether a proposal of `bytes` would leave room for the record that closes it.
-    pub(crate) fn can_finish(self, bytes: u64) -> bool {
-        self.after(bytes).keeps(8, bytes)
-    }
-
     /// What is left once `bytes` more are written.
     pub(crate) fn after(self, bytes: u64) -> Self {
         let reserve_left = self.reserve_left.saturating_sub(bytes.saturating_sub(self.free));
@@ -105,7 +98,46 @@ pub(crate) struct Occupancy {
     pub(crate) room: Room,
 }
 
+/// Reads the room that is left once all that is staged is on the disk.
+pub(crate) struct Gauge<'a, S> {
+    store: &'a S,
+    staging: &'a Staging,
+}
+
+impl<'a, S: Storage> Gauge<'a, S> {
+    pub(crate) fn new(store: &'a S, staging: &'a Staging) -> Self {
+        Self { store, staging }
+    }
+
+    pub(super) fn room(&self) -> Room {
+        Room::of(self.store.space()).after(self.staging.bytes() as u64)
+    }
+
+    pub(super) fn used(&self, namespace: &Namespace) -> u64 {
+        self.store.usage(namespace).bytes + self.staging.size_of(namespace)
+    }
+
+    pub(super) fn occupancy(&self, namespace: Namespace, quota: Option<u64>) -> Occupancy {
+        let used = quota.map_or(0, |_| self.used(&namespace));
+        Occupancy { namespace, used, quota, room: self.room() }
+    }
+
+    /// Whether the namespace's `quota` admits more writes.
+    pub(crate) fn is_within(&self, namespace: Namespace, quota: Option<u64>) -> bool {
+        quota.is_none_or(|quota| self.used(&namespace) + size(0) <= quota)
+    }
+
+    /// Whether the disk is too full for writes from peers.
+    pub(crate) fn is_full(&self) -> bool {
+        self.staging.is_disk_full() || !self.room().keeps(4, size(0))
+    }
+}
+
 impl Occupancy {
+    pub(super) fn add(&mut self, bytes: u64) {
+        (self.used, self.room) = (self.used + bytes, self.room.after(bytes));
+    }
+
     /// Why `bytes` more would not fit.
     pub(crate) fn shortage(&self, bytes: u64) -> Option<Refusal> {
         if self.quota.is_some_and(|quota| self.used.saturating_add(bytes) > quota) {
@@ -125,7 +157,7 @@ pub(crate) struct Overdrafts {
     floors: BTreeMap<Namespace, u64>,
     /// Since half the reserve was last left.
     replaced: BTreeMap<Namespace, u64>,
-    /// For [`Source::Relief`], since a quarter of the reserve was last left.
+    /// For writes that shrink or repeat, since a quarter of the reserve was last left.
     relief: BTreeMap<Namespace, u64>,
     /// For facts, since the disk became full.
     facts: BTreeMap<Namespace, u64>,
@@ -167,11 +199,11 @@ impl Overdrafts {
         if keeps(4) || occupancy.room.reserve_left >= reserve_size / 4 {
             self.relief.clear();
         }
-        let is_unmetered = match (change, source) {
-            (_, Source::Merge) | (Change::Halves, _) => keeps(8),
-            (Change::Replaces, Source::Relief) => keeps(4),
-            (Change::Replaces, _) => keeps(2),
-            (Change::Grows, _) => false,
+        let is_relief = change != Change::Replaces || source == Source::Identity;
+        let is_unmetered = match change {
+            Change::Grows => false,
+            Change::Halves => keeps(8),
+            Change::Replaces | Change::Shrinks => keeps(if is_relief { 4 } else { 2 }),
         };
         if is_unmetered {
             return Ok(());
@@ -186,18 +218,17 @@ impl Overdrafts {
                 (&mut self.grown, of_disk.min(least_overdraft.max(quota / 8)), shortage)
             }
             (Change::Grows, _) => (&mut self.grown, of_disk, shortage),
-            _ if source == Source::Relief => (&mut self.relief, of_disk, Refusal::DiskFull),
+            _ if is_relief => (&mut self.relief, of_disk, Refusal::DiskFull),
             _ => (&mut self.replaced, of_disk, Refusal::DiskFull),
         };
         let is_small = bytes <= size(SMALL);
         let limit = match (source, change) {
-            (Source::Write | Source::Proposal, Change::Grows) if is_small => limit / 16 * 7,
-            (Source::Write | Source::Proposal, Change::Grows) => {
+            (Source::Caller, Change::Grows) if is_small => limit / 16 * 7,
+            (Source::Caller, Change::Grows) => {
                 (limit / 4).max((limit / 8 * 3).saturating_sub(WRITE_SHARE * bytes))
             }
-            (Source::Proposal, _) if !is_small => limit / 8,
-            (Source::Write | Source::Proposal | Source::Repair, _) => limit / 2,
-            (Source::Relief | Source::WriteBack | Source::Merge, _) => limit,
+            (Source::Caller, Change::Replaces) => limit / 2,
+            (Source::Identity, _) | (_, Change::Shrinks | Change::Halves) => limit,
         };
         let drawn = drawn.entry(occupancy.namespace).or_default();
         if *drawn >= limit {
@@ -207,8 +238,8 @@ impl Overdrafts {
         Ok(())
     }
 
-    /// Gives a full namespace back what it has drawn and no longer holds. `held` counts its records and
-    /// open proposals. On a full disk, compaction must have made that room again.
+    /// Gives a full namespace back what it has drawn and no longer holds. On a full disk, compaction
+    /// must have made that room again.
     pub(crate) fn give_back(&mut self, namespace: Namespace, held: u64, room: Room) {
         let drawn = self.grown.entry(namespace).or_default();
         let floor = self.floors.entry(namespace).or_insert(held.saturating_sub(*drawn));

@@ -4,14 +4,15 @@
 //! in which namespaces take turns, and get a slice of the loop's time.
 
 use std::collections::BTreeSet;
+use std::task::Poll;
 
 use super::cold::Stall;
+use super::reads::Load;
+use crate::formats::ballot::Rank;
 use crate::audit::{Challenge, Testimony};
 use crate::crypto::Signed;
 use crate::record::{Key, Namespace};
-use crate::replica::log::records::Need;
 use crate::replica::session::round_robin::RoundRobin;
-use crate::replica::sync::effort;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Damaged, Storage};
 use crate::time::Micros;
@@ -21,6 +22,9 @@ use crate::wire::{Refusal, Reply, RequestId};
 const SLICE: Micros = 400;
 /// The next slice begins this many times the last one's work later.
 const SHARE: Micros = 4;
+/// About what a signature costs, and how many bytes are read and hashed in a microsecond.
+const SIGNATURE: Micros = 20;
+const BYTES_PER_MICRO: usize = 1000;
 
 struct Audit {
     session: SessionId,
@@ -62,16 +66,16 @@ impl Audits {
 impl<S: Storage> Replica<S> {
     /// Does a slice of the audits, if one is due.
     pub(crate) fn poll_audits(&mut self) {
-        while self.audits.next_slice <= self.now.steady
-            && let Some((namespace, mut audit)) = self.audits.queue.pop()
+        while self.serving.audits.next_slice <= self.now.steady
+            && let Some((namespace, mut audit)) = self.serving.audits.queue.pop()
         {
             let (session, request) = (audit.session, audit.request);
             let outcome = self.testify(namespace, &mut audit);
             if outcome.is_ok() && audit.testimonies.len() < audit.challenges.len() {
-                self.audits.queue.put_back(namespace, audit);
+                self.serving.audits.queue.put_back(namespace, audit);
                 continue;
             }
-            self.audits.sessions.remove(&session);
+            self.serving.audits.sessions.remove(&session);
             let reply = Reply::Audited { request, testimonies: audit.testimonies };
             let outcome = outcome.map(|()| self.sessions.reply(session, reply));
             self.conclude(session, request, outcome);
@@ -83,32 +87,57 @@ impl<S: Storage> Replica<S> {
         self.sessions.get(audit.session).ok_or(Refusal::Inapplicable)?;
         let (now, mut spent) = (self.now.steady, 0);
         while spent < SLICE
-            && let Some(&Challenge { id, vote }) = audit.challenges.get(audit.testimonies.len())
+            && let Some(challenge) = audit.challenges.get(audit.testimonies.len())
         {
-            spent += effort::SIGNATURE;
-            let Some(node) = self.state.me.filter(|_| self.check_serves(&id).is_ok()) else {
-                audit.testimonies.push(None);
-                continue;
-            };
-            let key = Key { namespace, id };
-            let Some(is_warm) = Damaged::tolerate(self.records.has(&key, Need::Record, true))?
-            else {
-                audit.testimonies.push(None);
-                continue;
-            };
-            if !is_warm && audit.stall.go_on(now) {
-                break;
+            let mut statement = self.statement(namespace, challenge, Load::InBackground);
+            if matches!(statement, Ok(Poll::Pending)) && !audit.stall.go_on(now) {
+                statement = self.statement(namespace, challenge, Load::Waiting);
             }
+            spent += SIGNATURE;
+            let Poll::Ready(found) = Damaged::tolerate(statement)?.unwrap_or(Poll::Ready(None))
+            else {
+                break;
+            };
             audit.stall = Stall::default();
-            let read_before = self.records.bytes_read();
-            let holds = self.records.stamp(&key)?;
-            spent += effort::of_record(self.records.bytes_read() - read_before);
-            let (map, own) = (&self.state.map, self.state.identity.incarnation.as_ref());
-            let incarnation = own.map_or(0, |own| own.body.tag());
-            let testimony = Testimony { node, epoch: map.epoch(), incarnation, vote, key, holds };
-            audit.testimonies.push(Some(Signed::new(&map.cluster, &self.key, testimony)));
+            audit.testimonies.push(found.map(|(testimony, bytes)| {
+                spent += (bytes / BYTES_PER_MICRO) as Micros;
+                Signed::new(&self.state.map.cluster, &self.key, testimony)
+            }));
         }
-        self.audits.next_slice = now + SHARE * spent;
+        self.serving.audits.next_slice = now + SHARE * spent;
         Ok(())
+    }
+
+    /// What it would testify to, if anything, and how many bytes it has read for that.
+    fn statement(
+        &self,
+        namespace: Namespace,
+        &Challenge { id, vote }: &Challenge,
+        load: Load,
+    ) -> Result<Poll<Option<(Testimony, usize)>>, Damaged> {
+        let (key, own) = (Key { namespace, id }, self.state.identity.incarnation.as_ref());
+        let (Ok(set), Some(own)) = (self.sets.voter(&key), own) else { return Ok(None.into()) };
+        let top = self.top(set, &key);
+        Ok(self.read_top((set, &key), top, load)?.map(|found| {
+            // The ballot must be exact. The table has it even if the store has moved on.
+            let listed = self.acceptor(set, &key).durable_top(&id).map(|top| top.rank);
+            let unread = listed.or(top.rank.is_absent().then_some(Rank::ABSENT));
+            let read = found.map(|(write, _)| (write.rank(), write.ciphertext().len()));
+            let (holds, bytes) = read.or(unread.map(|rank| (rank, 0)))?;
+            let bounds = self.sets[set].bounds(&namespace)?;
+            let recovered = self.verifier.eras(&namespace).and_then(|eras| eras.last_recovery());
+            let testimony = Testimony {
+                node: own.body.node,
+                epoch: self.state.map.epoch(),
+                incarnation: own.body.tag(),
+                vote,
+                key,
+                holds,
+                watermark: bounds.watermark,
+                horizon: bounds.horizon.ballot,
+                recovered: recovered.unwrap_or_default(),
+            };
+            Some((testimony, bytes))
+        }))
     }
 }

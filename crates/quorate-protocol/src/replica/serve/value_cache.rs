@@ -1,6 +1,6 @@
 //! The small values that lookups have lately read, so that reading them again needs no system call.
 //!
-//! A value is found by its record's fingerprint, which covers its key and version. So an entry never
+//! A value is found by its write's fingerprint, which covers its key and header. So an entry never
 //! goes out of date, and the store's index says whether it is still the one to give.
 //!
 //! Entries lie in a ring, where new ones overwrite the oldest. Once the ring is full, a value gets in
@@ -10,7 +10,8 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
-use crate::record::{Fingerprint, Version};
+use crate::formats::write::{Header, Write};
+use crate::record::Fingerprint;
 
 /// A longer value costs more to hash and send than to read from the store.
 const LONGEST_VALUE: usize = 2048;
@@ -67,10 +68,10 @@ impl ValueCache {
         }
     }
 
-    pub(crate) fn get(&self, fingerprint: &Fingerprint) -> Option<(Version, Bytes)> {
+    pub(crate) fn get(&self, fingerprint: &Fingerprint) -> Option<Write> {
         let mut entry = self.ring[self.offset(fingerprint)?..].strip_prefix(&fingerprint.0)?;
-        let (version, length) = <(Version, u32)>::deserialize(&mut entry).ok()?;
-        Some((version, Bytes::copy_from_slice(&entry[..length as usize])))
+        let (header, length) = <(Header, u32)>::deserialize(&mut entry).ok()?;
+        Some(Write { header, ciphertext: Bytes::copy_from_slice(&entry[..length as usize]) })
     }
 
     /// Notes a miss. Returns whether the value should be [inserted](Self::insert).
@@ -87,8 +88,8 @@ impl ValueCache {
         false
     }
 
-    pub(crate) fn insert(&mut self, fingerprint: &Fingerprint, version: Version, value: &[u8]) {
-        let (entry, capacity) = ((fingerprint, version, value), self.capacity);
+    pub(crate) fn insert(&mut self, fingerprint: &Fingerprint, write: &Write) {
+        let (entry, capacity) = ((fingerprint, &write.header, &write.ciphertext[..]), self.capacity);
         let length = borsh::object_length(&entry).expect("counting can't fail");
         // It starts afresh before its positions run out, after 2^47 bytes.
         if self.buckets.is_empty() || self.end >> (63 - TAG_BITS) > 0 {
@@ -118,19 +119,21 @@ impl ValueCache {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::{Id, Key, Namespace, Stamp};
+    use crate::formats::ballot::{Ballot, Era};
+    use crate::formats::write::HashedWrite;
+    use crate::record::{Id, Key, Namespace};
 
     /// Reads the record with this number, and returns whether the cache had it.
     fn read(cache: &mut ValueCache, number: u64) -> bool {
-        let version = Version { counter: number, ..Version::ABSENT };
-        let value = Bytes::from(vec![number as u8; number as usize % 400]);
+        let header = Header { ballot: Ballot::at(Era::FIRST, number), ..Header::default() };
+        let write = Write { header, ciphertext: vec![number as u8; number as usize % 400].into() };
         let key = Key { namespace: Namespace([0; 8]), id: Id([0; 16]) };
-        let fingerprint = Fingerprint::of(&Stamp::of(version, &value).leaf(&key));
+        let fingerprint = HashedWrite::new(key, write.clone()).rank().fingerprint;
         cache.prefetch([fingerprint].iter());
         let found = cache.get(&fingerprint);
-        found.iter().for_each(|found| assert_eq!(*found, (version, value.clone())));
-        if found.is_none() && cache.admits(&fingerprint, value.len()) {
-            cache.insert(&fingerprint, version, &value);
+        found.iter().for_each(|found| assert_eq!(*found, write));
+        if found.is_none() && cache.admits(&fingerprint, write.ciphertext.len()) {
+            cache.insert(&fingerprint, &write);
         }
         found.is_some()
     }

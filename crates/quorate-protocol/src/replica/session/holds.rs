@@ -1,11 +1,10 @@
 //! Puts off a namespace's writes for a moment, so that a backup can catch up with them.
 //!
 //! A hold is only a delay, and is not stored. To its client, a held write was slow to arrive.
-//! Write-backs and repair go on, since they only spread what was written before.
+//! Repair goes on, since it only spreads what was written before.
 
 use std::collections::BTreeMap;
 
-use crate::batch::Item;
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
 use crate::record::Namespace;
@@ -53,7 +52,7 @@ impl<S: Storage> Replica<S> {
         Holder { namespace, key }: Holder,
         is_on: bool,
     ) -> Outcome {
-        let (Holds { active, resting }, now) = (&mut self.inbound.holds, self.now.steady);
+        let (Holds { active, resting }, now) = (&mut self.serving.inbound.holds, self.now.steady);
         resting.values_mut().for_each(|keys| keys.retain(|_, until| now < *until));
         resting.retain(|_, keys| !keys.is_empty());
         let must_wait =
@@ -81,12 +80,12 @@ impl<S: Storage> Replica<S> {
         namespace: Namespace,
         request: Request,
     ) -> Option<Request> {
-        let active = &mut self.inbound.holds.active;
+        let active = &mut self.serving.inbound.holds.active;
         let Request::Write { batch, .. } = &request else { return Some(request) };
         let all_bytes: usize = active.values().map(|hold| hold.bytes).sum();
         let Some(hold) = active.get_mut(&namespace) else { return Some(request) };
-        let size = |item: &Item| size_of_val(item) + item.ciphertext.len();
-        let bytes = size_of::<Request>() + batch.items.iter().map(size).sum::<usize>();
+        let sizes = batch.writes.iter().map(|it| size_of_val(it) + it.1.ciphertext.len());
+        let bytes = size_of::<Request>() + sizes.sum::<usize>();
         if all_bytes + bytes > MAX_BYTES {
             hold.until = self.now.steady;
             self.end_holds();
@@ -100,14 +99,12 @@ impl<S: Storage> Replica<S> {
     /// Ends the holds that are due. Their writes are checked as if they had just come.
     pub(crate) fn end_holds(&mut self) {
         let now = self.now.steady;
-        let due = self.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
+        let due = self.serving.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
         for (namespace, hold) in Vec::from_iter(due) {
             let rest = REST * (hold.until - hold.began);
-            self.inbound.holds.resting.entry(namespace).or_default().insert(hold.key, now + rest);
+            self.serving.inbound.holds.resting.entry(namespace).or_default().insert(hold.key, now + rest);
             for (session, request) in hold.writes {
-                let id = request.id().unwrap_or(0);
-                let outcome = self.receive(session, request);
-                self.conclude(session, id, outcome);
+                self.receive(session, request);
             }
         }
     }

@@ -5,33 +5,47 @@ use std::sync::Arc;
 use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
 use crate::crypto::{PublicKey, Verified};
-use crate::fact::{Fact, Topic};
+use crate::fact::Fact;
+use crate::formats::ballot::Ballot;
+use crate::formats::messages::Ask;
 use crate::map::Epoch;
-use crate::record::Key;
-use crate::replica::paxos::line::QueuedPrepare;
 use crate::replica::serve::columns::Asked;
-use crate::replica::serve::lookups::Query;
-use crate::replica::{Outcome, Replica, SessionId};
+use crate::replica::session::budget::Account;
+use crate::replica::{Outcome, Replica, RequestError, SessionId};
 use crate::storage::Storage;
 use crate::wire::{Denial, MAX_LOOKUP, Refusal, Reply, Request};
 
-use crate::replica::Machine;
-
 fn is_costly(request: &Request) -> bool {
-    use Request::{Audit, Facts, List, Revoked, Superseded};
-    matches!(
-        request,
-        Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Superseded { .. }
-    )
+    use Request::{Audit, Facts, List, Revoked, Survey};
+    matches!(request, Audit { .. } | Facts { .. } | List { .. } | Revoked { .. } | Survey { .. })
 }
 
-fn begins_write(request: &Request) -> bool {
-    use Request::{Learn, Prepare, Write};
-    matches!(request, Write { .. } | Prepare { .. } | Learn(Fact::Ceiling(_)))
+/// Whether it takes or gives up a promise. Only writers may, and such requests keep their order.
+fn is_about_promises(request: &Request) -> bool {
+    match request {
+        Request::Ask(_, ask) => matches!(ask, Ask::Prepare(_) | Ask::HandBack(_) | Ask::Leave(_)),
+        Request::Lookup { lookup, .. } => lookup.prepare.is_some(),
+        _ => false,
+    }
 }
 
 impl<S: Storage> Replica<S> {
-    pub(crate) fn request(&mut self, session: SessionId, request: Request) -> Outcome {
+    /// Handles a request, and tells its session if it fails.
+    pub(crate) fn receive(&mut self, session: SessionId, request: Request) {
+        let Request::Ask(id, ask) = request else {
+            let (id, outcome) = (request.id().unwrap_or(0), self.request(session, request));
+            return self.conclude(session, id, outcome);
+        };
+        match (ask, self.request(session, request)) {
+            (Ask::Prepare(it), outcome) => self.decline(session, id, Some(it.ballot), outcome),
+            (Ask::Read { .. }, outcome) => self.decline(session, id, None, outcome),
+            // A refusal of any other would pass for that of a read.
+            (_, Err(RequestError::Refused(_))) => {}
+            (_, outcome) => self.conclude(session, 0, outcome),
+        }
+    }
+
+    fn request(&mut self, session: SessionId, request: Request) -> Outcome {
         if is_costly(&request) {
             self.sessions.allow_costly(session)?;
         }
@@ -39,6 +53,7 @@ impl<S: Storage> Replica<S> {
         if open.grant.as_ref().is_some_and(|grant| grant.has_expired(self.now.wall)) {
             return Err(Denial::Expired.into());
         }
+        open.heard = self.now.steady;
         let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
         match (open.epoch, request, client) {
             (None, Request::Hello { credential, epoch }, _) => {
@@ -93,7 +108,9 @@ impl<S: Storage> Replica<S> {
         open.epoch = Some(epoch);
         if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
             self.sessions.admit_client(session, holder);
-            self.tell_rotation(session, holder.namespace);
+            self.open_namespace(holder.namespace);
+            self.tell_eras(session, holder.namespace);
+            self.tell_bounds(Account { session, namespace: holder.namespace });
         }
         self.sessions.bring_up_to_date(session);
         Ok(())
@@ -121,42 +138,45 @@ impl<S: Storage> Replica<S> {
         role: Role,
         request: Request,
     ) -> Outcome {
-        let namespace = holder.namespace;
-        let key = |id| Key { namespace, id };
-        let writes = role == Role::Writer;
-        if request.id().is_some() {
-            self.check_closed(&namespace)?;
-            self.check_has_data_key(session)?;
+        let (namespace, writes) = (holder.namespace, role == Role::Writer);
+        if request.id().is_some() || matches!(request, Request::Ask(..)) {
+            self.check_client(session)?;
         }
-        let unheld =
-            if writes { self.unless_held(session, namespace, request) } else { Some(request) };
+        let unheld = match (is_about_promises(&request), writes) {
+            (true, true) => self.unless_new_writer(session, holder, request)?,
+            (true, false) => return Err(Denial::Violation.into()),
+            (false, true) => self.unless_held(session, namespace, request),
+            (false, false) => Some(request),
+        };
         let Some(request) = unheld else { return Ok(()) };
-        if writes && begins_write(&request) {
-            let admitted = self.admit_writer(session);
-            let Some(open) = self.sessions.get(session) else { return Ok(()) };
-            if let (Err(_), Request::Learn(ceiling)) = (&admitted, &request) {
-                open.early_ceiling = Some(Box::new(ceiling.clone()));
-                return Ok(());
-            }
-            admitted?;
-            if let Some(ceiling) = open.early_ceiling.take() {
-                self.client_request(session, holder, role, Request::Learn(*ceiling))?;
-            }
-        }
         match request {
-            Request::Read { request, id, want } => {
-                self.queries.push(Query { session, request, key: key(id), want });
-                Ok(())
-            }
-            Request::Lookup { request, lookup, values }
-                if lookup.len() <= MAX_LOOKUP && (writes || lookup.prepares.is_none()) =>
-            {
-                let asked = Asked { session, request, holder, lookup, values };
-                // A writer that can't be admitted may still read. Its prepares learn why alone.
-                if asked.lookup.prepares.is_some() {
-                    _ = self.admit_writer(session);
+            Request::Ask(id, ask) => {
+                if is_about_promises(&request) {
+                    self.answer_held_prepares(session, Ballot::MAX);
                 }
-                self.take_lookup(asked)
+                self.ask(session, holder, id, ask)
+            }
+            Request::Lookup { request, lookup, values } if lookup.len() <= MAX_LOOKUP => {
+                self.take_lookup(Asked { session, request, holder, lookup, values })
+            }
+            Request::Ceiling(ceiling) if writes => {
+                if let Some(open) = self.sessions.get(session) {
+                    open.early_ceiling = Some(ceiling);
+                }
+                match self.admit_with_ceiling(session, holder) {
+                    // Its next prepare is told why.
+                    Err(RequestError::Refused(_)) => Ok(()),
+                    outcome => outcome,
+                }
+            }
+            Request::Write { request, batch }
+                if writes && self.verifier.reaches(&holder, batch.writes.iter().map(|it| it.0)) =>
+            {
+                self.write((session, request), holder, batch)
+            }
+            Request::Votes(votes) if writes => {
+                self.learn_votes(session, namespace, &votes);
+                Ok(())
             }
             Request::Sync => {
                 if self.state.is_voting() {
@@ -164,41 +184,11 @@ impl<S: Storage> Replica<S> {
                 }
                 Ok(())
             }
-            Request::WriteBack { request, record } if record.key.namespace == namespace => {
-                self.write_back(session, request, *record)
-            }
-            Request::Write { request, batch }
-                if writes
-                    && self.verifier.reaches(&holder, batch.items.iter().map(|item| item.id)) =>
-            {
-                self.write(session, request, holder, batch)
-            }
-            // A writer that a rotation left behind could outbid the others for ever.
-            Request::Prepare { .. } if writes && !self.verifier.is_member(&holder) => {
-                Err(Refusal::Inapplicable.into())
-            }
-            Request::Prepare { request, prepare } if writes => {
-                self.tell_shortage(session, namespace);
-                self.prepare(QueuedPrepare { session, request, key: key(prepare.id), prepare })
-            }
-            Request::Release { id, ballot } if writes => {
-                self.answer_held_prepares(session, ballot);
-                self.acceptor.release(&key(id), &ballot);
-                Ok(())
-            }
-            Request::Waiting { id, ballot } if writes => {
-                self.acceptor.still_waits(&key(id), &ballot);
-                Ok(())
+            Request::Era(certificate) => {
+                self.client_request(session, holder, role, Request::Learn(certificate.into()))
             }
             Request::Learn(fact) if fact.topic().namespace().is_none_or(|own| own == namespace) => {
                 self.offered(session, fact)
-            }
-            Request::Checkpoint { namespace: asked, carried } if asked == namespace => {
-                carried
-                    .into_iter()
-                    .for_each(|report| self.take_report(namespace, holder.key, report));
-                self.tell_checkpoint(session, namespace);
-                Ok(())
             }
             Request::Revoked { request, keys } => {
                 self.show_revoked(session, request, namespace, &keys)
@@ -212,11 +202,18 @@ impl<S: Storage> Replica<S> {
             }
             Request::Hold { request, is_on } => self.set_hold((session, request), holder, is_on),
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
-                Ok(self.audits.add((session, request), namespace, challenges)?)
+                Ok(self.serving.audits.add((session, request), namespace, challenges)?)
             }
             Request::Status { request } => self.report(session, request),
             _ => Err(Denial::Violation.into()),
         }
+    }
+
+    /// Keeps a writer's credential, and then takes in the ceiling that has waited for that.
+    pub(crate) fn admit_with_ceiling(&mut self, session: SessionId, writer: Holder) -> Outcome {
+        self.admit_writer(session)?;
+        let ceiling = self.sessions.get(session).and_then(|open| open.early_ceiling.take());
+        ceiling.map_or(Ok(()), |ceiling| self.raise_ceiling(session, writer, *ceiling))
     }
 
     /// Peers and the operator are known by their keys.
@@ -298,7 +295,7 @@ impl<S: Storage> Replica<S> {
     }
 
     fn report(&mut self, session: SessionId, request: u64) -> Outcome {
-        let status = Box::new(self.status());
+        let status = Box::new(self.own_status(self.sessions.account(session).map(|it| it.namespace)));
         self.sessions.reply(session, Reply::Status { request, status });
         Ok(())
     }

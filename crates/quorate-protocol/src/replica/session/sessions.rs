@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use super::budget::Account;
 use crate::allowance::Allowance;
-use crate::credential::{Caller, Credential, Grant, Holder};
-use crate::crypto::{PublicKey, Verified};
-use crate::fact::Fact;
+use crate::credential::{Caller, Credential, Grant, Holder, Role};
+use crate::crypto::{PublicKey, Signed, Verified};
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::{Bounds, Ceiling};
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
+use crate::replica::sync::sets::SetId;
 use crate::replica::{Output, SessionId};
-use crate::rotation::{Decree, Rank};
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
@@ -39,28 +40,36 @@ pub(crate) struct Session {
     /// Whether the replica keeps that credential, as it must before the session writes.
     pub(crate) is_admitted: bool,
     /// A ceiling that came before there was room for that. Its client does not send it again.
-    pub(crate) early_ceiling: Option<Box<Fact>>,
-    /// What it was last told of its namespace's room.
-    pub(crate) shortage_told: Option<Refusal>,
+    pub(crate) early_ceiling: Option<Box<Signed<Ceiling>>>,
+    pub(crate) told: Told,
     /// How many of the evictions it has been sent.
     pub(crate) evictions_told: usize,
     /// The newest map that it has. Present once it has said hello.
     pub(crate) epoch: Option<Epoch>,
-    /// How many of its prepares wait in line.
-    pub(crate) in_line: usize,
+    /// When its last request came.
+    pub(crate) heard: Micros,
+    /// For how many batches it has been asked to forward votes, and has not.
+    pub(crate) votes_wanted: u64,
     /// The count of commits at which the revocations, orders and drafts that it has offered are on disk.
     pub(crate) saved_at: u64,
-    /// The namespaces that the pages of its recall leave out, and that the last names as gaps.
-    pub(crate) unrecalled: BTreeSet<Namespace>,
     pub(crate) allowance: Allowance,
     /// Present once it has been admitted.
     caller: Option<Caller>,
     opened: Micros,
-    /// The serial number of the last standing that it was sent.
-    told: u64,
     introduced: BTreeSet<Holder>,
-    /// The rotations that it has been sent.
-    rotations: BTreeMap<Namespace, Rank>,
+}
+
+/// What a session has last been sent.
+#[derive(Default)]
+pub(crate) struct Told {
+    /// The serial number of the standing.
+    standing: u64,
+    /// Its namespace's bounds, if it has had any under that standing.
+    pub(crate) bounds: Option<Vec<(SetId, Bounds)>>,
+    /// Why its namespace can't grow.
+    pub(crate) shortage: Option<Refusal>,
+    /// The highest ceiling that it has carried, either way.
+    pub(crate) ceiling: Ballot,
 }
 
 /// Every reply passes through here, so none leaves before the standing that it is given under.
@@ -122,18 +131,16 @@ impl Sessions {
             credential: None,
             is_admitted: false,
             early_ceiling: None,
-            shortage_told: None,
             evictions_told: 0,
             epoch: None,
-            in_line: 0,
+            heard: now,
+            votes_wanted: 0,
             saved_at: 0,
-            unrecalled: BTreeSet::new(),
             allowance: Allowance::default(),
             caller: None,
             opened: now,
-            told: 0,
+            told: Told::default(),
             introduced: BTreeSet::new(),
-            rotations: BTreeMap::new(),
         };
         self.open.insert(id, session);
         self.recognise(id);
@@ -242,8 +249,8 @@ impl Sessions {
     pub(crate) fn bring_up_to_date(&mut self, id: SessionId) -> Option<&mut Session> {
         let session = self.open.get_mut(&id)?;
         let epoch = session.epoch.as_mut()?;
-        if session.told != self.serial {
-            session.told = self.serial;
+        if session.told.standing != self.serial {
+            (session.told.standing, session.told.bounds) = (self.serial, None);
             if *epoch < self.standing.epoch {
                 *epoch = self.standing.epoch;
                 self.outputs.push(Output::Reply(id, Reply::Map(self.map.signed().clone())));
@@ -268,24 +275,14 @@ impl Sessions {
         self.of_clients.get(&namespace).into_iter().flatten().map(|&(_, id)| id).collect()
     }
 
-    pub(crate) fn tell_rotation(&mut self, id: SessionId, decree: &Decree, frozen: bool) {
-        if let Some(session) = self.open.get_mut(&id) {
-            if session.rotations.insert(decree.namespace, decree.rank()) != Some(decree.rank()) {
-                // A peer may have dropped the credential of a writer that this decree takes back in.
-                session.introduced.retain(|writer| writer.namespace != decree.namespace);
-            }
-            self.reply(id, Reply::Rotation { decree: decree.clone(), frozen });
-        }
+    /// The sessions of a namespace's writers.
+    pub(crate) fn writers_of(&self, of: Namespace) -> impl Iterator<Item = (SessionId, &Session)> {
+        let all = self.clients_of(of).into_iter().filter_map(|id| Some((id, self.open.get(&id)?)));
+        all.filter(|(_, open)| open.grant.as_ref().is_some_and(|grant| grant.role == Role::Writer))
     }
 
-    /// Sends a writer's credential and its namespace's rotation, unless the session has had them.
+    /// Sends a writer's credential, unless the session has had it.
     pub(crate) fn introduce(&mut self, id: SessionId, writer: Holder, verifier: &Verifier) {
-        if let Some(decree) = verifier.rotation(&writer.namespace)
-            && let Some(session) = self.open.get(&id)
-            && session.rotations.get(&writer.namespace) != Some(&decree.rank())
-        {
-            self.tell_rotation(id, decree, false);
-        }
         if let Some(session) = self.open.get_mut(&id)
             && !session.introduced.contains(&writer)
             && let Some(credential) = verifier.writer(&writer)

@@ -1,0 +1,47 @@
+//! Asks writers for what only they can sign: a write that decides a key, or their clock.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::record::{Id, Key, Namespace};
+use crate::replica::{Replica, SessionId};
+use crate::storage::Storage;
+use crate::wire::{MAX_OFFER, Reply};
+
+/// The keys to offer at the end of this turn. A pass offers a key again until it is decided.
+#[derive(Default)]
+pub(super) struct Offers(BTreeMap<Namespace, Vec<Id>>);
+
+impl<S: Storage> Replica<S> {
+    pub(crate) fn offer(&mut self, Key { namespace, id }: Key) {
+        self.serving.offers.0.entry(namespace).or_default().push(id);
+    }
+
+    pub(crate) fn send_offers(&mut self) {
+        while let Some((namespace, ids)) = self.serving.offers.0.pop_first() {
+            let Some(session) = self.choose_writer(namespace) else { continue };
+            for ids in ids.chunks(MAX_OFFER) {
+                self.sessions.reply(session, Reply::Offer(ids.to_vec()));
+            }
+        }
+    }
+
+    pub(crate) fn want_clock(&mut self, namespace: Namespace) {
+        if let Some(session) = self.choose_writer(namespace) {
+            self.sessions.reply(session, Reply::WantClock);
+        }
+    }
+
+    /// The one that was heard last is the likeliest to be awake. But it may ignore the request, so
+    /// half the time any other does.
+    fn choose_writer(&mut self, namespace: Namespace) -> Option<SessionId> {
+        let era = self.verifier.latest_era(&namespace);
+        let writers = self.sessions.writers_of(namespace);
+        let able = writers.filter(|(_, open)| self.verifier.may_sign(&namespace, &open.key, era));
+        let able = Vec::from_iter(able.map(|(session, open)| (open.heard, session)));
+        let chosen = if self.rng.random() { able.iter().max() } else { able.choose(&mut self.rng) };
+        chosen.map(|(_, session)| *session)
+    }
+}
