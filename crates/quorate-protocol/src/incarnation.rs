@@ -83,8 +83,8 @@ impl Incarnations {
     }
 }
 
-/// Whether a replica can prove that it has all it voted for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Whether a replica can prove that it has all it voted for. The worst compares highest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Condition {
     /// It can, so it votes.
     Voting,

@@ -64,6 +64,12 @@ impl SlotSet {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// The lowest member.
+    pub fn first(&self) -> Option<u16> {
+        let (index, word) = (0..).zip(self.0.iter()).find(|(_, word)| **word != 0)?;
+        Some(64 * index + word.trailing_zeros() as u16)
+    }
+
     /// The slots in either set.
     pub fn union(&self, other: &Self) -> Self {
         Self(Box::new(std::array::from_fn(|word| self.0[word] | other.0[word])))

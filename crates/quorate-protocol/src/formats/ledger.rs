@@ -70,6 +70,27 @@ impl Ledger {
         }
     }
 
+    /// The ledger of this one's slots and another's together. It vouches for no more than either does, and
+    /// takes back no promise of either.
+    #[must_use]
+    pub fn join(self, other: &Self) -> Self {
+        let both = [&self, other];
+        let signed = both.iter().filter_map(|it| it.signed_ceiling.clone());
+        let suspect = both.iter().filter(|it| it.is_suspect()).map(|it| it.suspect_below);
+        Self {
+            condition: self.condition.max(other.condition),
+            ceiling: self.ceiling.max(other.ceiling),
+            signed_ceiling: signed.max_by_key(|it| it.body.ballot()),
+            signed_clock: self.signed_clock.max(other.signed_clock),
+            watermark: self.watermark.min(other.watermark),
+            endorsed: self.endorsed.max(other.endorsed),
+            horizon: self.horizon.join(other.horizon),
+            claimed: Vec::new(),
+            restored: self.restored.max(other.restored),
+            suspect_below: suspect.max().unwrap_or(Ballot::ZERO),
+        }
+    }
+
     /// Whether its watermark has yet to vouch for the tops below [`Ledger::suspect_below`].
     pub fn is_suspect(&self) -> bool {
         self.watermark < self.suspect_below

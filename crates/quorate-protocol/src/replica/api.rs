@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::pass;
-pub use super::pass::{Check, Checked};
+pub use super::sync::check::{Check, Checked};
 use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
 use crate::incarnation::Condition;

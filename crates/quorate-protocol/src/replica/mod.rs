@@ -35,7 +35,7 @@ use rand::rngs::ChaCha12Rng;
 
 pub use api::*;
 pub use identity_note::IdentityNote;
-pub use state::format;
+pub use state::{format, stored_ledgers};
 
 use crate::crypto::{SecretKey, Signed};
 use crate::formats::ballot::Ballot;
@@ -221,7 +221,7 @@ impl<S: Storage> Machine for Replica<S> {
     }
 
     fn status(&self) -> Status {
-        self.own_status()
+        self.own_status(None)
     }
 
     fn map(&self) -> &Map {

@@ -1,33 +1,19 @@
 //! Start-up: what a replica makes of the disk that it finds.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use rand::rngs::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 
 use super::fact_table::FactTable;
-use super::log::records::Records;
 use super::log::staging::Staging;
-use super::paxos::acceptor::Acceptor;
-use super::serve::cold::Cold;
-use super::serve::list::Lists;
-use super::serve::value_cache::ValueCache;
-use super::session::inbound::Inbound;
+use super::serve::Serving;
 use super::session::sessions::Sessions;
-use super::state::{Identity, Name, Notes, State};
-use super::sync::leftovers::Leftovers;
-use super::sync::mend::Mending;
-use super::sync::peers::Followers;
-use super::sync::receipts::Receipts;
-use super::sync::supply::Supply;
+use super::state::{Identity, Notes, State};
+use super::sync::peers::Peers;
 use super::{Config, Disk, Marker, Replica, StartError};
-use crate::crypto::Verified;
-use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, MapError};
-use crate::proposal::Proposal;
 use crate::status::Counters;
-use crate::storage::{Damaged, Storage};
+use crate::storage::Storage;
 use crate::time::Now;
 use crate::verifier::Verifier;
 
@@ -48,13 +34,12 @@ impl<S: Storage> Replica<S> {
     pub fn start(
         now: Now,
         config: Config,
-        storage: S,
+        store: S,
         disk: Disk,
     ) -> Result<(Self, Marker), StartError> {
         let Config { key, map: configured, seed, tuning } = config;
-        let mut notes = Notes::read(&storage)?;
+        let mut notes = Notes::read(store.notes()?)?;
         let condition = notes.prove(&disk);
-        let is_only_loss = notes.has_only_discarded(&disk);
         let blank = Identity::new(key.public(), condition);
         let mut identity = Identity { condition, ..notes.identity.take().unwrap_or(blank.clone()) };
         if identity.key != blank.key {
@@ -79,16 +64,14 @@ impl<S: Storage> Replica<S> {
             Some(stored) => State::new(stored, identity),
             None => State::first(latest.clone(), identity),
         };
+        let state = notes.leftovers.iter().fold(state, State::holding);
         let condition = state.identity.condition;
         let marked = match condition {
             Condition::Lost => disk.marker.map_or(0, |marker| marker.commit),
             Condition::Voting | Condition::Unproven => notes.commits.last,
         };
         let marker = state.identity.marker(marked);
-        let mut staging = Staging::new(notes.commits, marked, seed);
-        for (peer, _) in notes.bookmarks.extract_if(.., |_, _| disk.damaged) {
-            staging.note(now.steady, Name::Bookmark(peer).delete());
-        }
+        let mut staging = Staging::new(notes.commits, marked);
         for name in notes.obsolete {
             staging.note(now.steady, name.delete());
         }
@@ -97,41 +80,17 @@ impl<S: Storage> Replica<S> {
             key,
             tuning,
             now,
-            owned: state.owned(),
-            kept: state.kept(),
-            sources: Vec::new(),
-            facts: FactTable::new(rng.next_u64()),
-            unstaged: BTreeSet::new(),
-            closures: BTreeMap::new(),
-            checkpoints: Default::default(),
-            verifier: Verifier::new(state.map.cluster, seed),
-            receipts: Receipts::new(storage.feed_end()),
-            records: Records::new(storage, staging.hasher.clone()),
-            queries: Vec::new(),
-            inbound: Inbound::default(),
-            cold: Cold::new(&tuning.limits),
-            value_cache: ValueCache::new(tuning.value_cache_bytes),
-            lists: Lists::default(),
-            audits: Default::default(),
-            value_bytes: 0,
-            turn_budget: Default::default(),
-            write_budget: Default::default(),
-            overdrafts: Default::default(),
-            evictions: Default::default(),
-            unchecked: Vec::new(),
-            unchecked_bytes: 0,
+            store,
             staging,
-            marked_feed_end: 0,
-            in_flight_feed_end: 0,
-            acceptor: Acceptor::new(tuning.limits, seed),
             sessions: Sessions::new(state.map.clone(), standing, seed),
-            supply: Supply::default(),
-            followers: Followers::new(now.steady, notes.bookmarks, rng.next_u64(), seed),
-            mending: Mending::new(notes.discarded, is_only_loss),
-            leftovers: Leftovers::new(notes.leftovers),
-            neighbour: None,
+            serving: Serving::new(&tuning),
+            sets: Default::default(),
+            peers: Peers::new(now.steady, rng.next_u64()),
             reserved: Vec::new(),
-            fence_allowed: BTreeMap::new(),
+            facts: FactTable::new(rng.next_u64()),
+            upkeep: Default::default(),
+            verifier: Verifier::new(state.map.cluster, seed),
+            evictions: Default::default(),
             next_sweep: now.steady,
             counters: Counters::default(),
             stopped: false,
@@ -139,8 +98,7 @@ impl<S: Storage> Replica<S> {
             state,
             rng,
         };
-        replica.restore(notes.facts, notes.accepted)?;
-        replica.restore_checkpoints(notes.checkpoints, disk.damaged);
+        replica.restore_facts(notes.facts);
         replica.restore_reservation(notes.reserved);
         if condition != Condition::Voting {
             replica.reincarnate(number);
@@ -148,58 +106,9 @@ impl<S: Storage> Replica<S> {
         if !is_stored {
             replica.stage_map(latest);
         }
+        let are_tops_unproven = disk.damaged || notes.sets.is_none();
+        replica.restore_sets(&notes.sets.unwrap_or_default(), are_tops_unproven)?;
         replica.take_up_duties();
         Ok((replica, marker))
-    }
-
-    /// Takes up the facts on its own disk, which it checked when it learned them.
-    fn restore(
-        &mut self,
-        mut facts: Vec<Fact>,
-        accepted: Vec<(Name, Vec<Proposal>)>,
-    ) -> Result<(), Damaged> {
-        facts.sort_by_key(Fact::topic);
-        for fact in facts {
-            match &fact {
-                // Damage took the signer's credential, so no peer could check it.
-                _ if fact
-                    .signer()
-                    .is_some_and(|signer| self.verifier.writer(&signer).is_none()) =>
-                {
-                    self.staging.note(self.now.steady, Name::Fact(fact.topic()).delete());
-                    continue;
-                }
-                Fact::Writer(credential) => self.verifier.trust(Verified((**credential).clone())),
-                _ if let (Topic::Ceiling(namespace), Some(time)) =
-                    (fact.topic(), fact.ceiling()) =>
-                {
-                    self.acceptor.raise_ceiling(namespace, time);
-                }
-                Fact::Proposal(proposal) => {
-                    self.restore_proposal((**proposal).clone(), true)?;
-                    continue;
-                }
-                Fact::Rotation(decree) => {
-                    self.acceptor.set_generation(decree.namespace, decree.generation);
-                    self.verifier.adopt(decree.clone());
-                }
-                _ => {}
-            }
-            let topic = fact.topic();
-            self.facts.insert(fact);
-            if let Topic::Order(namespace) = topic {
-                self.apply_order(namespace);
-            }
-        }
-        for (name, proposals) in accepted {
-            self.staging.note(self.now.steady, name.delete());
-            for proposal in proposals {
-                if self.verifier.writer(&proposal.writer()).is_some() {
-                    self.restore_proposal(proposal, false)?;
-                }
-            }
-        }
-        self.forget(None);
-        Ok(())
     }
 }

@@ -1,20 +1,19 @@
 //! A replica's own durable state, its notes on disk, and the proof of a disk by its marker.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::paxos::logged::BatchNote;
+use super::sync::ledgers::StoredSet;
 use super::{Disk, Marker};
 use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
+use crate::formats::ledger::Ledger;
 use crate::incarnation::{Condition, Incarnation};
 use crate::map::{Draft, Epoch, Map, NodeId, Phase, SignedMap, SlotSet};
-use crate::proposal::Proposal;
-use crate::record::{Key, Namespace};
-use crate::rotation::Checkpoint;
-use crate::storage::{Commit, Damaged, Position, Storage};
+use crate::record::Namespace;
+use crate::storage::{Commit, Damaged, Note, Position};
 use crate::wire::Cursor;
 
 /// How many past incarnations' cursors stay valid.
@@ -22,26 +21,29 @@ const LINEAGE: usize = 64;
 /// Copying, switching and settled.
 pub(crate) const MAPS_IN_A_CHANGE: Epoch = 3;
 
-/// The name of a note. A changed format takes a new variant.
+/// The name of a note. A changed format takes a new variant, and an obsolete one keeps its place.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Name {
     Identity,
     Map,
     Commits,
-    /// A bookmark that does not say where its last whole pass ended. It is deleted unread.
     Cursor(NodeId),
     Fact(Topic),
     Checkpoint(Namespace),
-    /// A batch of accepted proposals, by a number that no other has until the next start.
     Accepted(Namespace, u64),
     Discarded,
     Bookmark(NodeId),
     /// The drafts for which the next epoch is reserved.
     Reserved,
-    /// Present if the discarded records were all that made it count as lost, when it last did.
     OnlyLoss,
     /// The slots that it has given away and still holds, if there are any.
     Leftovers,
+    /// The sets of slots that have ledgers. A store without it is from a release before 0.4.0.
+    Sets,
+    /// A namespace's ledger, in the set with this first slot.
+    Ledger(u16, Namespace),
+    /// The certificates of that ledger's horizon.
+    Horizon(u16, Namespace),
 }
 
 impl Name {
@@ -60,26 +62,6 @@ impl Name {
 pub(crate) struct Commits {
     pub(crate) last: u64,
     pub(crate) previous: u64,
-}
-
-/// How far a peer's feed has been taken in, and for which slots.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Bookmark {
-    /// It holds only while the peer's process is `run`. A record may have moved from before it to after
-    /// it unseen, and a rollback of the peer's disk would move that record back.
-    pub(crate) cursor: Cursor,
-    /// Names the peer's process, by the issuer that its pages give for their facts.
-    pub(crate) run: u64,
-    /// Where a pass last reached the feed's end. Every record that has lain before it was taken in.
-    pub(crate) whole: Cursor,
-    pub(crate) slots: SlotSet,
-}
-
-impl Bookmark {
-    /// The start of a feed.
-    pub(crate) fn new(slots: SlotSet) -> Self {
-        Self { cursor: Cursor::default(), run: 0, whole: Cursor::default(), slots }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,13 +124,16 @@ pub(crate) struct State {
     /// Its id, if the map names its key.
     pub(crate) me: Option<NodeId>,
     pub(crate) identity: Identity,
+    /// The slots that it holds although the map gives it none of them.
+    pub(crate) leftovers: SlotSet,
 }
 
 impl State {
     /// A key that was removed and listed again has a new id. Whatever the disk merged under the old
     /// one, it lacks what was saved in between, so it counts as lost.
     pub(crate) fn new(map: Map, identity: Identity) -> Self {
-        let mut state = Self { me: map.node_with_key(&identity.key), map, identity };
+        let (me, leftovers) = (map.node_with_key(&identity.key), SlotSet::from_fn(|_| false));
+        let mut state = Self { me, map, identity, leftovers };
         if state.has_new_id() {
             state.identity.condition = Condition::Lost;
             state.identity.merged = SlotSet::from_fn(|_| false);
@@ -164,6 +149,12 @@ impl State {
             state.identity.condition = Condition::Lost;
         }
         state
+    }
+
+    /// The same, with those of `slots` as leftovers that the map does not give it.
+    pub(crate) fn holding(self, slots: &SlotSet) -> Self {
+        let kept = self.kept();
+        Self { leftovers: SlotSet::from_fn(|it| slots.contains(it) && !kept.contains(it)), ..self }
     }
 
     /// Whether the map gives its key another id than its incarnation has.
@@ -188,6 +179,11 @@ impl State {
     /// Its slots in any layout.
     pub(crate) fn kept(&self) -> SlotSet {
         self.slots(|me| self.map.slots_kept_by(me))
+    }
+
+    /// Those and its leftovers.
+    pub(crate) fn held(&self) -> SlotSet {
+        self.kept().union(&self.leftovers)
     }
 
     /// Its slots before the change under way. Its own group's voters all have these.
@@ -221,16 +217,15 @@ impl State {
     /// Moves to a newer map. Slots that it has not held throughout no longer count as merged.
     ///
     /// No change ends before each new owner has merged. So a disk that finds itself established on slots
-    /// that it never merged is a copy from before a change, and counts as lost. Returns whether the
-    /// map shows the disk to be lost, for that reason or by giving it a new id.
-    pub(crate) fn install(&mut self, map: Map) -> bool {
+    /// that it never merged is a copy from before a change, and counts as lost.
+    pub(crate) fn install(&mut self, map: Map) {
         let since = |map: &Map| match map.phase {
             Phase::Switching { since, .. } => Some(since),
             _ => None,
         };
         let same_switch = since(&map).is_some() && since(&map) == since(&self.map);
         let held = self.established().union(&self.identity.merged);
-        *self = Self::new(map, self.identity.clone());
+        *self = Self::new(map, self.identity.clone()).holding(&self.held());
         let is_old = !held.covers(&self.established());
         if is_old {
             self.identity.condition = Condition::Lost;
@@ -238,7 +233,6 @@ impl State {
         if !same_switch {
             self.identity.merged = self.identity.merged.intersection(&self.established());
         }
-        is_old || self.has_new_id()
     }
 }
 
@@ -249,15 +243,11 @@ pub(crate) struct Notes {
     pub(crate) map: Option<SignedMap>,
     pub(crate) reserved: Vec<Arc<Signed<Draft>>>,
     pub(crate) commits: Commits,
-    pub(crate) bookmarks: BTreeMap<NodeId, Bookmark>,
     /// The notes that are of no use any more.
     pub(crate) obsolete: Vec<Name>,
     pub(crate) facts: Vec<Fact>,
-    pub(crate) accepted: Vec<(Name, Vec<Proposal>)>,
-    pub(crate) checkpoints: BTreeMap<Namespace, Checkpoint>,
-    pub(crate) discarded: BTreeSet<Key>,
     pub(crate) leftovers: Option<SlotSet>,
-    is_only_loss: bool,
+    pub(crate) sets: Option<Vec<StoredSet>>,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -266,40 +256,39 @@ fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
 }
 
 impl Notes {
-    pub(crate) fn read(storage: &impl Storage) -> Result<Self, Damaged> {
-        let mut notes = Self::default();
-        for (name, value) in storage.notes()? {
+    pub(crate) fn read(stored: Vec<Note>) -> Result<Self, Damaged> {
+        let (mut notes, mut sets) = (Self::default(), None::<Vec<SlotSet>>);
+        let (mut ledgers, mut horizons) = (BTreeMap::new(), BTreeMap::new());
+        for (name, value) in stored {
             match decode(&name)? {
                 Name::Identity => notes.identity = Some(decode(&value)?),
                 Name::Map => notes.map = Some(decode(&value)?),
                 Name::Reserved => notes.reserved = decode(&value)?,
                 Name::Commits => notes.commits = decode(&value)?,
-                name @ Name::Cursor(_) => notes.obsolete.push(name),
-                Name::Bookmark(peer) => drop(notes.bookmarks.insert(peer, decode(&value)?)),
-                Name::Checkpoint(of) => drop(notes.checkpoints.insert(of, decode(&value)?)),
-                name @ Name::Accepted(..) => {
-                    let malformed = || Damaged::Store("a batch of proposals is malformed".into());
-                    let proposals =
-                        decode::<BatchNote>(&value)?.proposals().ok_or_else(malformed)?;
-                    notes.accepted.push((name, proposals));
-                }
-                Name::Discarded => notes.discarded = decode(&value)?,
                 Name::Leftovers => notes.leftovers = Some(decode(&value)?),
-                Name::OnlyLoss => notes.is_only_loss = true,
-                Name::Fact(_) => notes.facts.push(decode(&value)?),
+                Name::Sets => sets = Some(decode(&value)?),
+                Name::Ledger(set, of) => _ = ledgers.insert((set, of), decode(&value)?),
+                Name::Horizon(set, of) => _ = horizons.insert((set, of), decode(&value)?),
+                Name::Fact(topic) if !topic.is_obsolete() => notes.facts.push(decode(&value)?),
+                name @ (Name::Fact(_)
+                | Name::Cursor(_)
+                | Name::Checkpoint(_)
+                | Name::Accepted(..)
+                | Name::Discarded
+                | Name::Bookmark(_)
+                | Name::OnlyLoss) => notes.obsolete.push(name),
             }
         }
-        Ok(notes)
-    }
-
-    /// Whether the disk counts as lost for its discarded keys alone. For the others it is then unproven,
-    /// unless its marker shows that the server has since been in another state.
-    pub(crate) fn has_only_discarded(&self, disk: &Disk) -> bool {
-        let is_still_lost = |identity: &Identity| {
-            identity.condition == Condition::Lost
-                && disk.marker.is_none_or(|marker| marker == identity.marker(marker.commit))
+        let mut gather = |slots: SlotSet| {
+            let own = ledgers.extract_if(.., |(set, _), _| Some(*set) == slots.first());
+            let paired = own.map(|(name, it)| (name.1, (it, horizons.remove(&name).unwrap_or_default())));
+            StoredSet { ledgers: paired.collect(), slots }
         };
-        self.is_only_loss && !disk.damaged && self.identity.as_ref().is_some_and(is_still_lost)
+        notes.sets = sets.map(|sets| sets.into_iter().map(&mut gather).collect());
+        // Damage can bring back the notes of sets that are gone.
+        notes.obsolete.extend(ledgers.into_keys().map(|(set, of)| Name::Ledger(set, of)));
+        notes.obsolete.extend(horizons.into_keys().map(|(set, of)| Name::Horizon(set, of)));
+        Ok(notes)
     }
 
     /// What the disk proves. It votes at once only if it extends the marker of a finished merge.
@@ -320,14 +309,12 @@ impl Notes {
     }
 }
 
-/// The proposals on a disk, those with notes of their own first. Some may be superseded.
-pub fn logged_proposals(storage: &impl Storage) -> Result<Vec<Proposal>, Damaged> {
-    let Notes { facts, accepted, .. } = Notes::read(storage)?;
-    let alone = facts.into_iter().filter_map(|fact| match fact {
-        Fact::Proposal(proposal) => Some(*proposal),
-        _ => None,
-    });
-    Ok(alone.chain(accepted.into_iter().flat_map(|(_, proposals)| proposals)).collect())
+/// The ledgers in a store's notes, each with its namespace and slots.
+pub fn stored_ledgers(notes: Vec<Note>) -> Result<Vec<(Namespace, SlotSet, Ledger)>, Damaged> {
+    let of_set = |StoredSet { slots, ledgers }| {
+        ledgers.into_iter().map(move |(namespace, (ledger, _))| (namespace, slots.clone(), ledger))
+    };
+    Ok(Notes::read(notes)?.sets.into_iter().flatten().flat_map(of_set).collect())
 }
 
 /// The first commit of a new server's store. Without it an empty store counts as a lost disk. It

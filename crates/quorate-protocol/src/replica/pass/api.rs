@@ -11,6 +11,7 @@ use crate::offence::Offence;
 use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::{self, Notice, Top};
 pub use crate::status::Cause;
+use crate::storage::Position;
 use crate::storage::writes::{Update, WriteStore};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -27,6 +28,11 @@ pub trait Host {
 
     /// Whether the disk is too full for any write.
     fn is_full(&self) -> bool;
+
+    /// Where its store's feed ends. That only tells followers how much of a listing is left.
+    fn feed_end(&self) -> Position {
+        0
+    }
 }
 
 /// Durations and bounds. No answer depends on one.
@@ -172,6 +178,8 @@ pub struct Progress {
     pub moved_at: Micros,
     /// What holds the merge or the watermark back, or else the endorsements. One that is seconds old is normal.
     pub cause: Option<Cause>,
+    /// If some members claim less than a voter's watermark, the lowest claim and who makes it.
+    pub lowest_claim: Option<(Ballot, Vec<NodeId>)>,
     /// How many keys wait for a lookup.
     pub unsettled_keys: usize,
 }

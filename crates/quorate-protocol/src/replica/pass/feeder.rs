@@ -301,6 +301,7 @@ impl Feed {
             }
         }
         listing.shown = listing.shown.split_off(&(listing.position / 64));
+        page.remaining = cx.host.feed_end().saturating_sub(listing.position);
         self.listing.take_if(|_| page.ends_listing);
         page.entries = groups.into_values().collect();
         Poll::Ready(Ok(()))

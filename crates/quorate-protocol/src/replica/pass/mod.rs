@@ -54,6 +54,8 @@ use view::{Context, View};
 use crate::crypto::{Claim, Cluster, SecretKey, Signed};
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::{Bounds, Ceiling};
+use crate::formats::horizon::Certificates;
+use crate::formats::ledger::Ledger;
 use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
 use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
 use crate::incarnation::{Condition, Remedy};
@@ -230,6 +232,18 @@ impl Passes {
         Some(self.namespaces.get(namespace)?.progress(Context { now, view: &self.view, host }))
     }
 
+    /// What the disk holds of each namespace.
+    pub fn ledgers(&self) -> impl Iterator<Item = (Namespace, (Ledger, Certificates))> {
+        let books = self.namespaces.iter().map(Pass::books);
+        books.map(|it| (it.namespace(), (it.durable().clone(), it.certificates().clone())))
+    }
+
+    /// About how many of a peer's keys it has yet to list or look up. It is zero only if there are none.
+    pub fn lag(&self, peer: NodeId) -> u64 {
+        let lag = |member| Some(self.follower.lag(peer)?.saturating_add(self.namespaces.lag(member)));
+        self.view.member(peer).map_or(0, |member| lag(member).unwrap_or(1))
+    }
+
     /// How many hints, keys and batches it holds in memory. They all go once the group is at rest.
     pub fn backlog(&self) -> usize {
         self.namespaces.iter().map(Pass::backlog).sum()
@@ -248,11 +262,12 @@ impl Passes {
         }
     }
 
-    /// Stops voting, and merges every open namespace in a new incarnation, which the next commit must store.
+    /// Stops voting, and merges every open namespace in an incarnation in which it has never voted. The next
+    /// commit must store that.
     ///
     /// A merge in a provisional incarnation never ends: see [`Passes::has_merged`].
     pub fn begin_merge(&mut self, condition: Condition, incarnation: u32, is_provisional: bool) {
-        assert!(self.view.learn(self.view.node, incarnation), "a merge takes a new incarnation");
+        self.view.learn(self.view.node, incarnation);
         self.view.is_provisional = is_provisional;
         self.view.end_wait();
         self.namespaces.for_each(|pass| pass.books_mut().begin_merge(condition));
@@ -262,6 +277,33 @@ impl Passes {
     /// Whether every namespace has merged, or would have but for a provisional incarnation or a first copy.
     pub fn has_merged(&self) -> bool {
         self.namespaces.iter().all(Pass::has_merged)
+    }
+
+    /// Keeps every merge from ending, as a provisional incarnation does, or lets them end.
+    pub fn hold_merges(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.view.is_provisional, is_held) != is_held {
+            self.namespaces.for_each(|_| ());
+        }
+    }
+
+    /// The namespaces whose merges have yet to end on disk.
+    pub fn merging(&self) -> impl Iterator<Item = Namespace> {
+        self.namespaces.iter().filter(|it| !it.has_resumed()).map(|it| it.books().namespace())
+    }
+
+    /// Whether there are any.
+    pub fn is_merging(&self) -> bool {
+        self.merging().next().is_some()
+    }
+
+    /// Whether it [has merged](Passes::has_merged), apart from namespaces that have long waited for a writer.
+    pub fn is_caught_up(&self, now: Micros) -> bool {
+        self.namespaces.iter().all(|it| it.has_merged() || it.waits_for_writer(now, &self.view))
+    }
+
+    /// Whether every merge has ended on disk, with the same exception.
+    pub fn has_resumed(&self, now: Micros) -> bool {
+        self.namespaces.iter().all(|it| it.has_resumed() || it.waits_for_writer(now, &self.view))
     }
 
     /// Follows a map that is on disk. A replica outside the group merges again.
@@ -274,6 +316,7 @@ impl Passes {
     /// Applies an override that the operator has signed for this wait. Returns whether it could.
     pub fn apply_override(&mut self, remedy: &Remedy) -> bool {
         let view = &mut self.view;
+        let before = (view.allowances.clone(), view.is_vouched_for);
         match remedy {
             Remedy::Vouch if self.namespaces.iter().all(|it| it.may_vouch(view)) => {
                 view.is_vouched_for = true
@@ -290,8 +333,15 @@ impl Passes {
                 view.allowances.declared = all.into_iter().collect();
             }
         }
-        self.namespaces.for_each(|_| ());
+        if before != (view.allowances.clone(), view.is_vouched_for) {
+            self.namespaces.for_each(|_| ());
+        }
         true
+    }
+
+    /// Forgets the overrides, once their wait is over.
+    pub fn end_wait(&mut self) {
+        self.view.end_wait();
     }
 
     /// Says whether any member votes by an override or a salvage that the operator has yet to end.

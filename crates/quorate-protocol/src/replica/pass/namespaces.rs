@@ -199,6 +199,11 @@ impl Namespaces {
         due.filter(|it| self.passes[it].listing_due(view, member).is_some()).collect()
     }
 
+    /// The hints against this member, and the namespaces that it has yet to list.
+    pub(super) fn lag(&self, member: usize) -> u64 {
+        self.peers.get(&member).map_or(0, |it| (it.all_hints + it.unlisted.by_name.len()) as u64)
+    }
+
     pub(super) fn is_congested(&self, member: usize) -> bool {
         self.peers.get(&member).is_some_and(|sessions| !sessions.congested.is_empty())
     }

@@ -1,18 +1,33 @@
 //! When a replica has merged enough to vote: after a reboot or a lost disk, and on slots that a new
 //! map gives it.
+//!
+//! Facts come first, since they name the namespaces and their eras. So the merge of no namespace may end until
+//! the replica has listed the facts of 2f+1 voters, or of every member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::peers::{Follower, Pass};
-use crate::crypto::Signed;
-use crate::incarnation::{Condition, Override, Remedy};
-use crate::map::{Layout, NodeId, Phase, SLOTS};
-use crate::replica::{Outcome, Replica};
-use crate::status::Wait;
+use super::duties::{Role, duties};
+use super::peers::{Follower, Listing};
+use super::sets::Set;
+use crate::incarnation::Condition;
+use crate::map::{Layout, NodeId, Phase};
+use crate::replica::Replica;
+use crate::status::{Cause, Wait};
 use crate::storage::Storage;
-use crate::wire::Refusal;
+
+/// What it has finished in this epoch and incarnation.
+#[derive(Default)]
+pub(super) struct Merge {
+    /// Whether it has merged the facts of the groups in which it may have voted.
+    pub(super) has_facts: bool,
+    /// The serial numbers of the new sets whose old groups' facts it has merged.
+    informed: BTreeSet<u64>,
+    /// Those of them that have once caught up.
+    copied: BTreeSet<u64>,
+}
 
 /// How a merge from one group's members stands.
+#[derive(Default)]
 struct Tally {
     /// How many more voting members it needs.
     needed: usize,
@@ -28,7 +43,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The groups in which it may have voted, and so must fence and merge.
-    fn homes(&self) -> Vec<Vec<NodeId>> {
+    pub(super) fn homes(&self) -> Vec<Vec<NodeId>> {
         let map = &self.state.map;
         let home =
             |layout: &Layout| Some(layout.members(layout.group_with(self.state.me?)?).to_vec());
@@ -50,54 +65,41 @@ impl<S: Storage> Replica<S> {
         homes
     }
 
-    /// The groups that hold, or held, the slots that the change under way gives it.
-    pub(crate) fn find_sources(&self) -> Vec<Vec<NodeId>> {
-        let from = match &self.state.map.phase {
-            Phase::Settled => return Vec::new(),
-            Phase::Copying { .. } => &self.state.map.layout,
-            Phase::Switching { previous, .. } => previous,
-        };
-        let (established, merged) = (self.state.established(), &self.state.identity.merged);
-        let gained =
-            |&s: &usize| self.kept.contains(s) && !established.contains(s) && !merged.contains(s);
-        let groups: BTreeSet<_> = (0..SLOTS).filter(gained).map(|slot| from.slots[slot]).collect();
-        groups.into_iter().map(|group| from.members(group).to_vec()).collect()
+    /// The last whole listing of a peer's facts, unless the peer has since been superseded.
+    fn listed(&self, peer: NodeId) -> Option<(&Follower, Listing)> {
+        let follower = self.peers.get(peer).filter(|follower| self.is_current(follower))?;
+        Some((follower, follower.listed?))
     }
 
-    /// The last whole merge from a peer, unless the peer has since been superseded.
-    pub(crate) fn merged_from(&self, peer: NodeId) -> Option<(&Follower, Pass)> {
-        let follower = self.followers.get(peer).filter(|follower| self.is_current(follower))?;
-        Some((follower, follower.finished.filter(|pass| pass.is_merge)?))
-    }
-
-    fn tally(&self, members: &[NodeId]) -> Tally {
-        let declared = members.iter().filter(|peer| self.followers.declared.contains(peer)).count();
-        let needed = self.state.map.quorum() - declared;
-        let mut tally = Tally { needed, missing: Vec::new(), lost: Vec::new(), has_everyone: true };
-        let (mut last_fence, mut first_pass) = (0, u64::MAX);
-        for &peer in members.iter().filter(|peer| !self.followers.declared.contains(peer)) {
-            if Some(peer) == self.state.me {
-                tally
-                    .lost
-                    .extend((self.state.identity.condition == Condition::Lost).then_some(peer));
-                continue;
-            }
-            let merged = self.merged_from(peer);
-            match merged.map(|(_, pass)| pass.condition) {
-                Some(Condition::Voting) => tally.needed = tally.needed.saturating_sub(1),
+    fn tally(&self, members: impl IntoIterator<Item = NodeId>) -> Tally {
+        let needed = self.state.map.quorum();
+        let mut tally = Tally { needed, has_everyone: true, ..Tally::default() };
+        let (mut last_fence, mut first_listing) = (0, u64::MAX);
+        for peer in members {
+            let listed = self.listed(peer);
+            let is_declared = self.peers.overrides.declared.contains(&peer);
+            let is_own = Some(peer) == self.state.me;
+            let own = is_own.then_some(self.state.identity.condition);
+            match own.or(listed.map(|(_, listing)| listing.condition)) {
+                condition if is_declared || condition == Some(Condition::Voting) => {
+                    tally.needed = tally.needed.saturating_sub(1);
+                }
                 condition => {
-                    tally.missing.push(peer);
+                    tally.missing.extend((!is_own).then_some(peer));
                     tally.lost.extend((condition == Some(Condition::Lost)).then_some(peer));
                 }
             }
-            match merged.and_then(|(follower, pass)| Some((follower.fenced?, pass.began))) {
+            // Only a mate of a replica that does not vote needs a fence.
+            let unneeded = (self.state.is_voting() || !self.peers.is_mate(peer)).then_some(0);
+            match listed.and_then(|(it, listing)| Some((unneeded.or(it.fenced)?, listing.began))) {
+                _ if is_own || is_declared => {}
                 Some((fenced, began)) => {
-                    (last_fence, first_pass) = (last_fence.max(fenced), first_pass.min(began));
+                    (last_fence, first_listing) = (last_fence.max(fenced), first_listing.min(began));
                 }
                 None => tally.has_everyone = false,
             }
         }
-        tally.has_everyone &= last_fence < first_pass;
+        tally.has_everyone &= last_fence < first_listing;
         tally
     }
 
@@ -115,89 +117,104 @@ impl<S: Storage> Replica<S> {
     /// Whether so many disks are gone that a saved write may have no honest copy left, and the
     /// operator has not accepted that.
     fn needs_salvage(&self, tally: &Tally) -> bool {
-        let is_too_many = |lost: usize| lost + self.swapped(tally) > self.state.map.faults();
-        is_too_many(tally.lost.len())
-            && !self.followers.salvaging
-            && is_too_many(self.most_lost(&tally.lost))
+        tally.lost.len() + self.swapped(tally) > self.state.map.faults()
+            && !self.peers.overrides.is_salvage
     }
 
-    /// The most of these lost members that may have lost the record of any one key.
-    fn most_lost(&self, lost: &[NodeId]) -> usize {
-        let (mut of_all, mut of_each) = (0, BTreeMap::new());
-        for &member in lost {
-            let keys = match self.followers.get(member) {
-                Some(follower) => follower.fenced.and(follower.only_loss.as_ref()),
-                None => self.only_loss(),
-            };
-            of_all += usize::from(keys.is_none());
-            keys.into_iter().flatten().for_each(|key| *of_each.entry(key).or_insert(0) += 1);
-        }
-        of_all + of_each.into_values().max().unwrap_or(0)
-    }
-
-    /// The merges that keep it from voting at all.
+    /// The groups in which it may have voted, and whose facts it has yet to merge.
     fn unrecovered(&self) -> Vec<Tally> {
-        let tallies = self.homes().into_iter().map(|members| self.tally(&members));
-        let mut open: Vec<_> = tallies.filter(|tally| tally.needed > 0).collect();
-        let lacks_voters = !open.is_empty();
-        open.retain(|t| !t.has_everyone || self.needs_salvage(t) || self.awaits_newer_map());
-        let donors =
-            self.donors().filter(|_| lacks_voters).map(|members| self.donor_tally(members));
-        open.into_iter().chain(donors.filter(|tally| tally.needed > 0)).collect()
-    }
-
-    /// How the merge of a group's leftovers stands. Its members need not vote.
-    fn donor_tally(&self, members: &[NodeId]) -> Tally {
-        let is_missing = |peer: &NodeId| {
-            !self.has_leftovers_of(*peer) && !self.followers.declared.contains(peer)
+        let is_open = |it: &Tally| {
+            it.needed > 0 && (!it.has_everyone || self.needs_salvage(it) || self.awaits_newer_map())
         };
-        let missing: Vec<_> = members.iter().copied().filter(is_missing).collect();
-        let needed = missing.len().saturating_sub(self.state.map.faults());
-        Tally { needed, missing, lost: Vec::new(), has_everyone: false }
+        let has_facts = self.state.is_voting() || self.peers.merge.has_facts;
+        let homes = if has_facts { Vec::new() } else { self.homes() };
+        homes.into_iter().map(|members| self.tally(members)).filter(is_open).collect()
     }
 
-    /// Whether 2f peers have its incarnation, less those declared faulty. Then any later merge of its
-    /// own hears of it and takes a higher number, which voids the votes that it is about to cast.
-    fn is_fenced(&self) -> bool {
-        // A lost peer may be running on the wrong directory, and forget the fence with it.
-        let is_on_its_disk = |follower: &Follower| {
-            follower.standing.as_ref().is_some_and(|standing| standing.condition != Condition::Lost)
-        };
-        let has_it = |peer: &&NodeId| {
-            let follower = self.followers.get(**peer).filter(|follower| self.is_current(follower));
-            follower.is_some_and(|follower| follower.fenced.is_some() && is_on_its_disk(follower))
-                || self.followers.declared.contains(peer)
-        };
-        let enough = 2 * self.state.map.faults();
-        self.homes().iter().all(|members| members.iter().filter(has_it).count() >= enough)
+    /// How the merge of a new set's facts stands, unless that is over.
+    fn uninformed(&self, set: &Set) -> Option<Tally> {
+        let is_open = !self.peers.merge.informed.contains(&set.serial);
+        is_open.then(|| self.tally(set.duty.members())).filter(|it| it.needed > 0 && !it.has_everyone)
     }
 
-    /// The merges that keep it from voting on new slots.
-    fn unadopted(&self) -> Vec<Tally> {
-        let tallies = self.sources.iter().map(|members| self.tally(members));
-        tallies.filter(|tally| tally.needed > 0).collect()
-    }
-
-    /// Stages the end of each merge that is complete. What it merged is staged before that.
-    pub(crate) fn finish_merges(&mut self) {
-        if !self.is_merging() || self.state.me.is_none() || self.staging.is_changing_state() {
-            return;
+    /// Lets each merge end that may, and stages what follows from those that have.
+    pub(super) fn finish_merges(&mut self) {
+        let is_steady = self.state.me.is_some() && !self.staging.is_changing_state();
+        if is_steady {
+            self.review_facts();
         }
-        if !self.state.is_voting() {
-            let has_merged = self.unrecovered().is_empty();
-            // The merge has brought its peers' facts, even if none of them votes yet.
-            self.followers.is_informed |= has_merged;
-            if has_merged || (self.followers.vouched && self.is_fenced()) {
-                self.resume_voting();
+        let Merge { has_facts, informed, copied } = &mut self.peers.merge;
+        let may_vote = self.next.is_voting() || *has_facts && !self.next.identity.is_provisional();
+        for Set { duty, passes, serial, .. } in &mut self.sets.each {
+            let is_informed = informed.contains(serial);
+            passes.hold_merges(if duty.role == Role::Newcomer { !is_informed } else { !may_vote });
+            if is_informed && !copied.contains(serial) && passes.is_caught_up(self.now.steady) {
+                copied.insert(*serial);
             }
-        } else if self.unadopted().is_empty() && self.finish_recall() {
-            self.next.identity.merged = self.next.identity.merged.union(&self.owned);
-            self.staging.state(&self.next);
         }
+        self.share_overrides();
+        if is_steady && !self.adopt() && self.has_recovered() {
+            self.resume_voting();
+        }
+    }
+
+    fn review_facts(&mut self) {
+        if !self.state.is_voting() && !self.peers.merge.has_facts {
+            let has_merged = self.unrecovered().is_empty();
+            // The merge has brought its peers' revocations, even if none of them votes yet.
+            self.peers.is_informed |= has_merged;
+            self.peers.merge.has_facts = has_merged || self.is_vouched_for();
+        }
+        let new = self.sets.in_role(Role::Newcomer);
+        let informed = new.filter(|set| self.uninformed(set).is_none()).map(|set| set.serial);
+        self.peers.merge.informed = informed.collect();
+    }
+
+    /// Becomes an owner of a set that it has merged from its old group since the switch, if there is one.
+    ///
+    /// A replica that does not vote may have voted in the new group, or stand for a member that has. So it
+    /// then merges from that group too.
+    fn adopt(&mut self) -> bool {
+        let owned = matches!(self.state.map.phase, Phase::Switching { .. });
+        let is_ready = |set: &Set| set.duty.role == Role::Newcomer && !set.passes.is_merging();
+        let is_informed = |set: &Set| self.peers.merge.informed.contains(&set.serial);
+        let ready = self.sets.each.iter_mut().find(|set| owned && is_informed(set) && is_ready(set));
+        let Some(set) = ready else { return false };
+        let identity = &mut self.next.identity;
+        identity.merged = identity.merged.union(set.duty.slots());
+        let duty = duties(&self.next).into_iter().find(|duty| duty.slots() == set.duty.slots());
+        set.reassign(duty.expect("only a map changes the sets"));
+        if !self.next.is_voting() {
+            set.passes.begin_merge(self.next.identity.condition, self.next.identity.number(), true);
+        }
+        self.staging.state(&self.next);
+        true
+    }
+
+    /// The sets that it must merge before it votes at all. It votes on no slot that it is gaining before the
+    /// switch, which has a merge of its own.
+    pub(super) fn needed_sets(&self) -> impl Iterator<Item = &Set> {
+        let is_copying = matches!(self.state.map.phase, Phase::Copying { .. });
+        self.sets.each.iter().filter(move |set| match set.duty.role {
+            Role::Owner | Role::Leaver => true,
+            Role::Newcomer => !is_copying,
+            Role::Donor => false,
+        })
+    }
+
+    /// A namespace that waits for a writer goes on merging, and holds up no other.
+    fn has_recovered(&self) -> bool {
+        let is_provisional = self.state.identity.is_provisional();
+        let has_merged = |Set { duty, passes, .. }: &Set| {
+            let now = self.now.steady;
+            duty.role != Role::Newcomer
+                && if is_provisional { passes.is_caught_up(now) } else { passes.has_resumed(now) }
+        };
+        !self.state.is_voting() && self.peers.merge.has_facts && self.needed_sets().all(has_merged)
     }
 
     /// A provisional incarnation gives way to one that may vote, which fences and merges again. That
-    /// is brief, since the first merge has brought the records.
+    /// is brief, since the first merge has brought the writes.
     fn resume_voting(&mut self) {
         if self.next.identity.is_provisional() {
             return self.stage_incarnation(0, false);
@@ -207,82 +224,49 @@ impl<S: Storage> Replica<S> {
         self.staging.state(&self.next);
     }
 
-    /// An intact disk is not enough if it never had the slots.
-    fn may_vouch(&self) -> bool {
-        let (identity, established) = (&self.state.identity, self.state.established());
-        // One that was swapped in has still to merge what its group has saved since the switch.
-        let is_newcomer =
-            established.count() == 0 && (self.state.is_adopting() || !self.state.may_have_voted());
-        identity.condition == Condition::Unproven
-            && identity.merged.covers(&established)
-            && !is_newcomer
-    }
-
-    pub(crate) fn apply_override(&mut self, order: Signed<Override>) -> Outcome {
-        if self.staging.is_changing_state() {
-            // That passes with the next commit, so the operator should ask again.
-            return Err(Refusal::Overloaded.into());
-        }
-        let map = self.state.map.clone();
-        let applies = self.is_merging()
-            && Some(order.body.node) == self.state.me
-            && order.body.ticket == self.followers.ticket
-            && order.is_by(&map.cluster, &map.cluster.operator);
-        match order.body.remedy {
-            Remedy::Vouch if applies && self.may_vouch() => self.followers.vouched = true,
-            Remedy::Salvage if applies && !self.state.is_voting() => {
-                self.followers.salvaging = true;
-                self.choose_sessions();
-            }
-            Remedy::Declare(faulty) if applies => {
-                let mut declared = self.followers.declared.clone();
-                declared.extend(faulty);
-                let is_tolerable = |members: &Vec<NodeId>| {
-                    members.iter().filter(|peer| declared.contains(peer)).count() <= map.faults()
-                };
-                if declared.contains(&order.body.node)
-                    || !map.layouts().flat_map(|layout| layout.groups.values()).all(is_tolerable)
-                {
-                    return Err(Refusal::Inapplicable.into());
-                }
-                self.followers.declared = declared;
-            }
-            _ => return Err(Refusal::Inapplicable.into()),
-        }
-        self.finish_merges();
-        Ok(())
+    /// What the first namespace of a set that is still merging waits for.
+    fn unmerged(&self, Set { duty, passes, .. }: &Set) -> Option<Tally> {
+        let cause = passes.progress(self.now.steady, self, &passes.merging().next()?)?.cause?;
+        let others = || duty.members().filter(|member| *member != duty.node);
+        let spare = others().count() - self.state.map.quorum();
+        let (missing, lost) = match cause {
+            Cause::Following(missing) => (missing, Vec::new()),
+            Cause::Lost(lost) => (others().filter(|it| lost.contains(it)).collect(), lost),
+            _ => (others().collect(), Vec::new()),
+        };
+        let own = (self.state.identity.condition == Condition::Lost).then_some(duty.node);
+        let lost = BTreeSet::from_iter(lost.into_iter().chain(own)).into_iter().collect();
+        Some(Tally { needed: missing.len().saturating_sub(spare), missing, lost, has_everyone: false })
     }
 
     /// What it waits for, if it is merging.
-    pub(crate) fn wait(&self) -> Option<Wait> {
+    pub(super) fn wait(&self) -> Option<Wait> {
+        let is_merging = self.is_merging() || self.needed_sets().any(|it| it.passes.is_merging());
         // The wait begins once the new incarnation is on disk. An earlier ticket would be void.
-        if !self.is_merging() || self.check_incarnated().is_err() {
+        if !is_merging || self.check_incarnated().is_err() {
             return None;
         }
-        let open = if self.state.is_voting() { self.unadopted() } else { self.unrecovered() };
+        let mut open = self.unrecovered();
+        if open.is_empty() {
+            let facts = |set: &Set| self.uninformed(set).filter(|_| set.duty.role == Role::Newcomer);
+            open.extend(self.needed_sets().filter_map(|it| facts(it).or_else(|| self.unmerged(it))));
+        }
         let union = |list: fn(&Tally) -> &Vec<NodeId>| {
             open.iter().flat_map(list).copied().collect::<BTreeSet<_>>().into_iter().collect()
         };
         Some(Wait {
-            ticket: self.followers.ticket,
+            ticket: self.peers.overrides.ticket,
             needed: open.iter().map(|tally| tally.needed as u32).max().unwrap_or(0),
             missing: union(|tally| &tally.missing),
             lost: union(|tally| &tally.lost),
             may_vouch: self.may_vouch(),
-            needs_salvage: !self.state.is_voting() && open.iter().any(|t| self.needs_salvage(t)),
+            needs_salvage: open.iter().any(|tally| self.needs_salvage(tally)),
         })
     }
 
-    /// Whether it has once reached the end of 2f+1 feeds of each group that it takes slots from.
-    /// Each server declared faulty lowers that by one, as it does for a merge.
-    pub(crate) fn has_copied(&self) -> bool {
-        let is_copied = |peer: &&NodeId| {
-            self.followers.declared.contains(peer)
-                || self.followers.get(**peer).is_some_and(|follower| follower.finished.is_some())
-        };
-        let enough = |members: &Vec<NodeId>| {
-            members.iter().filter(is_copied).count() >= self.state.map.quorum()
-        };
-        self.state.me.is_some() && self.sources.iter().all(enough)
+    /// Whether it has once caught up with each group that it takes slots from.
+    pub(super) fn has_copied(&self) -> bool {
+        let mut new = self.sets.in_role(Role::Newcomer);
+        self.state.me.is_some() && new.all(|set| self.peers.merge.copied.contains(&set.serial))
     }
 }

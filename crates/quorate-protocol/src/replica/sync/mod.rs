@@ -1,18 +1,30 @@
-//! Repair and merges: following peers, and being followed.
+//! A replica among its peers: whom it follows, what it gives its followers, and when it votes.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | `life` | Incarnations and maps, and what follows once they are on disk |
+//! | `duties` | Which sets of slots a map gives it, and which group it follows for each |
+//! | `sets`, `ledgers`, `arrange` | The passes of each set, and how they are split and joined |
+//! | `drive`, `check` | Commits, polls and signature checks for those passes |
+//! | `peers`, `follower`, `neighbour` | Its sessions to peers: standings, fences and facts |
+//! | `feed` | Its followers' sessions |
+//! | `merge`, `overrides`, `revocations` | When it has heard enough to vote |
+//! | `leftovers` | The keys that it has given away |
+//! | `report` | Its standing and its status |
 
+mod arrange;
 pub(super) mod check;
-pub(super) mod effort;
-pub(super) mod feed;
-pub(super) mod follower;
-pub(super) mod intake;
-pub(crate) mod leftovers;
-pub(super) mod mend;
-pub(super) mod merge;
+mod drive;
+mod duties;
+mod feed;
+mod follower;
+pub(super) mod ledgers;
+mod leftovers;
+mod life;
+mod merge;
 mod neighbour;
-mod orphans;
-pub(super) mod pacing;
+mod overrides;
 pub(super) mod peers;
-pub(super) mod receipts;
+mod report;
 mod revocations;
-pub(super) mod skipped;
-pub(super) mod supply;
+pub(super) mod sets;

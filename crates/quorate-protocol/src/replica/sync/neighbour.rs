@@ -26,25 +26,25 @@ impl<S: Storage> Replica<S> {
     /// Whether it has voted before, and started so lately that another group may not have reached it yet.
     pub(super) fn awaits_newer_map(&self) -> bool {
         self.state.identity.merged.count() > 0
-            && self.now.steady < self.followers.started + OFFER_TIME
+            && self.now.steady < self.peers.started + OFFER_TIME
     }
 
     /// Chooses whom to follow, and its neighbour. A follower passes maps on by itself, so a peer that it
     /// follows needs no second session.
-    pub(crate) fn choose_sessions(&mut self) {
-        if let Some(old) = self.neighbour.take() {
+    pub(super) fn choose_sessions(&mut self) {
+        if let Some(old) = self.peers.neighbour.take() {
             self.sessions.outputs.push(Output::Disconnect(old));
         }
         self.choose_peers();
-        let neighbour = self.find_neighbour().filter(|(id, _)| self.followers.get(*id).is_none());
+        let neighbour = self.find_neighbour().filter(|(id, _)| self.peers.get(*id).is_none());
         if let Some((id, node)) = neighbour {
-            self.neighbour = Some(id);
+            self.peers.neighbour = Some(id);
             self.sessions.outputs.push(Output::Connect(id, node));
         }
     }
 
     /// Offers its map once in each session. A restart of the neighbour or a new map begins another.
-    pub(crate) fn neighbour_connected(&mut self, peer: NodeId) {
+    pub(super) fn neighbour_connected(&mut self, peer: NodeId) {
         self.greet(peer);
         let offer = Request::Map(self.state.map.signed().clone());
         self.sessions.outputs.push(Output::Send(peer, offer));

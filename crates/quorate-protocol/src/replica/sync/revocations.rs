@@ -1,5 +1,5 @@
-//! After a start, a replica takes no record from a client until it has heard of the revocations that it
-//! missed. Repair would spread a revoked writer's record from it to the whole group.
+//! After a start, a replica takes no write from a client until it has heard of the revocations that it
+//! missed. Repair would spread a revoked writer's batch from it to the whole group.
 //!
 //! A revocation is on 2f+1 members, so f+1 honest ones have it. If this replica is not among them, any 2f
 //! of its peers include one. That many vote whenever its own vote is of use. A replica that does not vote
@@ -14,13 +14,13 @@ impl<S: Storage> Replica<S> {
     /// Whether it has listed the facts of `needed` of `members` while they voted.
     fn has_listed(&self, members: &[NodeId], needed: usize) -> bool {
         let is_listed =
-            |peer: &&NodeId| self.followers.get(**peer).is_some_and(|it| it.has_listed_voter);
+            |peer: &&NodeId| self.peers.get(**peer).is_some_and(|it| it.has_listed_voter);
         members.iter().filter(is_listed).count() >= needed
     }
 
     /// Whether it has heard from enough peers since it started.
     pub(crate) fn is_informed(&self) -> bool {
-        self.followers.is_informed || {
+        self.peers.is_informed || {
             let map = &self.state.map;
             let own = self.state.me.and_then(|me| map.layout.group_with(me));
             let needed = map.quorum() - usize::from(self.state.is_voting());
@@ -28,16 +28,9 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Refuses a client's record unless it is informed.
+    /// Refuses a client's batch unless it is informed.
     pub(crate) fn check_informed(&mut self) -> Result<(), Refusal> {
-        self.followers.is_informed = self.is_informed();
-        if self.followers.is_informed { Ok(()) } else { Err(Refusal::CatchingUp) }
-    }
-
-    /// A copy may be of slots that it has yet to merge, whose old owners alone may have a revocation.
-    pub(crate) fn check_informed_of_sources(&self) -> Result<(), Refusal> {
-        let quorum = self.state.map.quorum();
-        let has_all = self.sources.iter().all(|members| self.has_listed(members, quorum));
-        if has_all { Ok(()) } else { Err(Refusal::CatchingUp) }
+        self.peers.is_informed = self.is_informed();
+        if self.peers.is_informed { Ok(()) } else { Err(Refusal::CatchingUp) }
     }
 }

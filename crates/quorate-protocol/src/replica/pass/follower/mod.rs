@@ -102,6 +102,14 @@ impl Follower {
         (self.unlanded.1, self.wake) = (0, 0);
     }
 
+    /// About how many keys a connected peer has yet to show.
+    pub(super) fn lag(&self, node: NodeId) -> Option<u64> {
+        let peer = self.peers.get(&node)?;
+        let is_unfinished = peer.pull_at == 0 || !peer.listing.is_empty();
+        let unlisted = if is_unfinished { peer.remaining.max(1) } else { 0 };
+        Some(unlisted.saturating_add(peer.missing.0.len() as u64))
+    }
+
     /// Holds a reply until the next poll.
     pub(super) fn reply(&mut self, node: NodeId, reply: Reply) {
         let Some(peer) = self.peers.get_mut(&node) else { return };

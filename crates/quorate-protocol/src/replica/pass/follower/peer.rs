@@ -59,6 +59,8 @@ pub(super) struct Peer {
     pub(super) again: BTreeSet<Namespace>,
     /// Those in the listing that is under way.
     pub(super) listing: Vec<Namespace>,
+    /// How many tops that has yet to pass, by the peer's word.
+    pub(super) remaining: u64,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
     /// Its last page's receipts for batches that the replica lacks, and when they came.
@@ -113,7 +115,10 @@ impl Peer {
         (reports, page): (Vec<Report>, Page),
         is_fenced: bool,
     ) {
-        let Page { receipts, entries, ends_listing, has_more, .. } = page;
+        let Page { receipts, entries, ends_listing, remaining, has_more } = page;
+        if ends_listing || !entries.is_empty() {
+            self.remaining = remaining;
+        }
         let rest = REST_PER_REPORT * reports.len() as Micros
             + REST_PER_RECEIPT * receipts.len() as Micros
             + REST_PER_PAGE * Micros::from(entries.is_empty());

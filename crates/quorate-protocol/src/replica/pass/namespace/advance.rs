@@ -5,6 +5,7 @@ use crate::formats::ballot::Ballot;
 use crate::formats::bounds::Horizon;
 use crate::formats::pass::Stance;
 use crate::incarnation::Condition;
+use crate::map::NodeId;
 use crate::record::Id;
 use crate::replica::acceptor::Notice;
 use crate::replica::pass::api::{Cause, Output, Progress};
@@ -232,8 +233,26 @@ impl Pass {
             watermark: self.books.durable().watermark,
             moved_at: self.moved_at,
             cause: self.cause(cx),
+            lowest_claim: self.lowest_claim(cx.view),
             unsettled_keys: self.agenda.len(),
         }
+    }
+
+    fn lowest_claim(&self, view: &View) -> Option<(Ballot, Vec<NodeId>)> {
+        let claims = claims(view, &self.books, &self.sources);
+        let lowest = claims.iter().map(|(_, claim)| *claim).min()?;
+        let members = claims.iter().filter(|it| it.1 == lowest).map(|it| view.node_of(it.0));
+        let is_behind = self.votes(view) && lowest < self.books.durable().watermark;
+        is_behind.then(|| (lowest, members.collect()))
+    }
+
+    /// Whether its merge has done what it can, and has long been left with keys that only a writer can decide.
+    pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
+        let listed = || self.covers(view).into_iter().filter(|it| it.condition == Condition::Voting);
+        self.agenda.offered().is_some()
+            && !self.agenda.has_fresh()
+            && self.moved_at + view.settings.hurried_wait <= now
+            && view.faults().is_quorum(listed().map(|cover| cover.member))
     }
 
     fn cause(&self, cx: Context) -> Option<Cause> {

@@ -95,6 +95,11 @@ impl Pass {
         self.has_merged || !self.books.is_merging()
     }
 
+    /// Whether its merge has ended on disk.
+    pub(super) fn has_resumed(&self) -> bool {
+        self.books.durable().condition == Condition::Voting
+    }
+
     /// Forgets all that peers have said, for a new group, incarnation or override. No lookup may be under way.
     pub(super) fn start_over(&mut self, view: &View) {
         self.sources = (0..view.size()).map(|_| Source::new(view.seed)).collect();

@@ -1,0 +1,201 @@
+//! Gives each duty its passes, and opens and closes their namespaces.
+//!
+//! A set whose slots change is made anew from what is on disk, as after a restart. Nothing has been said about
+//! what it had staged, so that is dropped.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+
+use super::duties::{Duty, Role, duties};
+use super::ledgers::{StoredSet, derive};
+use super::sets::Set;
+use crate::formats::ballot::{Ballot, Era};
+use crate::formats::ledger::Ledger;
+use crate::record::{Id, Namespace};
+use crate::replica::Replica;
+use crate::replica::acceptor::Top;
+use crate::replica::pass::{Passes, Start, Stored};
+use crate::replica::state::Name;
+use crate::storage::{Damaged, Storage};
+use crate::wire::Refusal;
+
+/// The tops that are not final, by namespace.
+type OpenTops = BTreeMap<Namespace, Vec<(Id, Top)>>;
+
+impl<S: Storage> Replica<S> {
+    /// Makes the sets fit the state in effect. No commit may be in flight.
+    pub(super) fn rearrange(&mut self) -> Result<(), Damaged> {
+        let (mut wanted, mut ended, mut ceilings) = (duties(&self.state), Vec::new(), Vec::new());
+        for mut set in std::mem::take(&mut self.sets.each) {
+            let namespaces = self.sets.namespaces.iter();
+            ceilings.extend(namespaces.filter_map(|it| set.passes.signed_ceiling(it).cloned()));
+            let is_same = |it: &Duty| (it.node, it.slots()) == (set.duty.node, set.duty.slots());
+            match wanted.iter().position(is_same) {
+                Some(same) => {
+                    set.reassign(wanted.remove(same));
+                    self.sets.each.push(set);
+                }
+                None => ended.push(self.dismiss(set)),
+            }
+        }
+        self.replace_sets(&ended, wanted, false)?;
+        // A writer sends each ceiling once.
+        for set in self.sets.each.iter_mut().filter(|set| set.duty.role == Role::Owner) {
+            ceilings.iter().for_each(|it| set.passes.raise_ceiling(self.now.steady, it.clone()));
+        }
+        Ok(())
+    }
+
+    fn dismiss(&mut self, set: Set) -> StoredSet {
+        for (session, request) in set.followers.into_values() {
+            request.into_iter().for_each(|it| self.sessions.refuse(session, it, Refusal::Moved));
+        }
+        StoredSet { slots: set.duty.slots().clone(), ledgers: set.passes.ledgers().collect() }
+    }
+
+    /// Makes the first sets. With `are_tops_unproven`, the ledgers say nothing of the store's tops.
+    pub(in crate::replica) fn restore_sets(
+        &mut self,
+        stored: &[StoredSet],
+        are_tops_unproven: bool,
+    ) -> Result<(), Damaged> {
+        let with_tops = self.store.usages().into_iter().map(|(namespace, _)| namespace);
+        let with_ledgers = stored.iter().flat_map(|set| set.ledgers.keys().copied());
+        self.sets.namespaces.extend(with_tops.chain(with_ledgers));
+        self.sets.namespaces.retain(|namespace| !self.evictions.contains(namespace));
+        self.replace_sets(stored, duties(&self.state), are_tops_unproven)
+    }
+
+    /// The next commit stores the new sets' ledgers in place of the old ones'. Until then a restart would
+    /// derive the same.
+    fn replace_sets(
+        &mut self,
+        old: &[StoredSet],
+        new: Vec<Duty>,
+        are_tops_unproven: bool,
+    ) -> Result<(), Damaged> {
+        let (now, has_changed) = (self.now.steady, !old.is_empty() || !new.is_empty());
+        let mut open = OpenTops::new();
+        for (key, rank, state) in if new.is_empty() { Vec::new() } else { self.store.open_tops()? } {
+            open.entry(key.namespace).or_default().push((key.id, Top { rank, state }));
+        }
+        for set in old.iter().filter(|set| new.iter().all(|duty| *duty.slots() != set.slots)) {
+            let first = set.slots.first().expect("no set is empty");
+            set.ledgers.keys().for_each(|namespace| self.delete_ledger(first, *namespace));
+        }
+        for duty in new {
+            let mut set = self.new_set(duty);
+            for &namespace in &self.sets.namespaces {
+                let stored = self.stored(old, &set.duty, namespace, &open, are_tops_unproven);
+                self.open_in(&mut set, namespace, stored);
+            }
+            self.sets.each.push(set);
+        }
+        if has_changed {
+            let slots = Vec::from_iter(self.sets.each.iter().map(|set| set.duty.slots()));
+            self.staging.replace_note(now, Name::Sets.set(&slots));
+        }
+        let owned = self.state.owned();
+        for Set { duty, refusal, .. } in &mut self.sets.each {
+            let votes = duty.role == Role::Owner && self.state.is_voting();
+            let why = if owned.covers(duty.slots()) { Refusal::CatchingUp } else { Refusal::Moved };
+            *refusal = (!votes).then_some(why);
+        }
+        Ok(())
+    }
+
+    fn new_set(&mut self, duty: Duty) -> Set {
+        let mut passes = Passes::new(Start {
+            settings: self.tuning.passes,
+            cluster: self.state.map.cluster,
+            node: duty.node,
+            secret: self.key.clone(),
+            group: duty.group.clone(),
+            incarnations: (self.incarnations_for(&duty).into_iter())
+                .chain([(duty.node, self.next.identity.number())])
+                .collect(),
+            seed: self.rng.random(),
+        });
+        passes.hold_merges(true);
+        self.sets.last_serial += 1;
+        let (serial, refusal) = (self.sets.last_serial, Some(Refusal::CatchingUp));
+        Set { duty, passes, serial, refusal, followed: BTreeMap::new(), followers: BTreeMap::new() }
+    }
+
+    fn stored(
+        &self,
+        old: &[StoredSet],
+        duty: &Duty,
+        namespace: Namespace,
+        open: &OpenTops,
+        are_tops_unproven: bool,
+    ) -> Stored {
+        let condition = self.next.identity.condition;
+        let (mut ledger, certificates) =
+            derive(old, duty.slots(), &namespace).unwrap_or((Ledger::new(condition), [None, None]));
+        ledger.condition = ledger.condition.max(condition);
+        if are_tops_unproven && !self.store.is_empty(&namespace) {
+            let era = self.verifier.eras(&namespace).map_or(Era::FIRST, |eras| eras.latest());
+            ledger.ceiling = ledger.ceiling.max(Ballot::first_of(era));
+            ledger.suspect_below = ledger.ceiling;
+        }
+        if are_tops_unproven {
+            ledger.watermark = Ballot::ZERO;
+        }
+        // Only damage leaves a top above the ceiling, and then every top that is not listed is suspect.
+        let is_listed = |(id, top): &&(Id, Top)| {
+            duty.slots().contains(crate::map::slot(id)) && top.rank.ballot < ledger.ceiling
+        };
+        let open = open.get(&namespace).into_iter().flatten().filter(is_listed).copied().collect();
+        Stored { ledger, certificates, open }
+    }
+
+    fn open_in(&self, set: &mut Set, namespace: Namespace, stored: Stored) {
+        set.passes.open(self.now.steady, self, namespace, stored);
+        self.enter_eras_in(set, &namespace);
+    }
+
+    pub(super) fn enter_eras_in(&self, set: &mut Set, namespace: &Namespace) {
+        let Some(eras) = self.verifier.eras(namespace) else { return };
+        if let Some((era, floor)) = eras.last_restore(set.duty.id) {
+            set.passes.restore(namespace, era, floor);
+        }
+        if eras.latest() > Era::FIRST {
+            set.passes.enter_era(self.now.steady, namespace, eras.latest(), true);
+        }
+    }
+
+    /// Opens a namespace, unless it is open or evicted. A replica that votes has merged its peers' facts, so
+    /// it can't have voted in one that is new to it.
+    pub(crate) fn open_namespace(&mut self, namespace: Namespace) {
+        if self.evictions.contains(&namespace) || !self.sets.namespaces.insert(namespace) {
+            return;
+        }
+        let ledger = Ledger::new(self.next.identity.condition);
+        let stored = Stored { ledger, certificates: [None, None], open: Vec::new() };
+        self.for_each_set(|replica, set| replica.open_in(set, namespace, stored.clone()));
+    }
+
+    /// Acts on the era certificates that are staged.
+    pub(crate) fn enter_eras(&mut self, namespace: Namespace) {
+        self.open_namespace(namespace);
+        self.for_each_set(|replica, set| replica.enter_eras_in(set, &namespace));
+    }
+
+    /// Forgets a namespace that has been evicted.
+    pub(crate) fn close_namespace(&mut self, namespace: Namespace) {
+        if self.sets.namespaces.remove(&namespace) {
+            for set in self.sets.ids() {
+                self.sets[set].close(&namespace);
+                self.delete_ledger(self.sets.each[set].duty.first_slot(), namespace);
+            }
+        }
+    }
+
+    fn delete_ledger(&mut self, set: u16, namespace: Namespace) {
+        for name in [Name::Ledger(set, namespace), Name::Horizon(set, namespace)] {
+            self.staging.replace_note(self.now.steady, name.delete());
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Drives the passes of every set: their polls, commits and signature checks.
+
+use super::check::{Check, Checked};
+use super::duties::Role;
+use super::sets::{Set, SetId};
+use crate::crypto::PublicKey;
+use crate::formats::ballot::Era;
+use crate::formats::bounds::State;
+use crate::record::Namespace;
+use crate::replica::acceptor::Acceptance;
+use crate::replica::pass::{self, Host, Part};
+use crate::replica::serve::space::Gauge;
+use crate::replica::state::Name;
+use crate::replica::{Output, Replica};
+use crate::storage::writes::{Change, Dead, Update, WriteStore};
+use crate::storage::{Position, Storage};
+use crate::time::{Micros, SECOND};
+use crate::wire::{Reply, Request};
+
+/// The store reads many summaries for each order to drop tops, so it gets one this often at most.
+const DROP_INTERVAL: Micros = 60 * SECOND;
+
+/// It is used while the sets are taken out of the replica.
+impl<S: Storage> Host for Replica<S> {
+    fn store(&self) -> &dyn WriteStore {
+        &self.store
+    }
+
+    fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+        self.verifier.may_sign(namespace, signer, era)
+    }
+
+    fn is_within_quota(&self, namespace: &Namespace) -> bool {
+        Gauge::new(&self.store, &self.staging).is_within(*namespace, self.quota(*namespace))
+    }
+
+    fn is_full(&self) -> bool {
+        Gauge::new(&self.store, &self.staging).is_full()
+    }
+
+    fn feed_end(&self) -> Position {
+        self.store.feed_end()
+    }
+}
+
+impl<S: Storage> Replica<S> {
+    pub(super) fn for_each_set(&mut self, mut act: impl FnMut(&Self, &mut Set)) {
+        let mut sets = std::mem::take(&mut self.sets.each);
+        sets.iter_mut().for_each(|set| act(self, set));
+        self.sets.each = sets;
+    }
+
+    pub(crate) fn poll_sync(&mut self) {
+        self.poll_followers();
+        if self.peers.review_at <= self.now.steady {
+            self.finish_merges();
+            self.review_progress();
+        }
+        let (mut outputs, mut damage, mut id) = (Vec::new(), None, 0);
+        self.for_each_set(|replica, set| {
+            let mut own = Vec::new();
+            damage = set.passes.poll(replica.now, replica, &mut own).err().or(damage.take());
+            outputs.extend(own.into_iter().map(|output| (id, output)));
+            id += 1;
+        });
+        match damage {
+            Some(damage) => self.stop(Output::Damaged(damage)),
+            None => outputs.into_iter().for_each(|(set, output)| self.carry_out(set, output)),
+        }
+    }
+
+    fn carry_out(&mut self, id: SetId, output: pass::Output) {
+        let set = &mut self.sets.each[id];
+        match output {
+            pass::Output::Ask(peer, message) => {
+                let (request, slot) = (self.peers.tick(), set.duty.first_slot());
+                set.followed.insert(peer, Some(request));
+                let request = Request::Pass { request, slot, message: Box::new(message) };
+                self.sessions.outputs.push(Output::Send(peer, request));
+            }
+            pass::Output::Answer(follower, message) => {
+                let owed = set.followers.get_mut(&follower);
+                if let Some((session, request)) = owed.and_then(|it| Some((it.0, it.1.take()?))) {
+                    self.tell_evictions(session);
+                    self.sessions.reply(session, Reply::Pass { request, message: Box::new(message) });
+                }
+            }
+            pass::Output::Check(check) => {
+                self.sessions.outputs.push(Output::Check(Check { set: set.serial, check }));
+            }
+            pass::Output::Notice(namespace, notice) => self.notify(id, namespace, notice),
+            pass::Output::Offer(key) => self.offer(key),
+            pass::Output::WantClock(namespace) => self.want_clock(namespace),
+            pass::Output::Offence(peer, offence) => self.peers.accuse(peer, offence),
+        }
+    }
+
+    pub(crate) fn checked(&mut self, Checked { set: serial, checked }: Checked) {
+        let mut checked = Some(checked);
+        self.for_each_set(|replica, set| {
+            if let Some(checked) = checked.take_if(|_| set.serial == serial) {
+                set.passes.checked(replica.now.steady, replica, *checked);
+            }
+        });
+    }
+
+    pub(crate) fn next_sync_wake(&self) -> Micros {
+        let passes = self.sets.each.iter().map(|set| set.passes.next_wake());
+        passes.fold(self.peers.next_wake(), Micros::min)
+    }
+
+    pub(crate) fn sweep_sync(&mut self) {
+        self.forget_closed_followers();
+        self.review_leftovers();
+        self.review_namespaces();
+        // Only a fence must be announced at once. Other news of incarnations waits until now, or a
+        // liar could have every session sent a standing with every reply.
+        self.announce();
+    }
+
+    /// The changes to tops that the next commit must hold. It stages the ledgers that go with them.
+    pub(crate) fn take_updates(&mut self) -> Vec<(Namespace, Update)> {
+        let (now, mut updates) = (self.now.steady, Vec::new());
+        for set in &mut self.sets.each {
+            for Part { namespace, mut update, ledger, certificates } in set.passes.take_commit() {
+                let first = set.duty.first_slot();
+                let ledger = ledger.map(|it| Name::Ledger(first, namespace).set(&it));
+                let horizon = certificates.map(|it| Name::Horizon(first, namespace).set(&it));
+                ledger.into_iter().chain(horizon).for_each(|it| self.staging.replace_note(now, it));
+                if update.dead.take().is_some_and(|dead| dead.clock > 0) {
+                    self.sets.undropped.0.insert(namespace);
+                }
+                updates.extend((!update.keys.is_empty()).then_some((namespace, update)));
+            }
+        }
+        let changes = updates.iter().flat_map(|(_, update)| &update.keys);
+        let fetched =
+            changes.filter(|it| matches!(it.1, Change::Top(Some(_), State::Copied | State::Final)));
+        self.peers.report.unlanded = fetched.count() as u64;
+        updates.extend(self.take_drops());
+        updates
+    }
+
+    /// The store drops by namespace, so a top is dead only if it would be in every set.
+    fn take_drops(&mut self) -> Vec<(Namespace, Update)> {
+        let (undropped, at) = &mut self.sets.undropped;
+        if undropped.is_empty() || self.now.steady < *at {
+            return Vec::new();
+        }
+        *at = self.now.steady + DROP_INTERVAL.min(self.tuning.passes.grace / 64);
+        let namespaces = std::mem::take(undropped);
+        let drop = |namespace: Namespace| {
+            let sets = || self.sets.each.iter().filter(|set| set.duty.role != Role::Donor);
+            let bounds = || sets().filter_map(|set| set.passes.bounds(&namespace));
+            let below = bounds().map(|it| it.watermark.min(it.horizon.ballot)).min()?;
+            let dead = Dead { below, clock: bounds().map(|it| it.horizon.clock).min()? };
+            Some((namespace, Update { keys: Vec::new(), dead: Some(dead) }))
+        };
+        namespaces.into_iter().filter_map(drop).collect()
+    }
+
+    /// Tells the passes that their commit has landed. Returns the votes that are due.
+    pub(crate) fn passes_landed(&mut self) -> Vec<Acceptance> {
+        let (mut votes, mut repaired) = (Vec::new(), std::mem::take(&mut self.peers.report.unlanded));
+        self.for_each_set(|replica, set| {
+            let accepted = set.passes.landed(replica.now.steady, replica);
+            let from_peers = accepted.iter().filter(|it| it.session.is_none());
+            repaired += from_peers.map(|it| it.accepted.len() as u64).sum::<u64>();
+            votes.extend(accepted.into_iter().filter(|_| set.refusal.is_none()));
+        });
+        self.counters.repaired += repaired;
+        votes
+    }
+}

@@ -1,0 +1,101 @@
+//! Which sets of slots a map gives a replica, and which group it follows for each.
+//!
+//! Slots share a set if they have the same old group and the same new one. So all members of a group agree on
+//! its sets, and a settled map leaves each with one.
+
+use std::collections::BTreeSet;
+
+use crate::formats::horizon::Scope;
+use crate::map::{GroupId, Layout, Map, NodeId, Phase, SLOTS, SlotSet};
+use crate::replica::pass;
+use crate::replica::state::State;
+
+/// What a replica is to a set of slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It votes on them, in each namespace that it has merged.
+    Owner,
+    /// It is copying them from their old group, or making its last merge from that.
+    Newcomer,
+    /// It has voted on them, and their new owners merge from it.
+    Leaver,
+    /// It holds them although the map no longer asks for that.
+    Donor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Duty {
+    pub(super) node: NodeId,
+    pub(super) role: Role,
+    /// The group that it follows.
+    pub(super) id: GroupId,
+    pub(super) group: pass::Group,
+}
+
+impl Duty {
+    pub(super) fn slots(&self) -> &SlotSet {
+        &self.group.scope.slots
+    }
+
+    /// Names the set in notes and requests.
+    pub(super) fn first_slot(&self) -> u16 {
+        self.slots().first().expect("no set is empty")
+    }
+
+    pub(super) fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.group.scope.members.iter().map(|(node, _)| *node)
+    }
+
+    pub(super) fn follows(&self, peer: NodeId) -> bool {
+        self.role != Role::Donor && self.group.scope.member(peer).is_some()
+    }
+}
+
+fn scope(map: &Map, layout: &Layout, group: GroupId, slots: SlotSet) -> Scope {
+    let members = layout.members(group).iter().map(|node| (*node, map.nodes[node].key));
+    Scope { members: members.collect(), slots }
+}
+
+pub(super) fn duties(state: &State) -> Vec<Duty> {
+    let (map, Some(node)) = (&state.map, state.me) else { return Vec::new() };
+    let (old, new) = match &map.phase {
+        Phase::Settled => (&map.layout, &map.layout),
+        Phase::Copying { next } => (&map.layout, next),
+        Phase::Switching { previous, .. } => (previous, &map.layout),
+    };
+    let kept = state.kept();
+    let route = |slot: usize| (old.slots[slot], map.layout.slots[slot]);
+    let routes = BTreeSet::from_iter((0..SLOTS).filter(|slot| kept.contains(*slot)).map(route));
+    let duty = |(from, to): (GroupId, GroupId)| {
+        let slots = SlotSet::from_fn(|slot| kept.contains(slot) && route(slot) == (from, to));
+        let was_member = old.members(from).contains(&node);
+        let role = match map.layout.members(to).contains(&node) {
+            true if was_member || state.identity.merged.covers(&slots) => Role::Owner,
+            false if was_member => Role::Leaver,
+            _ => Role::Newcomer,
+        };
+        let phase = match (&map.phase, role) {
+            (Phase::Switching { .. }, Role::Leaver | Role::Newcomer) => {
+                let staying = old.members(from).iter().filter(|it| new.members(to).contains(it));
+                pass::Phase::Switched { staying: staying.copied().collect() }
+            }
+            _ => pass::Phase::Serving,
+        };
+        let (layout, id) = if role == Role::Owner { (&map.layout, to) } else { (old, from) };
+        let before = scope(map, old, from, SlotSet::from_fn(|slot| old.slots[slot] == from));
+        let (epoch, scope) = (map.epoch(), scope(map, layout, id, slots));
+        Duty { node, role, id, group: pass::Group { epoch, scope, other_scopes: vec![before], phase } }
+    };
+    routes.into_iter().map(duty).chain(donor(state, node)).collect()
+}
+
+fn donor(State { map, leftovers, .. }: &State, node: NodeId) -> Option<Duty> {
+    let id = map.layout.group_with(node).filter(|_| leftovers.count() > 0)?;
+    let group = pass::Group {
+        epoch: map.epoch(),
+        scope: scope(map, &map.layout, id, leftovers.clone()),
+        other_scopes: Vec::new(),
+        phase: pass::Phase::Switched { staying: Vec::new() },
+    };
+    Some(Duty { node, role: Role::Donor, id, group })
+}

@@ -1,0 +1,151 @@
+//! The passes of each set of slots, and which set a key is in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Index, IndexMut, Range};
+
+use super::duties::{Duty, Role};
+use crate::map::{NodeId, SlotSet, slot};
+use crate::record::{Id, Key, Namespace};
+use crate::replica::SessionId;
+use crate::replica::pass::Passes;
+use crate::time::Micros;
+use crate::wire::{Refusal, RequestId};
+
+/// A set's place among the sets. It changes when a state takes effect.
+pub(crate) type SetId = usize;
+
+pub(super) struct Set {
+    pub(super) duty: Duty,
+    pub(super) passes: Passes,
+    /// No other set of this process has it.
+    pub(super) serial: u64,
+    /// Why the state in effect lets no client be answered, if it does not.
+    pub(super) refusal: Option<Refusal>,
+    /// The peers that its passes follow, each with the request in flight.
+    pub(super) followed: BTreeMap<NodeId, Option<RequestId>>,
+    /// Its followers' sessions, each with the request that it has yet to answer.
+    pub(super) followers: BTreeMap<NodeId, (SessionId, Option<RequestId>)>,
+}
+
+impl Set {
+    pub(super) fn set_following(&mut self, peer: NodeId, is_wanted: bool) {
+        if !is_wanted && self.followed.remove(&peer).is_some() {
+            self.passes.disconnected(peer);
+        } else if is_wanted && self.duty.follows(peer) && !self.followed.contains_key(&peer) {
+            self.followed.insert(peer, None);
+            self.passes.connected(peer);
+        }
+    }
+
+    /// Takes up another duty for the same slots.
+    pub(super) fn reassign(&mut self, duty: Duty) {
+        if duty != self.duty {
+            let peers = std::mem::take(&mut self.followed).into_keys();
+            peers.for_each(|peer| self.passes.disconnected(peer));
+            self.passes.regroup(duty.group.clone());
+            self.duty = duty;
+        }
+    }
+
+    fn check_votes(&self, namespace: &Namespace) -> Result<(), Refusal> {
+        let is_merging = || (!self.passes.votes(namespace)).then_some(Refusal::CatchingUp);
+        self.refusal.or_else(is_merging).map_or(Ok(()), Err)
+    }
+}
+
+/// No slot is in two sets, and every set has every namespace.
+#[derive(Default)]
+pub(crate) struct Sets {
+    pub(super) each: Vec<Set>,
+    pub(super) namespaces: BTreeSet<Namespace>,
+    pub(super) last_serial: u64,
+    /// The namespaces with dead tops that the store has yet to be told of, and when it may be.
+    pub(super) undropped: (BTreeSet<Namespace>, Micros),
+}
+
+impl Sets {
+    pub(crate) fn ids(&self) -> Range<SetId> {
+        0..self.each.len()
+    }
+
+    pub(crate) fn slots(&self, set: SetId) -> &SlotSet {
+        self.each[set].duty.slots()
+    }
+
+    /// The set that has `id`, whether or not the replica votes on it.
+    pub(crate) fn keeper(&self, id: &Id) -> Option<SetId> {
+        self.each.iter().position(|set| set.duty.slots().contains(slot(id)))
+    }
+
+    /// The set that has `key`, if the replica votes on it now.
+    pub(crate) fn voter(&self, key: &Key) -> Result<SetId, Refusal> {
+        let set = self.keeper(&key.id).ok_or(Refusal::Moved)?;
+        self.check_set(set, &key.namespace).map(|()| set)
+    }
+
+    /// Whether the replica votes on a set's keys of one namespace.
+    pub(crate) fn check_set(&self, set: SetId, namespace: &Namespace) -> Result<(), Refusal> {
+        self.each[set].check_votes(namespace)
+    }
+
+    /// Whether it votes on all of a namespace's keys in these slots.
+    pub(crate) fn check_votes(
+        &self,
+        namespace: &Namespace,
+        slots: &SlotSet,
+    ) -> Result<(), Refusal> {
+        let mut found = 0;
+        for set in &self.each {
+            let shared = set.duty.slots().intersection(slots).count();
+            if shared > 0 {
+                set.check_votes(namespace)?;
+            }
+            found += shared;
+        }
+        if found == slots.count() { Ok(()) } else { Err(Refusal::Moved) }
+    }
+
+    /// When a commit must begin, as of the last poll.
+    pub(crate) fn commit_by(&self) -> Micros {
+        let (undropped, at) = &self.undropped;
+        let drops = if undropped.is_empty() { Micros::MAX } else { *at };
+        self.each.iter().map(|set| set.passes.commit_by()).fold(drops, Micros::min)
+    }
+
+    /// How many entries the passes and acceptors hold in memory.
+    pub(crate) fn backlog(&self) -> usize {
+        let of_set = |Set { passes, .. }: &Set| {
+            let acceptors = self.namespaces.iter().filter_map(|it| passes.acceptor(it));
+            passes.backlog() + acceptors.map(|acceptor| acceptor.backlog()).sum::<usize>()
+        };
+        self.each.iter().map(of_set).sum()
+    }
+
+    pub(super) fn in_role(&self, role: Role) -> impl Iterator<Item = &Set> {
+        self.each.iter().filter(move |set| set.duty.role == role)
+    }
+
+    /// Whether its own sets could be one. A horizon that f+1 honest watermarks don't back can stall a key
+    /// for good, so the lowest watermark must first reach the highest horizon.
+    pub(super) fn are_joinable(&self) -> bool {
+        let is_joinable = |namespace: &Namespace| {
+            let bounds = || self.in_role(Role::Owner).filter_map(|it| it.passes.bounds(namespace));
+            bounds().map(|it| it.watermark).min() >= bounds().map(|it| it.horizon.ballot).max()
+        };
+        self.in_role(Role::Owner).count() < 2 || self.namespaces.iter().all(is_joinable)
+    }
+}
+
+impl Index<SetId> for Sets {
+    type Output = Passes;
+
+    fn index(&self, set: SetId) -> &Passes {
+        &self.each[set].passes
+    }
+}
+
+impl IndexMut<SetId> for Sets {
+    fn index_mut(&mut self, set: SetId) -> &mut Passes {
+        &mut self.each[set].passes
+    }
+}
