@@ -22,15 +22,16 @@ pub(crate) struct Counts {
 pub(crate) struct FactTable {
     /// Each with the position that `latest` had once it was inserted.
     entries: BTreeMap<Topic, (u64, Fact)>,
-    /// Counts the lasting facts inserted. Its issuer is drawn anew at each start.
+    /// Counts the facts inserted. Its issuer is drawn anew at each start.
     latest: Cursor,
     counts: BTreeMap<Namespace, Counts>,
+    retries: u64,
 }
 
 impl FactTable {
     pub(crate) fn new(issuer: u64) -> Self {
         let latest = Cursor { issuer, position: 0 };
-        Self { entries: BTreeMap::new(), latest, counts: BTreeMap::new() }
+        Self { entries: BTreeMap::new(), latest, counts: BTreeMap::new(), retries: 0 }
     }
 
     pub(crate) fn get(&self, topic: &Topic) -> Option<&Fact> {
@@ -43,7 +44,7 @@ impl FactTable {
 
     pub(crate) fn insert(&mut self, fact: Fact) {
         let topic = fact.topic();
-        self.latest.position += u64::from(topic.is_lasting());
+        self.latest.position += 1;
         if self.entries.insert(topic, (self.latest.position, fact)).is_none() {
             self.recount(&topic, |count| count + 1);
         }
@@ -75,10 +76,10 @@ impl FactTable {
         self.counts.values().map(|counts| counts.writers.saturating_sub(each)).sum()
     }
 
-    /// The namespaces that have a credential, a revocation or an order.
+    /// The namespaces that have a credential, a revocation, a certificate or an order. Some come twice.
     pub(crate) fn namespaces(&self) -> impl Iterator<Item = Namespace> {
-        let orders = self.entries.range(Topic::Order(Namespace([0; 8]))..);
-        self.counts.keys().copied().chain(orders.filter_map(|(topic, _)| topic.namespace()))
+        let others = self.entries.range(Topic::Charter(Namespace([0; 8]))..);
+        self.counts.keys().copied().chain(others.filter_map(|(topic, _)| topic.namespace()))
     }
 
     /// The holders in `namespace` on whom it has a fact of this `kind`.
@@ -95,27 +96,32 @@ impl FactTable {
         })
     }
 
-    /// Covers every lasting fact that it holds.
+    /// Covers every fact that it holds.
     pub(crate) fn latest(&self) -> Cursor {
         self.latest
     }
 
-    /// Lists facts in order, after the topic `after`: the lasting ones that `since` does not cover,
-    /// and unless the listing is `lasting` all the others.
+    /// How often the replica has gone back for facts that it had turned down. It then lists its peers' anew.
+    pub(crate) fn retries(&self) -> u64 {
+        self.retries
+    }
+
+    pub(super) fn retry(&mut self) {
+        self.retries += 1;
+    }
+
+    /// Lists in order, after the topic `after`, the facts that `since` does not cover.
     pub(crate) fn list(
         &self,
         after: Option<Topic>,
         since: Option<Cursor>,
-        lasting: bool,
     ) -> impl Iterator<Item = Listed<'_>> {
         let since = since.filter(|since| since.issuer == self.latest.issuer);
         let seen = since.map_or(0, |since| since.position);
         let rest = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
-        let asked_for = rest.filter(move |(topic, _)| !lasting || topic.is_lasting());
-        asked_for.enumerate().filter_map(move |(index, (topic, (position, fact)))| {
+        rest.enumerate().filter_map(move |(index, (topic, (position, fact)))| {
             let ends_page = index % MAX_SKIPPED == MAX_SKIPPED - 1;
-            let is_wanted = !topic.is_lasting() || *position > seen;
-            (is_wanted || ends_page).then_some(Listed { fact, ends_page })
+            (*position > seen || ends_page).then_some(Listed { fact, ends_page })
         })
     }
 }

@@ -1,100 +1,132 @@
-//! Taking in facts, maps and incarnations, and what follows from each.
+//! Taking in facts, and what follows from each.
 
-use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::log::staging::Waiter;
-use super::paxos::recall::Recalled;
-use super::state::{Name, State};
-use super::{Output, Replica};
-use crate::crypto::Signed;
+use super::state::Name;
+use super::{Outcome, Replica, SessionId};
+use crate::credential::Holder;
+use crate::crypto::{PublicKey, Verified};
 use crate::fact::{Fact, Topic};
-use crate::incarnation::{Condition, Incarnation, Standing};
-use crate::map::{Map, MapError, SignedMap, SlotSet, slot};
-use crate::record::Key;
-use crate::storage::{Damaged, Storage};
+use crate::formats::era::MAX_MEMBERS;
+use crate::record::Namespace;
+use crate::storage::Storage;
+use crate::time::{Micros, SECOND};
+use crate::wire::Denial;
+
+/// The least time between listings of the facts that it had turned down, and the same while it merges.
+const RETRY_GAP: Micros = 10 * SECOND;
+const MERGE_RETRY_GAP: Micros = SECOND;
+
+/// Why a fact that is news was not kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unlearned {
+    Forged,
+    NoRoom,
+}
+
+/// What a replica remembers of facts that are not on its disk.
+#[derive(Default)]
+pub(crate) struct Upkeep {
+    pub(super) unlanded: super::eras::Unlanded,
+    /// The holders of revocations that had no room. They are shut out all the same.
+    revoked: BTreeMap<Namespace, BTreeSet<PublicKey>>,
+    /// Whether it has turned down a fact that it may want now, and when it last went back for such.
+    owes_retry: bool,
+    retried_at: Option<Micros>,
+}
+
+impl Upkeep {
+    pub(crate) fn is_revoked(&self, holder: &Holder) -> bool {
+        self.revoked.get(&holder.namespace).is_some_and(|keys| keys.contains(&holder.key))
+    }
+
+    pub(crate) fn retry(&mut self) {
+        self.owes_retry = true;
+    }
+}
 
 impl<S: Storage> Replica<S> {
-    /// Takes in `fact` if it is news. Returns false if it is news that does not prove itself.
-    pub(crate) fn learn(&mut self, fact: Fact) -> Result<bool, Damaged> {
-        let is_news = match &fact {
-            _ if fact.topic().namespace().is_some_and(|n| self.evictions.contains(&n)) => false,
-            Fact::Incarnation(signed) if Some(signed.body.node) == self.next.me => {
-                self.is_rival(&signed.body)
+    /// Takes in `fact` if it is news.
+    pub(crate) fn learn(&mut self, fact: Fact) -> Result<(), Unlearned> {
+        match fact {
+            Fact::Incarnation(signed) => self.learn_incarnation(signed),
+            Fact::Writer(credential) if !self.wants_writer(&credential) => Ok(()),
+            Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => Ok(()),
+            fact => self.keep_if_news(fact),
+        }
+    }
+
+    /// Takes in a session's offer. That has no reply, and its sender relies on it from now on.
+    pub(crate) fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
+        let topic = fact.topic();
+        let learned = match (&fact, topic) {
+            (Fact::Writer(credential), _) if self.is_surplus(credential) => Ok(()),
+            // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
+            (_, Topic::Revoked(holder)) => {
+                self.check_revocation_room(holder)?;
+                self.keep_if_news(fact)
             }
-            Fact::Incarnation(signed) if !self.next.map.nodes.contains_key(&signed.body.node) => {
-                false
-            }
-            Fact::Proposal(proposal) => {
-                let Key { namespace, id } = &proposal.key;
-                self.kept.contains(slot(id))
-                    && !self.verifier.generations(namespace).is_old(&proposal.version)
-                    && self.verifier.admits(&proposal.key, proposal.proof.signer, &proposal.version)
-                    && self.outbids_open(proposal)
-                    // What superseded it may have been discarded since.
-                    && (!self.acceptor.has_superseded(proposal)
-                        || self.mending.discarded().contains(&proposal.key))
-            }
-            _ if fact.ceiling().is_some() && !self.verifier.is_current_ceiling(&fact) => false,
-            Fact::Writer(credential) if !self.wants_writer(credential) => false,
-            Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => false,
-            _ => self.facts.get(&fact.topic()).is_none_or(|known| fact.outranks(known)),
+            _ => self.learn(fact),
         };
-        if !is_news {
-            return Ok(true);
+        if matches!(topic, Topic::Revoked(_) | Topic::Order(_) | Topic::Emergency(_)) {
+            self.owe_receipt(session);
+        }
+        match learned {
+            Ok(()) => Ok(()),
+            Err(Unlearned::Forged) => Err(Denial::Violation.into()),
+            Err(Unlearned::NoRoom) => Err(Denial::DiskFull.into()),
+        }
+    }
+
+    fn keep_if_news(&mut self, fact: Fact) -> Result<(), Unlearned> {
+        let topic = fact.topic();
+        let is_evicted = topic.namespace().is_some_and(|it| self.evictions.contains(&it));
+        if is_evicted || self.facts.get(&topic).is_some_and(|known| !fact.outranks(known)) {
+            return Ok(());
         }
         if !self.verifier.fact(&self.next.map, &fact) {
-            return Ok(false);
+            return Err(Unlearned::Forged);
         }
         if !self.has_room_for_fact(&fact) {
-            match fact.topic() {
+            match topic {
                 Topic::Writer(writer) => self.verifier.forget_writer(&writer),
                 Topic::Revoked(holder) => self.revoke_in_memory(holder),
                 _ => {}
             }
-            self.followers.skipped.has_just_skipped_fact = true;
-            return Ok(true);
+            self.upkeep.retry();
+            return Err(Unlearned::NoRoom);
         }
-        match fact {
-            Fact::Proposal(proposal) => self.keep_proposal(*proposal)?,
-            Fact::Incarnation(rival) if Some(rival.body.node) == self.next.me => {
-                // The server may have voted in an incarnation that this disk has never heard of.
-                if !rival.body.may_be_provisional() {
-                    self.next.identity.condition = Condition::Lost;
-                    self.mending.is_only_loss = false;
-                } else if !rival.body.is_provisional() {
-                    // The disk may be intact, but nobody can vouch for that.
-                    self.next.identity.merged = SlotSet::from_fn(|_| false);
-                }
-                self.reincarnate(rival.body.number);
-            }
-            fact => self.keep(fact),
-        }
-        Ok(true)
+        self.keep(fact);
+        Ok(())
     }
 
-    /// Whether an incarnation of this replica would void its votes, or keep peers from its fence.
-    fn is_rival(&self, other: &Incarnation) -> bool {
-        let own = &self.next.identity;
-        other.number > own.number()
-            || (other.number == own.number()
-                && other.nonce != own.nonce()
-                && !self.next.is_voting())
+    /// What the operator and the servers sign always has room.
+    pub(crate) fn has_room_for_fact(&mut self, fact: &Fact) -> bool {
+        let namespace = match (fact, fact.topic()) {
+            (Fact::Writer(credential), _) if self.is_past_every_bound(credential) => return false,
+            (_, Topic::Writer(holder) | Topic::Revoked(holder)) => holder.namespace,
+            (_, Topic::Charter(namespace)) => namespace,
+            _ => return true,
+        };
+        self.draw_for_fact(namespace, borsh::object_length(fact).unwrap_or(0) as u64)
+    }
+
+    /// After a restart, its peers show it the revocation again before it takes a client's write.
+    fn revoke_in_memory(&mut self, holder: Holder) {
+        let most = self.tuning.limits.revocations + MAX_MEMBERS;
+        let keys = self.upkeep.revoked.entry(holder.namespace).or_default();
+        keys.extend((keys.len() < most).then_some(holder.key));
+        self.sessions.revoke(holder);
     }
 
     /// Keeps a verified fact that is news.
     pub(crate) fn keep(&mut self, fact: Fact) {
-        let topic = fact.topic();
-        // These two can be raised without end, so a full disk is owed only the last of each.
-        if self.staging.is_disk_full() && matches!(topic, Topic::Ceiling(_) | Topic::Incarnation(_))
-        {
-            self.unstaged.insert(topic);
-        } else {
-            self.stage_fact(&fact);
-        }
-        if let Fact::Rotation(decree) = &fact {
-            self.rotate(decree.clone());
-        }
+        let (topic, certificate) = (fact.topic(), fact.certificate());
+        self.staging.replace_note(self.now.steady, Name::Fact(topic).set(&fact));
         self.facts.insert(fact);
+        if let Some(certificate) = certificate {
+            self.begin_era(Verified(certificate));
+        }
         match topic {
             Topic::Revoked(holder) => {
                 self.staging.hurry();
@@ -102,25 +134,16 @@ impl<S: Storage> Replica<S> {
                 self.trim_revocations(holder.namespace, Some(holder));
             }
             Topic::Order(namespace) => self.apply_order(namespace),
-            Topic::Rotation(namespace) => self.apply_rotation_to_credentials(namespace),
-            Topic::Writer(writer) => self.await_credential(writer),
-            _ => {}
-        }
-    }
-
-    fn stage_fact(&mut self, fact: &Fact) {
-        self.staging.replace_note(self.now.steady, Name::Fact(fact.topic()).set(fact));
-        if let (Topic::Ceiling(namespace), Some(time)) = (fact.topic(), fact.ceiling()) {
-            self.staging.wait(Waiter::Ceiling(namespace, time));
-        }
-    }
-
-    /// Stages what it learned while the disk was full. Call it before any request can wait again.
-    pub(crate) fn stage_late_facts(&mut self) {
-        while let Some(topic) = self.unstaged.pop_first() {
-            if let Some(fact) = self.facts.get(&topic).cloned() {
-                self.stage_fact(&fact);
+            Topic::Charter(namespace) => self.apply_charter_to_credentials(namespace),
+            Topic::Writer(writer) => {
+                self.open_namespace(writer.namespace);
+                self.await_credential(writer);
             }
+            Topic::Emergency(_) => {
+                self.staging.hurry();
+                self.review_emergency();
+            }
+            _ => {}
         }
     }
 
@@ -133,119 +156,29 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Stages a new incarnation, numbered above its own and `above`.
-    pub(crate) fn reincarnate(&mut self, above: u32) {
-        self.stage_incarnation(above, self.next.identity.condition == Condition::Lost);
-    }
-
-    pub(crate) fn stage_incarnation(&mut self, above: u32, provisional: bool) {
-        let Some(node) = self.next.me else { return };
-        let number = self.next.identity.number().max(above).saturating_add(1);
-        let incarnation = Incarnation::new(node, number, self.rng.next_u64(), provisional);
-        let signed = Signed::new(&self.next.map.cluster, &self.key, incarnation);
-        self.next.identity.begin(signed, self.records.storage.feed_end());
-        self.stage_state_and_loss();
-    }
-
-    /// Stages `signed` if it is a newer map of this cluster. Returns false if it is forged.
-    pub(crate) fn offer_map(&mut self, signed: SignedMap) -> bool {
-        match self.next.map.advance(signed) {
-            Ok(map) => {
-                self.stage_map(map);
-                true
+    /// Takes up the facts on its own disk, which it checked when it learned them.
+    pub(crate) fn restore_facts(&mut self, facts: Vec<Fact>) {
+        for fact in facts {
+            let topic = fact.topic();
+            if let Fact::Writer(credential) = &fact {
+                self.verifier.trust(Verified((**credential).clone()));
+            } else if let Some(certificate) = fact.certificate() {
+                self.verifier.learn_era(Verified(certificate));
             }
-            Err(error) => error != MapError::Unsigned,
-        }
-    }
-
-    pub(crate) fn stage_map(&mut self, map: Map) {
-        let (condition, kept) = (self.next.identity.condition, self.next.kept());
-        let is_old_disk = self.next.install(map);
-        self.keep_leftovers_of(&kept);
-        self.mending.is_only_loss &= !is_old_disk;
-        self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
-        self.end_reservation();
-        self.staging.keep_only(self.stored_slots());
-        let identity = &self.next.identity;
-        let is_unnamed = identity.incarnation.is_none() || self.next.has_new_id();
-        if is_unnamed || identity.condition != condition {
-            self.reincarnate(0);
-        }
-        self.stage_state_and_loss();
-    }
-
-    /// Until a staged map takes effect, reads may still need the slots that it gives up.
-    fn stored_slots(&self) -> SlotSet {
-        self.kept.union(&self.next.kept()).union(self.leftovers.slots())
-    }
-
-    /// Puts into effect a state that is now on disk.
-    pub(crate) fn enter(&mut self, state: State) {
-        let old = std::mem::replace(&mut self.state, state);
-        let identity = &self.state.identity;
-        let has_merged = !old.identity.merged.covers(&identity.merged)
-            || (self.state.is_voting() && !old.is_voting());
-        let is_new_life = old.identity.nonce() != identity.nonce();
-        let recalled = self.followers.recall.outcome.take();
-        if has_merged {
-            self.forget(recalled);
-        }
-        if is_new_life || old.map.digest() != self.state.map.digest() {
-            self.followers.restart();
-            // A lost disk's two merges are one wait.
-            let is_same_wait = old.identity.is_provisional()
-                && !self.state.identity.is_provisional()
-                && old.map.digest() == self.state.map.digest();
-            if !is_same_wait {
-                self.followers.begin_wait(self.rng.next_u64());
+            self.facts.insert(fact);
+            if let Topic::Order(namespace) = topic {
+                self.apply_order(namespace);
             }
-        } else if has_merged && old.is_recovering_in_copy() {
-            // The followers go back for the slots that it is gaining.
-            self.followers.restart();
-        }
-        self.take_up_duties();
-    }
-
-    /// After a restart or a merge, it stands in for a memory that it does not have.
-    pub(crate) fn forget(&mut self, recalled: Option<Recalled>) {
-        self.acceptor.forget_promises();
-        // A newcomer that is still copying has accepted nothing.
-        if self.state.may_have_voted() {
-            self.acceptor.forget_proposals(recalled);
         }
     }
 
-    /// Works out what the state in effect asks of it.
-    pub(crate) fn take_up_duties(&mut self) {
-        if self.state.me.is_none() && self.state.identity.incarnation.is_some() {
-            return self.stop(Output::Retired);
+    /// Goes back for the facts that it had turned down, once there may be room.
+    pub(crate) fn sweep_facts(&mut self) {
+        let gap = if self.is_merging() { MERGE_RETRY_GAP } else { RETRY_GAP };
+        let is_due = self.upkeep.retried_at.is_none_or(|last| last + gap <= self.now.steady);
+        if self.upkeep.owes_retry && is_due && (self.is_merging() || !self.is_out_of_space()) {
+            (self.upkeep.owes_retry, self.upkeep.retried_at) = (false, Some(self.now.steady));
+            self.facts.retry();
         }
-        (self.owned, self.kept) = (self.state.owned(), self.state.kept());
-        self.sources = self.find_sources();
-        self.staging.keep_only(self.stored_slots());
-        let held = self.kept.union(self.leftovers.slots());
-        self.drop_proposals(|key| !held.contains(slot(&key.id)));
-        self.review_checkpoints();
-        self.review_discarded();
-        self.choose_sessions();
-        self.announce();
-        if self.is_merging() {
-            self.thaw();
-        }
-    }
-
-    /// Brings the standing up to date.
-    pub(crate) fn announce(&mut self) {
-        let mut standing = Standing::of(&self.state.map, self.state.identity.condition);
-        standing.adopting = self.state.is_adopting();
-        standing.has_leftovers = self.leftovers.slots().count() > 0;
-        standing.behind = self.followers.schedule.behind;
-        let known = |peer| match self.facts.get(&Topic::Incarnation(peer)) {
-            Some(Fact::Incarnation(signed)) => Some(signed.clone()),
-            _ => None,
-        };
-        standing.incarnations.extend(self.state.identity.incarnation.clone());
-        standing.incarnations.extend(self.followers.mates().filter_map(known));
-        self.sessions.announce(&self.state.map, standing);
     }
 }

@@ -9,6 +9,7 @@ use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::quota::{MAX_USAGES, NamespaceUsage, Order, Terms};
 use crate::record::Namespace;
+use crate::rules::eras::Eras;
 use crate::storage::Storage;
 use crate::wire::{Reply, RequestId};
 
@@ -58,16 +59,13 @@ impl<S: Storage> Replica<S> {
 
         let writers = self.facts.holders(Topic::Writer, namespace).map(Topic::Writer);
         let revoked = self.facts.holders(Topic::Revoked, namespace).map(Topic::Revoked);
-        let others = [Topic::Ceiling(namespace), Topic::Rotation(namespace)];
-        let held = writers.chain(revoked).chain(others).filter(|t| self.facts.contains_key(t));
-        for topic in held.collect::<Vec<_>>() {
+        let certificates = self.verifier.eras(&namespace).into_iter().flat_map(Eras::certificates);
+        let eras = certificates.map(|certificate| Fact::from(certificate.clone()).topic());
+        for topic in writers.chain(revoked).chain(eras).collect::<Vec<_>>() {
             self.drop_fact(topic);
         }
-        self.drop_proposals(|key| key.namespace == namespace);
-        self.acceptor.start_afresh(namespace, u32::MAX);
-        self.verifier.forget_rotation(&namespace);
-        self.closures.remove(&namespace);
-        self.drop_checkpoint(namespace);
+        self.verifier.forget_eras(&namespace);
+        self.close_namespace(namespace);
     }
 
     /// Sends a peer the evictions that its session has not had. They must precede any reply that lacks
@@ -95,12 +93,11 @@ impl<S: Storage> Replica<S> {
         only: Option<Namespace>,
     ) -> Outcome {
         let all = || {
-            let stored = self.records.storage.usages().into_iter().map(|(namespace, _)| namespace);
+            let stored = self.store.usages().into_iter().map(|(namespace, _)| namespace);
             stored.chain(self.facts.namespaces()).filter(|n| !self.is_register(*n)).collect()
         };
         let usage = |namespace| {
-            let (stored, facts) =
-                (self.records.storage.usage(&namespace), self.facts.counts(&namespace));
+            let (stored, facts) = (self.store.usage(&namespace), self.facts.counts(&namespace));
             NamespaceUsage {
                 namespace,
                 bytes: stored.bytes,

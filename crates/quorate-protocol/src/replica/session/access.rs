@@ -3,20 +3,18 @@
 //! An owner can give each replica different ones, so a merge may bring more than any bound.
 //!
 //! **Revocations.** A namespace that has reached the limit is *restricted*: only its owner and the
-//! members of its rotation may connect. Revocations of others then add nothing, and are dropped. A
+//! members of its charter may connect. Revocations of others then add nothing, and are dropped. A
 //! merge from a replica brings either all that it was given, or enough to restrict the namespace.
 //!
-//! **Writers.** Clients bring credentials up to the limit, and write-backs and repair up to twice
-//! that. A merge takes more, since any may be needed by a saved record, and does without a peer whose
-//! credentials pass even that bound. A completed rotation voids the records of everyone that it does
-//! not list, and their credentials can go.
+//! **Writers.** Clients bring credentials up to the limit, and repair up to twice that. A merge takes
+//! more, since an undecided write may need any, and does without a peer whose credentials pass even that
+//! bound. A finished rotation leaves nothing undecided of those whom it shut out, so their credentials can go.
 
 use crate::credential::{Credential, Holder};
 use crate::fact::{Fact, Topic};
+use crate::formats::era::{Charter, MAX_MEMBERS};
 use crate::record::Namespace;
-use crate::replica::sync::peers::Follower;
 use crate::replica::{Outcome, Replica, SessionId};
-use crate::rotation::MAX_MEMBERS;
 use crate::storage::Storage;
 use crate::wire::{Denial, Refusal};
 
@@ -24,9 +22,14 @@ use crate::wire::{Denial, Refusal};
 const MERGED_WRITERS: usize = 16;
 
 impl<S: Storage> Replica<S> {
-    /// Whether the namespace's rotation gives `holder` the current data key.
+    /// Whether the namespace's charter gives `holder` the current data key.
     fn has_data_key(&self, holder: &Holder) -> bool {
-        self.verifier.rotation(&holder.namespace).is_some() && self.verifier.is_member(holder)
+        self.verifier.charter(&holder.namespace).is_some_and(|it| it.share(&holder.key).is_some())
+    }
+
+    /// The namespace's charter, if a rotation has ever begun.
+    fn rotated(&self, namespace: &Namespace) -> Option<&Charter> {
+        self.verifier.charter(namespace).filter(|it| it.members_only_from.is_some())
     }
 
     fn is_owner_or_member(&self, credential: &Credential) -> bool {
@@ -49,7 +52,11 @@ impl<S: Storage> Replica<S> {
         } else if credential.grant.body.has_expired(self.now.wall) {
             Err(Denial::Expired)
         } else if self.facts.contains_key(&Topic::Revoked(holder))
-            || self.followers.skipped.is_revoked(&holder)
+            || self.upkeep.is_revoked(&holder)
+            || self
+                .verifier
+                .charter(&holder.namespace)
+                .is_some_and(|it| it.has_revoked(&holder.key))
         {
             Err(Denial::Revoked)
         } else if self.is_restricted(&holder.namespace) && !self.is_owner_or_member(credential) {
@@ -61,14 +68,9 @@ impl<S: Storage> Replica<S> {
 
     /// Once a rotation is complete, it serves only those who have the data key. The others keep their
     /// sessions, in which they are told of a share.
-    pub(crate) fn check_has_data_key(&mut self, session: SessionId) -> Result<(), Refusal> {
-        let Some(credential) = self.sessions.get(session).and_then(|open| open.credential.clone())
-        else {
-            return Ok(());
-        };
-        let decree = self.verifier.rotation(&credential.holder().namespace);
-        let is_shut_out =
-            decree.is_some_and(|decree| decree.complete) && !self.is_owner_or_member(&credential);
+    pub(crate) fn check_client(&self, holder: &Holder) -> Result<(), Refusal> {
+        let is_shut_out = (self.rotated(&holder.namespace))
+            .is_some_and(|it| !it.keyring.is_rotating && it.share(&holder.key).is_none());
         if is_shut_out { Err(Refusal::Inapplicable) } else { Ok(()) }
     }
 
@@ -82,13 +84,6 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Shuts out the holder of a revocation for which the disk has no room. After a restart, its peers
-    /// show it the revocation again before it takes a client's record.
-    pub(crate) fn revoke_in_memory(&mut self, holder: Holder) {
-        self.followers.skipped.revoke(holder, self.tuning.limits.revocations + MAX_MEMBERS);
-        self.sessions.revoke(holder);
-    }
-
     /// Whether a revocation that it lacks would keep anybody out.
     pub(crate) fn needs_revocation(&self, holder: &Holder) -> bool {
         !self.is_restricted(&holder.namespace) || self.has_data_key(holder)
@@ -99,7 +94,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn check_revocation_room(&self, holder: Holder) -> Result<(), Denial> {
         let has_room = self.facts.counts(&holder.namespace).revocations
             < self.tuning.limits.revocations / 2
-            || self.verifier.rotation(&holder.namespace).is_some()
+            || self.rotated(&holder.namespace).is_some()
             || self.facts.contains_key(&Topic::Revoked(holder));
         if has_room { Ok(()) } else { Err(Denial::TooManyRevocations) }
     }
@@ -116,11 +111,11 @@ impl<S: Storage> Replica<S> {
         self.review_sessions(namespace);
     }
 
-    /// Whether all that `writer` has signed is void.
+    /// Whether nothing that `writer` has signed can be undecided any more.
     fn is_obsolete(&self, writer: &Holder) -> bool {
-        let decree = self.verifier.rotation(&writer.namespace);
-        decree.is_some_and(|decree| decree.member(&writer.key).is_none())
-            && self.has_voided_old_generations(&writer.namespace)
+        (self.rotated(&writer.namespace)).is_some_and(|it| {
+            !it.keyring.is_rotating && !it.allows(&writer.key, it.keyring.current)
+        })
     }
 
     /// Such a namespace keeps even obsolete credentials, which let clients check what they are shown.
@@ -131,20 +126,6 @@ impl<S: Storage> Replica<S> {
     /// Whether it may have dropped, or turned down, a writer's credential in `namespace`.
     fn is_short_of_writer_room(&self, namespace: &Namespace) -> bool {
         self.facts.counts(namespace).writers >= 2 * self.tuning.limits.writers
-    }
-
-    /// Whether it does not know `writer`, and that may be for lack of room.
-    pub(crate) fn lacks_room_for(&self, writer: &Holder) -> bool {
-        self.verifier.writer(writer).is_none() && self.is_short_of_writer_room(&writer.namespace)
-    }
-
-    /// Whether it does not know `writer`, and may have turned the credential down when this follower's
-    /// peer sent it. A merge lists every credential first.
-    pub(crate) fn may_have_turned_down(&self, follower: &Follower, writer: &Holder) -> bool {
-        let is_owed = || self.followers.skipped.is_owed_to(follower.retries);
-        !self.is_merging()
-            && (self.lacks_room_for(writer)
-                || (is_owed() && self.verifier.writer(writer).is_none()))
     }
 
     /// The room that is kept for a rotation's members, so that the owner can always rotate.
@@ -202,11 +183,12 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Frees the room that a new rotation of `namespace` frees.
-    pub(crate) fn apply_rotation_to_credentials(&mut self, namespace: Namespace) {
+    /// Ends the sessions of those whom a new charter revokes, and frees the room that it frees.
+    pub(crate) fn apply_charter_to_credentials(&mut self, namespace: Namespace) {
+        self.review_sessions(namespace);
         // What it turned down may concern one of the new members.
         if self.is_restricted(&namespace) || self.is_short_of_writer_room(&namespace) {
-            self.followers.skipped.retry();
+            self.upkeep.retry();
         }
         self.trim_revocations(namespace, None);
         if self.has_few_writers(&namespace) {

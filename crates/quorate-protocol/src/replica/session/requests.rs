@@ -140,7 +140,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let (namespace, writes) = (holder.namespace, role == Role::Writer);
         if request.id().is_some() || matches!(request, Request::Ask(..)) {
-            self.check_client(session)?;
+            self.check_client(&holder)?;
         }
         let unheld = match (is_about_promises(&request), writes) {
             (true, true) => self.unless_new_writer(session, holder, request)?,
@@ -193,6 +193,9 @@ impl<S: Storage> Replica<S> {
             Request::Revoked { request, keys } => {
                 self.show_revoked(session, request, namespace, &keys)
             }
+            Request::Survey { request, known } if matches!(known[..], [one] if one.namespace == namespace) => {
+                self.survey(session, request, &known)
+            }
             Request::Clock { request } => {
                 self.sessions.reply(session, Reply::Clock { request, time: self.now.wall });
                 Ok(())
@@ -226,6 +229,8 @@ impl<S: Storage> Replica<S> {
         }
         match (request, peer) {
             (Request::Learn(fact), _) => self.offered(session, fact),
+            (Request::Era(certificate), _) => self.offered(session, certificate.into()),
+            (Request::Survey { request, known }, None) => self.survey(session, request, &known),
             (Request::Status { request }, _) => self.report(session, request),
             (Request::Facts { request, after, lasting, since }, _) => {
                 self.list_facts(session, request, after, lasting, since)
@@ -253,38 +258,6 @@ impl<S: Storage> Replica<S> {
             }
             _ => Err(Denial::Violation.into()),
         }
-    }
-
-    /// Proposals come only by an accept or a merge, and surplus credentials only by a merge.
-    fn offered(&mut self, session: SessionId, fact: Fact) -> Outcome {
-        let needs_receipt = matches!(fact, Fact::Revoked(_) | Fact::Order(_));
-        let valid = match fact.topic() {
-            Topic::Proposal(..) => false,
-            _ if matches!(&fact, Fact::Writer(credential) if self.is_surplus(credential)) => true,
-            Topic::Revoked(holder) if self.evictions.contains(&holder.namespace) => true,
-            // It is about to be acknowledged, so it is kept even if a restriction makes it needless.
-            topic @ Topic::Revoked(holder) if !self.facts.contains_key(&topic) => {
-                self.check_revocation_room(holder)?;
-                let valid = self.verifier.fact(&self.next.map, &fact);
-                if valid {
-                    if !self.has_room_for_fact(&fact) {
-                        self.revoke_in_memory(holder);
-                        return Err(Denial::DiskFull.into());
-                    }
-                    self.keep(fact);
-                }
-                valid
-            }
-            _ => self.learn(fact)?,
-        };
-        // An offer has no reply, and its sender relies on it from now on.
-        if std::mem::take(&mut self.followers.skipped.has_just_skipped_fact) {
-            return Err(Denial::DiskFull.into());
-        }
-        if needs_receipt {
-            self.owe_receipt(session);
-        }
-        if valid { Ok(()) } else { Err(Denial::Violation.into()) }
     }
 
     /// Gives the session no report until what is staged is on disk.

@@ -10,6 +10,7 @@ use crate::credential::{Caller, Credential, Grant, Holder, Role};
 use crate::crypto::{PublicKey, Signed, Verified};
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::{Bounds, Ceiling};
+use crate::formats::era::EraSummary;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
@@ -42,6 +43,8 @@ pub(crate) struct Session {
     /// A ceiling that came before there was room for that. Its client does not send it again.
     pub(crate) early_ceiling: Option<Box<Signed<Ceiling>>>,
     pub(crate) told: Told,
+    /// The era certificates that it has been sent.
+    pub(crate) eras_told: Option<EraSummary>,
     /// How many of the evictions it has been sent.
     pub(crate) evictions_told: usize,
     /// The newest map that it has. Present once it has said hello.
@@ -131,6 +134,7 @@ impl Sessions {
             credential: None,
             is_admitted: false,
             early_ceiling: None,
+            eras_told: None,
             evictions_told: 0,
             epoch: None,
             heard: now,
