@@ -14,7 +14,7 @@ use crate::time::{Micros, SECOND};
 use crate::wire::Denial;
 
 /// The least time between listings of the facts that it had turned down, and the same while it merges.
-const RETRY_GAP: Micros = 10 * SECOND;
+const RETRY_GAP: Micros = 30 * SECOND;
 const MERGE_RETRY_GAP: Micros = SECOND;
 
 /// Why a fact that is news was not kept.
