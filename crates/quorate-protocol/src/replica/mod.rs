@@ -9,12 +9,14 @@
 //! | `acceptor` | Promises and accepts |
 //! | `pass` | Repair, merges and the watermark, for one set of slots |
 //! | `sync` | Peers, and the passes of each set of slots |
-//! | `facts`, `fact_table` | Incarnations, credentials and eras |
+//! | `facts`, `fact_table` | Incarnations, credentials and certificates |
+//! | `eras` | Entering an era, and reporting on it |
 //! | `orders` | The operator's quotas and evictions |
 //! | `reservation` | The draft for which the next epoch is reserved |
 
 pub mod acceptor;
 mod api;
+mod eras;
 mod fact_table;
 mod facts;
 mod identity_note;
@@ -83,6 +85,7 @@ pub struct Replica<S> {
     peers: sync::peers::Peers,
     reserved: Vec<Arc<Signed<Draft>>>,
     facts: fact_table::FactTable,
+    upkeep: facts::Upkeep,
     verifier: Verifier,
     evictions: orders::Evictions,
     next_sweep: Micros,

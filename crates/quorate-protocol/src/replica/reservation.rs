@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use super::log::staging::Waiter;
 use super::state::Name;
 use super::{Outcome, Replica, SessionId};
 use crate::crypto::{Signature, Signed};
@@ -65,7 +64,7 @@ impl<S: Storage> Replica<S> {
         }
         match (rival, signature) {
             (None, None) => self.sessions.reply(session, Reply::Done { request }),
-            (None, Some(_)) => self.staging.wait(Waiter::Done { session, request }),
+            (None, Some(_)) => self.staging.wait(session, request),
             (Some(rival), _) => {
                 self.owe_receipt(session);
                 self.sessions.reply(session, Reply::Reserved { request, rival });

@@ -112,7 +112,7 @@ pub enum Phase {
 }
 
 /// The group that a replica follows for one set of slots, by the map on its disk.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Group {
     /// The map's epoch. Only peers in the same one count.
     pub epoch: Epoch,

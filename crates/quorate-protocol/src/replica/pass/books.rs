@@ -5,7 +5,7 @@ use std::mem::take;
 use super::api::{Part, Stored};
 use super::view::View;
 use crate::crypto::Signed;
-use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::batch::Held;
 use crate::formats::bounds::{Bounds, Ceiling, Horizon, State};
 use crate::formats::horizon::{Certificates, HorizonCertificate};
@@ -198,6 +198,20 @@ impl Books {
         if claimed != self.latest.claimed {
             self.edit(0).claimed = claimed;
         }
+    }
+
+    /// Enters the era of a restore, unless it has, or has seen it complete. Returns whether it did.
+    pub(super) fn restore(&mut self, era: Era, floor: Ballot) -> bool {
+        let first = Ballot::first_of(era);
+        if self.latest.restored.max(dead_by(&self.latest).below) >= first {
+            return false;
+        }
+        self.acceptor.raise_ceiling(first);
+        self.edit(0).restore(era, floor);
+        // It claims less from now on, which needs no commit.
+        self.in_flight.iter_mut().chain([&mut self.durable]).for_each(|it| it.restore(era, floor));
+        (self.certificates, self.has_new_certificates) = ([None, None], true);
+        true
     }
 
     /// It stops voting at once. A lost disk stays lost until a merge ends.

@@ -190,6 +190,13 @@ impl Passes {
         }
     }
 
+    /// Takes in a restore of its group, whose certificate is on disk or in the next commit.
+    pub fn restore(&mut self, namespace: &Namespace, era: Era, floor: Ballot) {
+        if self.namespaces.get_mut(namespace).is_some_and(|pass| pass.restore(era, floor)) {
+            self.start_over();
+        }
+    }
+
     /// Takes in the votes that a writer forwards. Each counts as a receipt that its member can't withhold.
     pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
         let Some(pass) = self.namespaces.get_mut(namespace) else { return };

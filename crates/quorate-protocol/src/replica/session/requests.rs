@@ -232,8 +232,8 @@ impl<S: Storage> Replica<S> {
             (Request::Era(certificate), _) => self.offered(session, certificate.into()),
             (Request::Survey { request, known }, None) => self.survey(session, request, &known),
             (Request::Status { request }, _) => self.report(session, request),
-            (Request::Facts { request, after, lasting, since }, _) => {
-                self.list_facts(session, request, after, lasting, since)
+            (Request::Facts { request, after, since }, _) => {
+                self.list_facts(session, request, after, since)
             }
             (Request::Usage { request, only }, None) => self.report_usage(session, request, only),
             (Request::Lock { request }, None) => {
@@ -243,18 +243,8 @@ impl<S: Storage> Replica<S> {
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)
             }
-            (Request::Pull { request, cursor, scope }, Some(peer)) => {
-                self.order_page((session, request, peer), cursor, scope)
-            }
-            (Request::Superseded { request, since, after }, Some(peer)) => {
-                self.list_superseded(session, request, peer, since, after)
-            }
-            (Request::Checkpoint { namespace, carried: None }, Some(_)) => {
-                self.tell_checkpoint(session, namespace);
-                Ok(())
-            }
-            (Request::Fetch { request, keys }, Some(peer)) => {
-                self.order_records((session, request, peer), keys)
+            (Request::Pass { request, slot, message }, Some(peer)) => {
+                self.feed((session, request), peer, slot, *message)
             }
             _ => Err(Denial::Violation.into()),
         }

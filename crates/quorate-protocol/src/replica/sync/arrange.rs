@@ -62,7 +62,7 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Damaged> {
         let with_tops = self.store.usages().into_iter().map(|(namespace, _)| namespace);
         let with_ledgers = stored.iter().flat_map(|set| set.ledgers.keys().copied());
-        self.sets.namespaces.extend(with_tops.chain(with_ledgers));
+        self.sets.namespaces.extend(with_tops.chain(with_ledgers).chain(self.facts.namespaces()));
         self.sets.namespaces.retain(|namespace| !self.evictions.contains(namespace));
         self.replace_sets(stored, duties(&self.state), are_tops_unproven)
     }

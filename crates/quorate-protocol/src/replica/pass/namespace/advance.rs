@@ -158,7 +158,7 @@ impl Pass {
     fn follow_horizons(&mut self, view: &View) {
         let shown = |part: fn(Horizon) -> Horizon| {
             let stances = (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
-            let valid = stances.filter(|(_, it)| it.restored == self.books.latest().restored);
+            let valid = stances.filter(|(_, it)| self.shares_history(it));
             let parts = valid.map(|(member, it)| (member, part(it.bounds.horizon)));
             view.faults()
                 .reached_by_honest(parts.map(|(member, it)| (member, (it.ballot, it.clock))))

@@ -26,9 +26,10 @@ impl Pass {
     ) {
         let Report { stance, evidence: Evidence { ceiling, certificates, endorsement }, .. } =
             report;
+        let shares_history = self.shares_history(&stance);
         let source = &mut self.sources[member];
         source.session.hear(stance, is_in_page);
-        if stance.restored == self.books.latest().restored {
+        if shares_history {
             source.claim = source.claim.max(stance.bounds.watermark);
         }
         source.endorsement = endorsement.or(source.endorsement.take());

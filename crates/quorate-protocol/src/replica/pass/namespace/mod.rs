@@ -14,7 +14,7 @@ use super::receipts::Receipts;
 use super::source::{Session, Source};
 use super::view::{Context, View};
 use crate::crypto::Signature;
-use crate::formats::ballot::Ballot;
+use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Horizon;
 use crate::formats::pass::{Evidence, Report, Stance};
 use crate::incarnation::Condition;
@@ -133,6 +133,16 @@ impl Pass {
         self.sources.iter_mut().for_each(|source| source.session.unfence());
     }
 
+    /// Returns whether the restore is news. Nothing that was learned before it may count then.
+    pub(super) fn restore(&mut self, era: Era, floor: Ballot) -> bool {
+        let is_news = self.books.restore(era, floor);
+        if is_news {
+            self.endorser = Endorser::default();
+            self.forget_comparison();
+        }
+        is_news
+    }
+
     pub(super) fn hurry(&mut self, now: Micros, view: &View, first: Ballot) {
         self.books.acceptor.raise_minimum(first);
         self.endorser.hurry(now, view, first);
@@ -171,8 +181,14 @@ impl Pass {
     /// Whether a member that says this of itself can count. One that has dropped keys does only once the
     /// replica has its horizon, or the replica would show them as absent under none.
     pub(super) fn can_count(&self, stance: &Stance) -> bool {
-        let own = self.books.latest();
-        stance.restored == own.restored && stance.bounds.horizon.ballot <= own.horizon.ballot
+        self.shares_history(stance) && stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
+    }
+
+    /// Whether no restore lies between the member and the replica. One that the member's horizon has passed
+    /// is over, and slots that have moved since may carry another group's.
+    fn shares_history(&self, stance: &Stance) -> bool {
+        let own = self.books.latest().restored;
+        stance.restored == own || stance.bounds.horizon.ballot >= stance.restored.max(own)
     }
 
     /// Whether its watermark vouches for no key, so that it lists and compares them all.
