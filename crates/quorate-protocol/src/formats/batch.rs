@@ -101,10 +101,12 @@ impl HashedBatch {
 
     /// Checks its signature. The caller must still ask whether that signer may write.
     pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
-        let root = BatchRoot(self.root());
-        Claim::new(cluster, &self.writer.key, &root, &self.signature)
-            .holds()
-            .then_some(Verified(self))
+        self.claim(cluster).holds().then_some(Verified(self))
+    }
+
+    /// Its signature, to be checked with others.
+    pub(crate) fn claim(&self, cluster: &Cluster) -> Claim {
+        Claim::new(cluster, &self.writer.key, &BatchRoot(self.root()), &self.signature)
     }
 
     /// Who claims to have signed it.

@@ -94,17 +94,22 @@ impl Books {
 
     /// What it may say of a key. The ballot may be an upper bound.
     pub(super) fn top(&self, store: &dyn WriteStore, id: Id) -> Top {
+        self.top_over(id, || {
+            let entry = store.entry(&self.key(id));
+            entry.map_or(Rank::ABSENT, |it| Rank { ballot: it.bound, fingerprint: it.fingerprint })
+        })
+    }
+
+    /// The same, given the fingerprint that the store shows and a bound on its ballot.
+    pub(super) fn top_over(&self, id: Id, stored: impl FnOnce() -> Rank) -> Top {
         let listed = self.acceptor.durable_top(&id);
-        let Top { rank, state } = listed.unwrap_or_else(|| self.stored_top(store, id));
+        let Top { rank, state } = listed.unwrap_or_else(|| self.stored_top(stored(), id));
         let is_suspect = self.durable.is_suspect()
             && listed.is_none_or(|top| top.rank.ballot < self.durable.suspect_below);
         Top { rank, state: if is_suspect { state.min(State::Accepted) } else { state } }
     }
 
-    fn stored_top(&self, store: &dyn WriteStore, id: Id) -> Top {
-        let entry = store.entry(&self.key(id));
-        let mut rank =
-            entry.map_or(Rank::ABSENT, |it| Rank { ballot: it.bound, fingerprint: it.fingerprint });
+    fn stored_top(&self, mut rank: Rank, id: Id) -> Top {
         // The store may show a commit that has yet to land. Nothing is known of such a top.
         let may_be_staged = self.acceptor.latest_top(&id).is_some_and(|staged| {
             staged.rank.fingerprint == rank.fingerprint || self.acceptor.staged_tops(&id) > 1

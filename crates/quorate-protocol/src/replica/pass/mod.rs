@@ -52,13 +52,13 @@ use namespaces::Namespaces;
 use view::{Context, View};
 
 use crate::crypto::{Claim, Cluster, SecretKey, Signed};
-use crate::formats::ballot::{Ballot, Era};
+use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::bounds::{Bounds, Ceiling};
 use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
 use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
 use crate::incarnation::{Condition, Remedy};
 use crate::map::NodeId;
-use crate::record::{Id, Key, Namespace};
+use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
 use crate::rules::endorse::is_of_latest;
 use crate::storage::Damaged;
@@ -167,6 +167,13 @@ impl Passes {
     /// What an answer shows of a key. It needs no read, so its ballot may be an upper bound.
     pub fn top(&self, store: &dyn WriteStore, key: &Key) -> Option<Top> {
         Some(self.namespaces.get(&key.namespace)?.books().top(store, key.id))
+    }
+
+    /// The same with a looser bound, from the fingerprint that the store has just shown.
+    pub fn top_by_fingerprint(&self, key: &Key, fingerprint: Fingerprint) -> Option<Top> {
+        let ballot = if fingerprint == Fingerprint::ABSENT { Ballot::ZERO } else { Ballot::MAX };
+        let stored = || Rank { ballot, fingerprint };
+        Some(self.namespaces.get(&key.namespace)?.books().top_over(key.id, stored))
     }
 
     /// Takes in a ceiling whose signature has been checked, and whose signer may write.
