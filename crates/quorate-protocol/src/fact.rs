@@ -1,36 +1,37 @@
-//! Facts: the small signed state that replicas keep beside records, and merge from each other.
+//! Facts: the small signed state that replicas keep beside writes, and merge from each other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::credential::{Admission, Credential, Holder, Revocation};
 use crate::crypto::Signed;
+use crate::formats::era::{Charter, EraCertificate, Recovery};
 use crate::incarnation::Incarnation;
-use crate::map::NodeId;
-use crate::proposal::{Ceiling, OldCeiling, Proposal};
+use crate::map::{GroupId, NodeId};
 use crate::quota::Order;
 use crate::record::{Key, Namespace, Version};
 use crate::rotation::Decree;
-use crate::time::Micros;
 
 /// Something that proves itself, whoever passes it on.
+///
+/// Stores hold these numbers. The missing ones belong to [obsolete](Topic::is_obsolete) topics.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Fact {
     /// A replica's incarnation.
-    Incarnation(Signed<Incarnation>),
+    Incarnation(Signed<Incarnation>) = 0,
     /// A writer's credential. It precedes, in any session, the first thing that the writer signed.
-    Writer(Box<Credential>),
+    Writer(Box<Credential>) = 1,
     /// A revocation, with the admission that names the owner who signed it.
-    Revoked(Box<(Signed<Admission>, Signed<Revocation>)>),
-    /// A bound on a namespace's ballots that names no generation.
-    OldCeiling(Signed<OldCeiling>),
-    /// An accepted proposal whose base is not yet superseded.
-    Proposal(Box<Proposal>),
-    /// The latest rotation of a namespace's data key.
-    Rotation(Decree),
+    Revoked(Box<(Signed<Admission>, Signed<Revocation>)>) = 2,
+    /// A rotation that a release before 0.4.0 signed. Any charter replaces it.
+    Rotation(Decree) = 5,
     /// The operator's latest order about a namespace.
-    Order(Signed<Order>),
-    /// A bound on a namespace's ballots.
-    Ceiling(Signed<Ceiling>),
+    Order(Signed<Order>) = 6,
+    /// A namespace's latest charter, with the admission that names the owner who signed it.
+    Charter(Box<(Signed<Admission>, Signed<Charter>)>) = 8,
+    /// A group's latest restore, or its latest salvage.
+    Recovery(Box<Signed<Recovery>>) = 9,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -42,14 +43,15 @@ pub enum Topic {
     Revoked(Holder),
     Ceiling(Namespace),
     Proposal(Key, Version),
-    Rotation(Namespace),
+    Charter(Namespace),
     Order(Namespace),
+    Recovery { namespace: Namespace, group: GroupId, is_restore: bool },
 }
 
 impl Topic {
-    /// Whether replicas spread it in the background. Only a merge needs the other kinds.
-    pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::Ceiling(_) | Self::Proposal(..))
+    /// Whether only releases before 0.4.0 had facts on it. Their notes are deleted unread.
+    pub fn is_obsolete(&self) -> bool {
+        matches!(self, Self::Ceiling(_) | Self::Proposal(..))
     }
 
     /// The namespace that it concerns, if any.
@@ -59,8 +61,19 @@ impl Topic {
             Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
             Self::Ceiling(namespace)
             | Self::Proposal(Key { namespace, .. }, _)
-            | Self::Rotation(namespace)
-            | Self::Order(namespace) => Some(*namespace),
+            | Self::Charter(namespace)
+            | Self::Order(namespace)
+            | Self::Recovery { namespace, .. } => Some(*namespace),
+        }
+    }
+}
+
+impl From<EraCertificate> for Fact {
+    fn from(certificate: EraCertificate) -> Self {
+        match certificate {
+            EraCertificate::Charter(signed) => Self::Charter(signed),
+            EraCertificate::Recovery(signed) => Self::Recovery(signed),
+            EraCertificate::Decree(decree) => Self::Rotation(decree),
         }
     }
 }
@@ -72,44 +85,38 @@ impl Fact {
             Self::Incarnation(signed) => Topic::Incarnation(signed.body.node),
             Self::Writer(credential) => Topic::Writer(credential.holder()),
             Self::Revoked(revoked) => Topic::Revoked(revoked.1.body.0),
-            Self::OldCeiling(signed) => Topic::Ceiling(signed.body.namespace),
-            Self::Ceiling(signed) => Topic::Ceiling(signed.body.namespace),
-            Self::Proposal(proposal) => Topic::Proposal(proposal.key, proposal.bid.base),
-            Self::Rotation(decree) => Topic::Rotation(decree.namespace),
+            Self::Rotation(decree) => Topic::Charter(decree.namespace),
             Self::Order(signed) => Topic::Order(signed.body.namespace),
+            Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
+            Self::Recovery(signed) => {
+                let Recovery { namespace, group, .. } = signed.body;
+                Topic::Recovery { namespace, group, is_restore: signed.body.is_restore() }
+            }
+        }
+    }
+
+    /// The era's certificate that it is, if any.
+    pub fn certificate(&self) -> Option<EraCertificate> {
+        match self {
+            Self::Charter(signed) => Some(EraCertificate::Charter(signed.clone())),
+            Self::Recovery(signed) => Some(EraCertificate::Recovery(signed.clone())),
+            Self::Rotation(decree) => Some(EraCertificate::Decree(decree.clone())),
+            Self::Incarnation(_) | Self::Writer(_) | Self::Revoked(_) | Self::Order(_) => None,
         }
     }
 
     /// Whether it replaces `known`, which is on the same topic.
     pub fn outranks(&self, known: &Self) -> bool {
+        let edition = |fact: &Self| match fact {
+            Self::Charter(signed) => Some(signed.1.body.edition()),
+            Self::Rotation(decree) => Some(decree.edition()),
+            _ => None,
+        };
         match (self, known) {
             (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
-            (Self::Ceiling(_) | Self::OldCeiling(_), _) => self.ceiling() > known.ceiling(),
-            (Self::Proposal(new), Self::Proposal(old)) => new.bid.ballot > old.bid.ballot,
-            (Self::Rotation(new), Self::Rotation(old)) => new.rank() > old.rank(),
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
-            _ => false,
-        }
-    }
-
-    /// The highest ballot time that it allows, if it is a ceiling.
-    pub fn ceiling(&self) -> Option<Micros> {
-        match self {
-            Self::Ceiling(signed) => Some(signed.body.time),
-            Self::OldCeiling(signed) => Some(signed.body.time),
-            _ => None,
-        }
-    }
-
-    /// The writer whose credential is needed to check it.
-    pub fn signer(&self) -> Option<Holder> {
-        match self {
-            &Self::Ceiling(Signed { body: Ceiling { namespace, signer, .. }, .. })
-            | &Self::OldCeiling(Signed { body: OldCeiling { namespace, signer, .. }, .. }) => {
-                Some(Holder { namespace, key: signer })
-            }
-            Self::Proposal(proposal) => Some(proposal.writer()),
-            _ => None,
+            (Self::Recovery(new), Self::Recovery(old)) => new.body.era > old.body.era,
+            _ => edition(self) > edition(known),
         }
     }
 }

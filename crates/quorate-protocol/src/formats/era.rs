@@ -9,17 +9,42 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::ballot::{Ballot, Era};
+use super::bounds::Bounds;
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement, Verified};
 use crate::map::GroupId;
-use crate::record::Namespace;
-use crate::rotation::{Decree, MAX_MEMBERS};
+use crate::record::{Id, Namespace};
+use crate::rotation::Decree;
 
 /// The most credentials that a charter lists, with or without a share.
 pub const MAX_LISTED: usize = 1 << 14;
 
-/// The longest share.
-const MAX_SHARE: usize = 256;
+/// The most of them that have a share.
+pub const MAX_MEMBERS: usize = 4096;
+
+/// The most [retired](Charter::retired) data keys.
+pub const MAX_RETIRED: usize = 256;
+
+/// The longest share, or encrypted data key.
+pub(crate) const MAX_SHARE: usize = 256;
+
+/// The most namespaces that one survey asks about.
+pub const MAX_SURVEYED: usize = 1024;
+
+/// The id of the one key in a [`Namespace::register`].
+pub const REGISTER_ID: Id = Id([0; 16]);
+
+impl Namespace {
+    /// Where copies of the owner's file agree on each charter, by compare-and-swap, before any is
+    /// signed. It is a namespace of its own, so that a thief can neither write there nor use up its
+    /// ballots. Only the owner's key is granted access, and only to [`REGISTER_ID`].
+    pub fn register(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+}
+
+/// A charter's era and serial. One with a higher edition replaces it.
+pub type Edition = (Era, u64);
 
 /// What a charter says of one credential.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +60,7 @@ pub enum Listing {
 /// The data keys that may be in use. Each is named by the era that it began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Keyring {
-    /// It encrypts every write whose origin is in this era or a later one.
+    /// Writers encrypt with this one.
     pub current: Era,
     /// The one before, which members get too.
     pub previous: Era,
@@ -56,6 +81,9 @@ pub struct Charter {
     pub serial: u64,
     /// The data keys.
     pub keyring: Keyring,
+    /// The data keys before the keyring's, each encrypted under the current one. A restore can bring back
+    /// writes that need them.
+    pub retired: BTreeMap<Era, Bytes>,
     /// By each credential's key.
     pub listed: BTreeMap<PublicKey, Listing>,
     /// From this era on, only members may sign. It is absent until the first rotation.
@@ -74,10 +102,12 @@ impl Statement for Charter {
 pub enum CharterError {
     #[error("the last rotation has not finished")]
     Rotating,
-    #[error("the credential {0} has been revoked")]
+    #[error("{0} has been revoked, so it is not given the data key")]
     Revoked(PublicKey),
     #[error("the namespace lists too many credentials; rotate its data key to make room")]
     TooMany,
+    #[error("at most {MAX_MEMBERS} credentials can have the data key, counting the owner")]
+    TooManyMembers,
 }
 
 impl Charter {
@@ -88,10 +118,26 @@ impl Charter {
             era: Era::FIRST,
             serial: 0,
             keyring: Keyring { current: Era::FIRST, previous: Era::FIRST, is_rotating: false },
+            retired: BTreeMap::new(),
             listed: BTreeMap::new(),
             members_only_from: None,
             records_from: Era::FIRST,
         }
+    }
+
+    /// Its place among the namespace's charters.
+    pub fn edition(&self) -> Edition {
+        (self.era, self.serial)
+    }
+
+    /// Whether it lists this key as revoked.
+    pub fn has_revoked(&self, key: &PublicKey) -> bool {
+        matches!(self.listed.get(key), Some(Listing::Revoked(_)))
+    }
+
+    /// The keys that have a share.
+    pub fn members(&self) -> impl Iterator<Item = &PublicKey> {
+        self.listed.iter().filter(|(_, it)| matches!(it, Listing::Member(_))).map(|(key, _)| key)
     }
 
     /// Whether the signature of a writer with this key counts in `era`, if that era has begun.
@@ -142,9 +188,22 @@ impl Charter {
         members.for_each(|listing| *listing = Listing::LeftOut(era));
         shares.into_iter().try_for_each(|(member, share)| self.admit(member, share))?;
         self.members_only_from = self.members_only_from.or(Some(era));
-        self.keyring = Keyring { current: era, previous: self.keyring.current, is_rotating: true };
+        let Keyring { current, previous, .. } = self.keyring;
+        self.keyring = Keyring { current: era, previous: current, is_rotating: true };
         self.era = era;
+        self.retired.values_mut().for_each(Bytes::clear);
+        self.retire(previous);
         self.within_limits()
+    }
+
+    /// Lists an older data key, for the owner to encrypt before it signs. Every credential has the first.
+    pub fn retire(&mut self, key: Era) {
+        if Era::FIRST < key && key < self.keyring.current && key != self.keyring.previous {
+            self.retired.entry(key).or_default();
+        }
+        if self.retired.len() > MAX_RETIRED {
+            self.retired.pop_first();
+        }
     }
 
     /// Gives one more credential the data keys. It begins no era.
@@ -177,37 +236,21 @@ impl Charter {
         self
     }
 
-    /// A rotation has room for its members however many were revoked, since it is what makes room.
     fn within_limits(self) -> Result<Self, CharterError> {
-        let shares = || self.listed.keys().filter_map(|key| self.share(key));
+        self.check_limits().map(|()| self)
+    }
+
+    /// A rotation has room for its members however many were revoked, since it is what makes room.
+    fn check_limits(&self) -> Result<(), CharterError> {
+        if self.members().count() > MAX_MEMBERS {
+            return Err(CharterError::TooManyMembers);
+        }
+        let shares = self.members().filter_map(|key| self.share(key));
         let most = MAX_LISTED + if self.keyring.is_rotating { MAX_MEMBERS } else { 0 };
         let fits = self.listed.len() <= most
-            && shares().count() <= MAX_MEMBERS
-            && shares().all(|share| share.len() <= MAX_SHARE);
-        fits.then_some(self).ok_or(CharterError::TooMany)
-    }
-}
-
-/// What a rotation that release 0.2.0 or 0.3.0 signed stands for. Its generations are eras.
-impl From<&Decree> for Charter {
-    fn from(decree: &Decree) -> Self {
-        let (current, previous) = (Era(decree.generation), Era(decree.previous()));
-        let listed = decree.credentials().map(|member| {
-            let is_kept = member.generation >= decree.generation;
-            let void = Listing::LeftOut(Era(member.generation.saturating_add(1)));
-            (member.key, if is_kept { Listing::Member(member.share.clone()) } else { void })
-        });
-        let oldest = Era(decree.generations().oldest());
-        Self {
-            namespace: decree.namespace,
-            era: current,
-            // Any charter of the same era is later, since its serial is a time in microseconds.
-            serial: u64::from(decree.complete) << u32::BITS | u64::from(decree.serial),
-            keyring: Keyring { current, previous, is_rotating: !decree.complete },
-            listed: listed.collect(),
-            members_only_from: Some(if oldest > Era::FIRST { oldest } else { current }),
-            records_from: oldest,
-        }
+            && self.retired.len() <= MAX_RETIRED
+            && shares.chain(self.retired.values()).all(|share| share.len() <= MAX_SHARE);
+        fits.then_some(()).ok_or(CharterError::TooMany)
     }
 }
 
@@ -236,6 +279,13 @@ pub struct Recovery {
     pub remedy: Remedy,
 }
 
+impl Recovery {
+    /// Whether it is a restore, and no salvage.
+    pub fn is_restore(&self) -> bool {
+        self.remedy != Remedy::Salvage
+    }
+}
+
 impl Statement for Recovery {
     const DOMAIN: &'static str = "quorate/1/recovery";
 }
@@ -261,13 +311,22 @@ impl EraCertificate {
         }
     }
 
+    /// The charter that it is or stands for.
+    pub fn charter(&self) -> Option<Charter> {
+        match self {
+            Self::Charter(signed) => Some(signed.1.body.clone()),
+            Self::Decree(decree) => Some(Charter::from(&**decree)),
+            Self::Recovery(_) => None,
+        }
+    }
+
     /// Checks its limits, and the chain from the operator.
     pub fn verify(self, cluster: &Cluster) -> Option<Verified<Self>> {
         let is_valid = match &self {
             Self::Charter(signed) => {
                 let (admission, charter) = &**signed;
                 admission.body.namespace == charter.body.namespace
-                    && charter.body.clone().within_limits().is_ok()
+                    && charter.body.check_limits().is_ok()
                     && admission.is_by(cluster, &cluster.operator)
                     && charter.is_by(cluster, &admission.body.owner)
             }
@@ -276,4 +335,40 @@ impl EraCertificate {
         };
         is_valid.then_some(Verified(self))
     }
+}
+
+/// What keeps an era from being complete at one replica.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, thiserror::Error,
+)]
+#[allow(missing_docs)]
+pub enum Holdup {
+    #[error("it waits for its peers")]
+    Peers,
+    #[error("it is comparing every key with its peers")]
+    Comparing,
+    #[error("an unfinished write waits for a writer")]
+    Writer(Id),
+    #[error("an override or a change of the map has yet to end")]
+    Suspended,
+    #[error("its disk is full")]
+    Full,
+}
+
+/// A replica's word on how far one namespace's eras have got on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EraReport {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// The edition of its charter.
+    pub charter: Edition,
+    /// The era of its last restore or salvage.
+    pub recovered: Option<Era>,
+    /// Whether it votes on all of its slots.
+    pub is_voting: bool,
+    /// The lowest watermark and horizon, and the highest ceiling, of its slots. They are absent if it
+    /// holds nothing of the namespace.
+    pub bounds: Option<Bounds>,
+    /// What it waits for, if the latest era is not complete.
+    pub holdup: Holdup,
 }

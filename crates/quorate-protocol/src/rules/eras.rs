@@ -37,14 +37,11 @@ impl Eras {
     /// Takes in a certificate of its namespace. Returns whether that is news.
     pub fn learn(&mut self, certificate: Verified<EraCertificate>) -> bool {
         assert_eq!(certificate.namespace(), self.charter.namespace);
-        let charter = match &*certificate {
-            EraCertificate::Charter(signed) => signed.1.body.clone(),
-            EraCertificate::Decree(decree) => decree.into(),
-            EraCertificate::Recovery(signed) => {
-                return self.learn_recovery(signed.body, certificate.into_inner());
-            }
-        };
-        let is_news = (charter.era, charter.serial) > (self.charter.era, self.charter.serial);
+        if let EraCertificate::Recovery(signed) = &*certificate {
+            return self.learn_recovery(signed.body, certificate.into_inner());
+        }
+        let charter = certificate.charter().expect("it is no recovery");
+        let is_news = charter.edition() > self.charter.edition();
         if is_news {
             (self.charter, self.signed_charter) = (charter, Some(certificate.into_inner()));
         }
@@ -52,7 +49,7 @@ impl Eras {
     }
 
     fn learn_recovery(&mut self, recovery: Recovery, certificate: EraCertificate) -> bool {
-        let topic = (recovery.group, recovery.remedy != Remedy::Salvage);
+        let topic = (recovery.group, recovery.is_restore());
         let is_news = self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
         if is_news {
             self.recoveries.insert(topic, (recovery, certificate));
