@@ -21,7 +21,9 @@ mod forks;
 mod lock;
 mod ordinary;
 mod quorums;
+mod recovery;
 mod sampler;
+mod surveys;
 mod tap;
 mod tops;
 
@@ -44,6 +46,8 @@ use crate::error::OpenError;
 use crate::keys::Access;
 pub use checkup::Checkup;
 pub use findings::{Excuse, Fault, Finding};
+pub use recovery::Inventory;
+pub(crate) use surveys::Surveys;
 pub(crate) use tap::Tap;
 
 /// The pause before asking a replica again.

@@ -13,7 +13,7 @@ use quorate_protocol::composite::{self, Purpose, Runtime, Spawner};
 use quorate_protocol::envelope::{self, Envelope, Space};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
-use quorate_protocol::rotation::{Decree, Mandate};
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::collections::Combiner;
@@ -76,7 +76,6 @@ pub struct Client {
 struct Shared {
     access: Access,
     options: Options,
-    mandate: Mandate,
     namer: Namer,
     link: Link,
     spawner: Spawner,
@@ -97,30 +96,24 @@ impl Client {
 
     /// Like [`Client::open`], with no files.
     pub fn new(map: Map, access: &Access, options: Options) -> Result<Self, OpenError> {
-        Self::knowing(map, access, options, None, Mandate::default())
+        Self::knowing(map, access, options, None)
     }
 
-    pub(crate) fn knowing(
+    fn knowing(
         map: Map,
         access: &Access,
         options: Options,
-        decree: Option<&Decree>,
-        mandate: Mandate,
+        eras: Option<Arc<Eras>>,
     ) -> Result<Self, OpenError> {
         access.check(&map.cluster)?;
-        let namespace = access.credential.holder().namespace;
-        if decree.is_some_and(|d| d.namespace != namespace || !d.is_valid(&map.cluster)) {
-            return Err(OpenError::ForeignDecree);
-        }
         let (timeout, longest) = (options.timeout, options.longest());
         let room = Room::new(&options.tuning);
         let (spawner, jobs) = Spawner::new();
-        let link = driver::spawn(map, access, (options.clone(), jobs), decree, mandate)?;
+        let link = driver::spawn(map, access, (options.clone(), jobs), eras)?;
         let spawner = spawner.within(link.budget(Namer::new(&access.secrets)));
         let shared = Shared {
             access: access.clone(),
             options,
-            mandate,
             namer: Namer::new(&access.secrets),
             combiner: Combiner::new(link.budget(Namer::new(&access.secrets))),
             link,
@@ -131,10 +124,8 @@ impl Client {
 
     /// A client like it, with a thread and sessions of its own.
     pub(crate) fn sibling(&self) -> Result<Self, OpenError> {
-        let (options, decree) = (self.shared.options.clone(), self.rotation());
-        let mandate = self.shared.mandate;
-        let Self { shared, .. } =
-            Self::knowing(self.map(), self.access(), options, decree.as_ref(), mandate)?;
+        let options = self.shared.options.clone();
+        let Self { shared, .. } = Self::knowing(self.map(), self.access(), options, self.eras())?;
         Ok(Self { shared, ..*self })
     }
 
@@ -359,8 +350,13 @@ impl Client {
         self.shared.link.report().cpu_time
     }
 
-    pub(crate) fn rotation(&self) -> Option<Decree> {
-        self.shared.link.report().rotation.clone()
+    pub(crate) fn eras(&self) -> Option<Arc<Eras>> {
+        self.shared.link.report().eras.clone()
+    }
+
+    /// Runs an operation whose plaintext is opaque.
+    pub(crate) fn raw(&self, id: Id, operation: Operation) -> Pending<Success> {
+        self.submit(id, operation, 0, Finish::raw())
     }
 
     pub(crate) fn link(&self) -> &Link {

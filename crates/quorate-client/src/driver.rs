@@ -11,7 +11,7 @@ use quorate_protocol::client::{Client as Machine, Config, Event, Failure, Output
 use quorate_protocol::composite::{Executor, Jobs, PATIENCE, Setup};
 use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::rotation::{Decree, Mandate};
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::MAX_LOOKUP;
 use rand::RngExt;
@@ -35,8 +35,7 @@ pub(crate) fn spawn(
     map: Map,
     access: &Access,
     (options, jobs): (Options, Jobs),
-    decree: Option<&Decree>,
-    mandate: Mandate,
+    eras: Option<Arc<Eras>>,
 ) -> io::Result<Link> {
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
@@ -50,12 +49,7 @@ pub(crate) fn spawn(
     };
     let max_in_flight = config.tuning.max_in_flight;
     let mut machine = Machine::new(config, sealer);
-    if let Some(decree) = decree {
-        machine.learn_rotation(decree);
-        inbox.report().rotation = machine.rotation().cloned();
-    }
-    machine.assume(mandate.disks);
-    mandate.sweep.into_iter().for_each(|id| machine.join_sweep(id));
+    eras.iter().flat_map(|it| it.certificates()).for_each(|it| _ = machine.learn_era(it.clone()));
     let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
     let setup = Setup {
         namer: Arc::new(move |space, name| namer.id(space, name)),
@@ -218,6 +212,11 @@ impl Driver {
                     self.endpoint.disconnect(node);
                 }
                 Output::NewMap(map) => new_map = Some(map),
+                Output::NewEras(eras) => {
+                    let (era, generation) = (eras.latest().0, eras.charter().keyring.current.0);
+                    tracing::info!(era, generation, "learned of a revocation, rotation or restore");
+                    self.inbox.report().eras = Some(eras);
+                }
                 Output::Done(token, result) => {
                     let (completion, charge) = self.in_flight.remove(token as u32 as usize);
                     self.ended.push((completion, charge, result));
@@ -256,12 +255,6 @@ impl Driver {
             self.review_at.get_or_insert(now.steady + REVIEW_INTERVAL);
         }
         (report.traffic, report.counters) = (traffic, self.machine.counters());
-        let rotation = self.machine.rotation();
-        if report.rotation.as_ref().map(|known| known.rank()) != rotation.map(|new| new.rank()) {
-            let (generation, complete) = rotation.map(|new| (new.generation, new.complete)).unzip();
-            tracing::info!(generation, complete, "learned of a rotation of the data key");
-            report.rotation = rotation.cloned();
-        }
         if self.review_at.take_if(|due| *due <= now.steady).is_none() {
             return;
         }

@@ -21,9 +21,9 @@ pub enum OpenError {
     /// With these secrets the namespace would look empty.
     #[error("wrong secret: these are not the secrets that the namespace was created with")]
     WrongSecret,
-    /// A rotation's decree is not this namespace's.
-    #[error("the rotation is not signed by the owner of this namespace")]
-    ForeignDecree,
+    /// A charter is not this namespace's.
+    #[error("the charter is not signed by the owner of this namespace")]
+    ForeignCharter,
     /// An operator's tool was given another key.
     #[error(transparent)]
     NotTheOperator(#[from] crate::keys::NotTheOperator),

@@ -136,7 +136,7 @@ impl Owner {
     }
 
     /// Grants `role` to a new key. Replicas end its sessions at `expires`, by their own clocks.
-    /// After a rotation it also needs [`Owner::share`].
+    /// After a rotation it also needs [`Rotator::share`](crate::rotation::Rotator::share).
     pub fn issue(&self, role: Role, expires: Option<SystemTime>) -> Access {
         self.grant(SecretKey::generate(&mut system_rng()), role, expires)
     }
@@ -171,6 +171,7 @@ impl Owner {
     }
 
     /// The fact that ends `holder`'s sessions, once delivered by [`crate::admin::Admin::deliver`].
+    /// [`Rotator::revoke`](crate::rotation::Rotator::revoke) does that, and voids its signatures too.
     pub fn revoke(&self, holder: PublicKey) -> Fact {
         let revocation = Revocation(Holder { namespace: self.namespace(), key: holder });
         let revocation = Signed::new(&self.cluster, &self.key, revocation);

@@ -16,7 +16,7 @@ use quorate_protocol::composite;
 use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, Version};
-use quorate_protocol::rotation::Decree;
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::Micros;
 use slab::Slab;
 
@@ -66,7 +66,8 @@ pub(crate) struct Report {
     pub(crate) map: Map,
     /// What `map` has been, oldest first.
     maps: VecDeque<Map>,
-    pub(crate) rotation: Option<Decree>,
+    /// Present once the namespace has a certificate.
+    pub(crate) eras: Option<Arc<Eras>>,
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
     pub(crate) health: Vec<(NodeId, Health)>,
     pub(crate) counters: Counters,
@@ -136,7 +137,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
     let report = Mutex::new(Report {
         map,
         maps: VecDeque::new(),
-        rotation: None,
+        eras: None,
         reputations: Vec::new(),
         health: Vec::new(),
         counters,

@@ -1,43 +1,54 @@
-//! Rotating a namespace's data key, as its owner. `quorate namespace rotate` is built on this.
+//! Revoking credentials and rotating the data key, as a namespace's owner. `quorate namespace` is built on this.
 //!
-//! 1. [`Rotator::latest`] learns the latest [`Decree`].
-//! 2. [`Rotator::begin`] signs the next. [`Rotator::agree`] makes sure that it has no rival,
-//!    and [`Rotator::deliver`] puts it into effect.
-//! 3. [`Rotator::carry_all`] moves every key to the new generation.
-//! 4. [`Rotator::complete`] signs that all have moved. That is agreed and delivered too.
-//! 5. [`Rotator::sweep`] runs the sweep that it names, and [`Rotator::end_sweep`] signs the last decree.
+//! ```
+//! # #[allow(dead_code)]
+//! # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+//! # let cluster = fixture::TestCluster::start(1);
+//! # let (owner, map) = (&cluster.owner, cluster.map.clone());
+//! use quorate_client::keys::Role;
+//! use quorate_client::rotation::Rotator;
 //!
-//! Keep the last decree, and open the next `Rotator` with it. Servers whose disks are restored from
-//! an earlier time have forgotten it.
+//! let [kept, stolen] = [(); 2].map(|()| owner.issue(Role::Writer, None).key.public());
+//! let mut rotator = Rotator::open(owner, map, Default::default(), None)?;
+//! rotator.revoke(&[stolen])?;
+//! rotator.rotate(&[kept])?;
+//! # anyhow::Ok(())
+//! ```
+//!
+//! Keep the last [certificate](Rotator::certificate), and open the next `Rotator` with it. Servers whose
+//! disks are restored from an earlier time have forgotten it.
 
-mod checkpoints;
-mod decrees;
-mod numbers;
+mod job;
 mod register;
-mod sweep;
+mod revocations;
+mod signing;
 
-use std::collections::BTreeMap;
-use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use futures_util::{Stream, StreamExt};
 use quorate_protocol::client::Operation;
-use quorate_protocol::composite::Purpose;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::fact::{Fact, Topic};
-use quorate_protocol::map::{Map, SLOTS};
+pub use quorate_protocol::formats::ballot::Era;
+pub use quorate_protocol::formats::era::{Charter, CharterError, EraCertificate, Holdup};
+use quorate_protocol::formats::era::{EraReport, Keyring};
+use quorate_protocol::map::{GroupId, Map, SLOTS};
 use quorate_protocol::record::Id;
-pub use quorate_protocol::rotation::Decree;
-use quorate_protocol::rotation::{Disks, Mandate};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::rules::eras::{Eras, is_complete};
+use quorate_protocol::rules::quorum::Faults;
+use quorate_protocol::time::Now;
 
-pub use self::decrees::DecreeError;
-use crate::admin::Admin;
-use crate::keys::{Owner, Role};
-use crate::pending::Finish;
-use crate::{Client, Error, OpenError, Options, Scan, ScanPosition};
+pub use self::job::Bookmark;
+use self::register::Register;
+use crate::admin::{Admin, Surveys};
+use crate::keys::Owner;
+use crate::{Client, Error, OpenError, Options};
 
-/// Why a step of a rotation was not taken.
+/// How much longer than a call's timeout an era may take to complete. Replicas first wait some seconds for
+/// a silent member.
+const COMPLETION: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(50);
+
+/// Why a revocation or a step of a rotation did not succeed. It is always safe to try again.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 #[non_exhaustive]
@@ -47,160 +58,242 @@ pub enum RotationError {
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
-    Decree(#[from] DecreeError),
+    Charter(#[from] CharterError),
+    #[error("{0} is not a valid public key")]
+    BadKey(PublicKey),
+    #[error("the owner's own key can't be revoked")]
+    OwnKey,
     #[error("another copy of the owner's file has changed the data key or its holders meanwhile")]
     Overtaken,
-    #[error("{0} has been revoked, so it is not given the data key")]
-    Revoked(PublicKey),
-    #[error(
-        "2f+1 servers hold a key's record from before the last completed rotation, so it may be \
-         the last copy of a saved write, and nothing was discarded"
-    )]
-    MayBeSaved,
+    #[error("the servers' clocks or the last era are past the year 2105")]
+    NoEraLeft,
+    #[error("too few servers of group {group} have followed the change: {}", describe(.holdups))]
+    Incomplete { group: GroupId, holdups: Vec<(String, Holdup)> },
 }
 
-fn first_id(slot: usize) -> Id {
-    Id(((slot as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes())
+fn describe(holdups: &[(String, Holdup)]) -> String {
+    Vec::from_iter(holdups.iter().map(|(name, why)| format!("{name}: {why}"))).join("; ")
 }
 
 /// The owner's client.
-#[derive(Debug)]
 pub struct Rotator {
-    client: Client,
     owner: Owner,
-    options: Options,
-    /// What its client assumes.
-    disks: Disks,
+    timeout: Duration,
+    client: Client,
+    admin: Admin,
+    register: Register,
+    eras: Eras,
+    /// The data keys of every charter that it has seen, which may be one that a restore had erased.
+    data_keys: BTreeSet<Era>,
 }
 
 impl Rotator {
-    /// A client that knows `decree`, and offers it to every replica that it reaches.
+    /// It offers `known` to every replica that lacks it.
     pub fn open(
         owner: &Owner,
         map: Map,
         options: Options,
-        decree: Option<&Decree>,
+        known: Option<&EraCertificate>,
     ) -> Result<Self, OpenError> {
-        let access = owner.grant(owner.key.clone(), Role::Writer, None);
-        let client = Client::knowing(map, &access, options.clone(), decree, Mandate::default())?;
-        Ok(Self { client, owner: owner.clone(), options, disks: Disks::Unknown })
-    }
-
-    /// Puts a decree into effect. Returns the latest, which another copy of the owner's file may
-    /// have signed since.
-    pub fn deliver(&mut self, decree: &Decree) -> Result<Decree, RotationError> {
-        *self = Self::open(&self.owner, self.map(), self.options.clone(), Some(decree))?;
-        Ok(self.sync()?.unwrap_or_else(|| decree.clone()))
-    }
-
-    /// Lets it carry the records that the last completed rotation left behind, until it next
-    /// delivers a decree. Call it only if the disks were restored or salvaged from before that
-    /// rotation. If they were not, it may carry a record that a dropped writer signed afterwards.
-    pub fn assume_restored(&mut self) -> Result<(), OpenError> {
-        *self = self.assuming(Disks::Restored)?;
-        Ok(())
-    }
-
-    fn assuming(&self, disks: Disks) -> Result<Self, OpenError> {
-        self.acting(Mandate { disks, sweep: None })
-    }
-
-    fn acting(&self, mandate: Mandate) -> Result<Self, OpenError> {
-        let (access, decree) = (self.client.access(), self.client.rotation());
-        let (owner, options) = (self.owner.clone(), self.options.clone());
-        let client =
-            Client::knowing(self.map(), access, options.clone(), decree.as_ref(), mandate)?;
-        Ok(Self { client, owner, options, disks: mandate.disks })
-    }
-
-    fn admin(&self) -> Result<Admin, OpenError> {
-        Admin::as_client(self.map(), self.client.access())
-    }
-
-    /// Fails if any of `holders` has been revoked, by any copy of the owner's file.
-    pub fn check_unrevoked(&self, holders: &[PublicKey]) -> Result<(), RotationError> {
-        let asking = |request| vec![Request::Revoked { request, keys: holders.to_vec() }];
-        // A revocation proves itself, so no liar can make one up.
-        let proven = |fact: &Fact| match (fact, fact.topic()) {
-            (Fact::Revoked(signed), Topic::Revoked(holder))
-                if holder.namespace == self.owner.namespace()
-                    && holders.contains(&holder.key)
-                    && signed.1.is_by(self.owner.cluster(), &self.owner.key.public()) =>
-            {
-                Some(holder.key)
-            }
-            _ => None,
+        let mut rotator = Self {
+            owner: owner.clone(),
+            timeout: options.timeout,
+            admin: Admin::as_client(map.clone(), &owner.own_access())?,
+            register: Register::open(owner, map.clone(), options.clone())?,
+            client: Client::new(map, &owner.own_access(), options)?,
+            eras: Eras::new(owner.namespace()),
+            data_keys: BTreeSet::new(),
         };
-        let answers = self.admin()?.ask_quorums(asking, self.options.timeout, |_, _, reply| {
-            let Reply::Facts { facts, .. } = reply else { return None };
-            Some(facts.first().and_then(proven))
-        })?;
-        answers
-            .into_values()
-            .flatten()
-            .next()
-            .map_or(Ok(()), |key| Err(RotationError::Revoked(key)))
+        let is_own = known.is_none_or(|known| rotator.learn(known.clone()));
+        if is_own { Ok(rotator) } else { Err(OpenError::ForeignCharter) }
     }
 
-    /// Returns the latest decree, once 2f+1 replicas of every group have on disk the one that it
-    /// was opened with, or a later one. Any read ensures that of its group.
-    pub fn sync(&self) -> Result<Option<Decree>, Error> {
+    /// The latest charter that it knows.
+    pub fn charter(&self) -> &Charter {
+        self.eras.charter()
+    }
+
+    /// The same, with the owner's signature. There is none before the first revocation or rotation.
+    pub fn certificate(&self) -> Option<&EraCertificate> {
+        self.eras.certificates().find(|it| !matches!(it, EraCertificate::Recovery(_)))
+    }
+
+    /// Learns the latest charter, and makes sure that 2f+1 of every group have it on disk. That includes one
+    /// which an interrupted call had agreed on.
+    pub fn latest(&mut self) -> Result<&Charter, RotationError> {
+        let agreed = self.register.read()?;
+        if let Some(plan) = agreed.clone().filter(|it| it.edition() > self.charter().edition()) {
+            self.learn(self.owner.sign(plan)?);
+        }
+        self.deliver()?;
+        // A charter that a restore had erased may have come back, and outranked a later one, or lost to it.
+        let mut whole = self.charter().clone();
+        self.data_keys.iter().for_each(|key| whole.retire(*key));
+        for member in agreed.iter().flat_map(|it| register::outranked_members(it, self.charter())) {
+            whole = whole.clone().add_member(member, Default::default()).unwrap_or(whole);
+        }
+        if whole != *self.charter() {
+            self.publish(whole)?;
+        }
+        Ok(self.charter())
+    }
+
+    /// Makes a whole rotation: [`begin`](Self::begin), and then [`finish`](Self::finish).
+    pub fn rotate(&mut self, keep: &[PublicKey]) -> Result<(), RotationError> {
+        self.latest()?;
+        self.begin(keep)?;
+        self.finish(None, |_, _| {}).map(drop)
+    }
+
+    /// Begins an era with a new data key, which only the owner and `keep` get. It fails if the charter has
+    /// changed since [`latest`](Self::latest).
+    pub fn begin(&mut self, keep: &[PublicKey]) -> Result<(), RotationError> {
+        let last = self.charter().clone();
+        self.check_unrevoked(keep)?;
+        let era = self.next_era()?;
+        if self.charter().edition() != last.edition() {
+            return Err(RotationError::Overtaken);
+        }
+        let members = keep.iter().copied().chain([self.owner.key.public()]);
+        self.publish(last.rotate(era, members.map(|key| (key, Default::default())).collect())?)
+    }
+
+    /// Gives the data key to more credentials. Until the first rotation, every credential has it.
+    pub fn share(&mut self, holders: &[PublicKey]) -> Result<(), RotationError> {
+        self.amend(|rotator| {
+            rotator.check_unrevoked(holders)?;
+            let last = rotator.charter();
+            let mut new = holders.iter().filter(|key| !last.allows(key, last.era));
+            Ok(new.try_fold(last.clone(), |next, key| next.add_member(*key, Default::default()))?)
+        })
+    }
+
+    /// Whether the certificate is a valid one of its namespace.
+    fn learn(&mut self, certificate: EraCertificate) -> bool {
+        if self.eras.certificates().any(|known| *known == certificate) {
+            return true;
+        }
+        let own = Some(certificate).filter(|it| it.namespace() == self.owner.namespace());
+        let Some(verified) = own.and_then(|it| it.verify(&self.owner.cluster)) else {
+            return false;
+        };
+        if let Some(Charter { keyring: Keyring { current, previous, .. }, retired, .. }) =
+            verified.charter()
+        {
+            self.data_keys.extend(retired.into_keys().chain([current, previous]));
+        }
+        self.eras.learn(verified);
+        true
+    }
+
+    /// Publishes what `edit` makes of the latest charter, and starts over if another copy was first.
+    fn amend(
+        &mut self,
+        mut edit: impl FnMut(&mut Self) -> Result<Charter, RotationError>,
+    ) -> Result<(), RotationError> {
         loop {
-            let map = self.client.map();
-            let slots = map.layout.slots.iter().enumerate();
-            let one_each: BTreeMap<_, _> = slots.map(|(slot, group)| (group, slot)).collect();
-            let read =
-                |slot| self.client.submit(first_id(slot), Operation::Get, 0, Finish::plaintext());
-            for slots in Vec::from_iter(one_each.into_values()).chunks(self.client.room().count(0))
-            {
-                let reads: Vec<_> = slots.iter().copied().map(read).collect();
-                // A thief can store rubbish under these ids, and a quorum has answered even then.
-                let mut errors = reads.into_iter().filter_map(|read| read.wait().err());
-                errors.find(|error| !error.reason().is_unreadable_record()).map_or(Ok(()), Err)?;
+            self.latest()?;
+            let last = self.charter().edition();
+            let next = edit(self)?;
+            if next == *self.charter() {
+                return Ok(());
             }
-            // Only the operator can make an epoch, so this ends.
-            if self.client.map().epoch() == map.epoch() {
-                return Ok(self.client.rotation());
+            if self.charter().edition() == last {
+                match self.publish(next) {
+                    Err(RotationError::Overtaken) => {}
+                    published => return published,
+                }
             }
         }
     }
 
-    /// Carries each key into the current generation, deleted ones too. A position holds only within
-    /// one generation, and only while no disks are restored. [`Rotator::carry_all`] sees to both.
-    ///
-    /// A record of the current generation that does not decrypt is saved as it is, so its key stays
-    /// unreadable until it is overwritten.
-    pub fn carry(&self, position: ScanPosition) -> Carry {
-        Carry(Scan::new(&self.client, &position, Purpose::Carry).skip_unreadable())
+    /// Makes `next` the one successor of its charter, and puts it into effect.
+    fn publish(&mut self, next: Charter) -> Result<(), RotationError> {
+        let last = self.charter().edition();
+        let next = Charter { serial: Now::read().wall.max(last.1.saturating_add(1)), ..next };
+        let certificate = self.owner.sign(next.clone())?;
+        self.register.replace(last, next)?;
+        self.learn(certificate);
+        self.deliver().map(drop)
     }
 
-    /// The newest map that it knows.
-    pub fn map(&self) -> Map {
-        self.client.map()
+    fn next_era(&mut self) -> Result<Era, RotationError> {
+        let clock = self.deliver()?.unique_time(self.admin.map());
+        self.eras.next(clock).ok_or(RotationError::NoEraLeft)
+    }
+
+    /// Exchanges certificates with the replicas, until 2f+1 voters of every group have them all on disk.
+    fn deliver(&mut self) -> Result<Surveys, RotationError> {
+        self.wait_until(self.timeout, |faults, _, reports| {
+            faults.is_quorum(reports.iter().map(|(member, _)| *member))
+        })
+    }
+
+    /// Waits until the charter's era is complete. From then on, no write of a signer that it voids can appear.
+    fn complete(&mut self) -> Result<(), RotationError> {
+        // Replicas offer their undecided keys to a writer that has a session.
+        let map = self.admin.map();
+        let mut groups = BTreeSet::new();
+        let slots = (0..SLOTS).filter(|slot| groups.insert(map.layout.slots[*slot]));
+        for id in
+            slots.map(|slot| Id(((slot as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes()))
+        {
+            drop(self.client.raw(id, Operation::Get));
+        }
+        loop {
+            // A member that heard of a recovery first may have taken a void signer's write in that era.
+            let is_overtaken = |eras: &Eras| eras.last_recovery() >= Some(eras.charter().era);
+            self.wait_until(self.timeout.saturating_add(COMPLETION), |faults, eras, reports| {
+                let bounds = reports
+                    .iter()
+                    .filter_map(|(at, it)| Some((*at, it.known.charter.0, it.bounds?)));
+                is_overtaken(eras)
+                    || is_complete(faults, eras.charter().era, &Vec::from_iter(bounds))
+            })?;
+            if !is_overtaken(&self.eras) {
+                return Ok(());
+            }
+            self.amend(|rotator| {
+                let era = rotator.next_era()?;
+                Ok(rotator.charter().clone().revoke(era, &[])?)
+            })?;
+        }
+    }
+
+    /// Surveys until `is_enough` holds of each group's voters that have all of its certificates.
+    fn wait_until(
+        &mut self,
+        patience: Duration,
+        is_enough: impl Fn(Faults, &Eras, &[(usize, EraReport)]) -> bool,
+    ) -> Result<Surveys, RotationError> {
+        let (began, mut offered) = (Instant::now(), Vec::new());
+        loop {
+            // Slow members get ever more time, so that quick liars can't keep them from counting.
+            let (known, waited) = (vec![self.eras.summary()], began.elapsed());
+            let mut surveys = self.admin.survey(offered, known, (self.timeout, waited / 4))?;
+            surveys.certificates.drain(..).for_each(|it| _ = self.learn(it.into_inner()));
+            let (map, eras) = (self.admin.map(), &self.eras);
+            let lag = surveys.lag(map, eras, |reports| {
+                let voters = Vec::from_iter(reports.iter().copied().filter(|(_, it)| it.is_voting));
+                is_enough(Faults(map.faults()), eras, &voters)
+            });
+            match lag {
+                None => return Ok(surveys),
+                Some((group, holdups)) if waited >= patience => {
+                    return Err(RotationError::Incomplete { group, holdups });
+                }
+                Some(_) => {}
+            }
+            offered = eras.certificates().filter(|_| surveys.is_missed(eras)).cloned().collect();
+            std::thread::sleep(POLL.min(waited));
+        }
     }
 }
 
-/// The stream of [`Rotator::carry`]: a scan that gives an item for each key,
-/// and works only while polled. An error does not end it: polled again, it tries again.
-#[must_use = "nothing is carried unless it is polled"]
-pub struct Carry(Scan);
-
-impl Carry {
-    /// Every key before this position has been carried.
-    pub fn position(&self) -> ScanPosition {
-        self.0.position()
-    }
-
-    /// Blocks this thread for the next key.
-    pub fn wait_next(&mut self) -> Option<Result<(), Error>> {
-        pollster::block_on(self.next())
-    }
-}
-
-impl Stream for Carry {
-    type Item = Result<(), Error>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.0.poll_next_unpin(context).map_ok(drop)
+impl std::fmt::Debug for Rotator {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Rotator")
+            .field("namespace", &self.owner.namespace())
+            .finish_non_exhaustive()
     }
 }

@@ -2,22 +2,45 @@
 
 mod xaes;
 
+use std::collections::BTreeMap;
+
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, UnboundCipherKey};
 use bytes::Bytes;
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::client::Cipher;
-use quorate_protocol::crypto::{Cluster, SecretKey};
+use quorate_protocol::crypto::{Cluster, SecretKey, encode};
 use quorate_protocol::envelope::Space;
-use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::era::{Charter, Keyring};
+use quorate_protocol::record::{Id, Key};
 use rand::RngExt;
 use sha2::Sha256;
+use zeroize::Zeroizing;
 
-use crate::keys::NamespaceSecrets;
+use crate::keys::{NamespaceSecrets, system_rng};
 use crate::share;
 use xaes::{NONCE, TAG, Xaes};
 
-const DOMAIN: [u8; 14] = *b"quorate/1/seal";
-/// The domain, the cluster, the key and the version.
+/// The domains of a write, and of a record that a release before 0.4.0 stored.
+const DOMAIN: [u8; 14] = *b"quorate/2/seal";
+const RECORD_DOMAIN: [u8; 14] = *b"quorate/1/seal";
+const RETIRED_DOMAIN: &str = "quorate/1/retired-key";
+/// The domain, the cluster, the key and the origin.
 const CONTEXT: usize = DOMAIN.len() + 40 + 24 + 28;
+
+fn keyed(key: &[u8]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
+}
+
+/// The id key is the message here, so the result is no name's hash and no id reveals it.
+fn subkey(secrets: &NamespaceSecrets, label: &[u8]) -> Zeroizing<[u8; 32]> {
+    Zeroizing::new(keyed(label).chain_update(&secrets.id_key[..]).finalize().into_bytes().into())
+}
+
+/// Encrypts the retired data key of `era` under the current one.
+pub(crate) fn wrap_key(current: &[u8; 32], era: Era, retired: &[u8; 32]) -> Bytes {
+    Xaes::new(current).seal(&system_rng().random(), &encode(&(RETIRED_DOMAIN, era)), retired).into()
+}
 
 /// Turns names into ids.
 pub(crate) struct Namer {
@@ -27,11 +50,8 @@ pub(crate) struct Namer {
 
 impl Namer {
     pub(crate) fn new(secrets: &NamespaceSecrets) -> Self {
-        let keyed = |key: &[u8]| Hmac::new_from_slice(key).expect("HMAC takes a key of any length");
-        // The secret is the message here, so the hidden key is no name's hash and no id reveals it.
-        let extract: Hmac<Sha256> = keyed(b"quorate/1/hidden-ids");
-        let hidden = extract.chain_update(&secrets.id_key[..]).finalize().into_bytes();
-        Self { user: keyed(&secrets.id_key), hidden: keyed(&hidden) }
+        let hidden = subkey(secrets, b"quorate/1/hidden-ids");
+        Self { user: keyed(&secrets.id_key), hidden: keyed(&*hidden) }
     }
 
     pub(crate) fn id(&self, space: Space, name: &[u8]) -> Id {
@@ -44,66 +64,92 @@ impl Namer {
     }
 }
 
-/// Encrypts records with XAES-256-GCM, under random nonces.
+/// Encrypts writes with XAES-256-GCM.
+///
+/// A nonce is the era of its data key and 20 random bytes. The origin could not name that key, since a restore
+/// can erase a rotation for a while.
 pub(crate) struct Sealer {
     cluster: Cluster,
     /// Opens its shares of later keys.
     holder: SecretKey,
-    /// Each with its generation, oldest first.
-    keys: Vec<(u32, Xaes)>,
+    keys: BTreeMap<Era, Xaes>,
+    /// The one that it encrypts with.
+    current: Era,
+    masks: EncryptingKey,
 }
 
 impl Sealer {
     pub(crate) fn new(cluster: Cluster, secrets: &NamespaceSecrets, holder: SecretKey) -> Self {
-        let keys = (1..).zip(secrets.data_keys().map(Xaes::new)).collect();
-        Self { cluster, holder, keys }
-    }
-
-    fn key(&self, version: &Version) -> Option<&Xaes> {
-        self.keys.iter().rfind(|key| key.0 == version.generation).map(|key| &key.1)
+        let keys = (1..).map(Era).zip(secrets.data_keys().map(Xaes::new)).collect();
+        let masks = UnboundCipherKey::new(&AES_256, &*subkey(secrets, b"quorate/1/masks"));
+        let masks = masks.and_then(EncryptingKey::ecb).expect("AES-256 takes 32 bytes");
+        Self { cluster, holder, keys, current: Era::FIRST, masks }
     }
 
     /// The associated data, which ties a ciphertext to its place.
-    fn context(&self, key: &Key, version: &Version) -> [u8; CONTEXT] {
+    fn context(&self, key: &Key, origin: Ballot) -> [u8; CONTEXT] {
+        let Ballot { era, form, counter, writer, step } = origin;
+        let domain = if form == Form::Write { DOMAIN } else { RECORD_DOMAIN };
         let mut context = [0; CONTEXT];
-        borsh::to_writer(&mut context[..], &(DOMAIN, self.cluster, key, version))
-            .expect("every part has a fixed size");
+        borsh::to_writer(
+            &mut context[..],
+            &(domain, self.cluster, key, era, counter, writer, step),
+        )
+        .expect("every part has a fixed size");
         context
     }
 }
 
 impl Cipher for Sealer {
-    fn generation(&self) -> u32 {
-        self.keys.last().map_or(0, |key| key.0)
-    }
-
     fn overhead(&self) -> usize {
         NONCE + TAG
     }
 
-    fn rekey(&mut self, generations: [u32; 2], share: &[u8]) {
-        let Some(keys) = share::open(share, &self.holder) else { return };
-        for (generation, key) in generations.into_iter().zip(&*keys) {
-            if let Err(at) = self.keys.binary_search_by_key(&generation, |known| known.0) {
-                self.keys.insert(at, (generation, Xaes::new(key)));
+    fn rekey(&mut self, charter: &Charter) -> bool {
+        let Keyring { current, previous, .. } = charter.keyring;
+        let share = charter.share(&self.holder.public());
+        let Some(keys) = share.and_then(|share| share::open(share, &self.holder)) else {
+            self.current = Era::FIRST;
+            return current == Era::FIRST;
+        };
+        self.keys.extend([previous, current].into_iter().zip(keys.iter().map(Xaes::new)));
+        for (era, wrapped) in charter.retired.range(..current) {
+            let key = self.keys[&current]
+                .open(&encode(&(RETIRED_DOMAIN, era)), wrapped)
+                .map(Zeroizing::new);
+            self.keys.extend(key.and_then(|key| Some((*era, Xaes::new(key.first_chunk()?)))));
+        }
+        self.current = current;
+        true
+    }
+
+    fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes {
+        let mut nonce: [u8; NONCE] = rand::rng().random();
+        nonce[..size_of::<Era>()].copy_from_slice(&self.current.0.to_le_bytes());
+        self.keys[&self.current].seal(&nonce, &self.context(key, origin), plaintext).into()
+    }
+
+    fn open(&mut self, key: &Key, origin: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        let era = match origin.form {
+            Form::Record => origin.era,
+            Form::Write => Era(u32::from_le_bytes(*ciphertext.first_chunk()?)),
+        };
+        let context = self.context(key, origin);
+        match self.keys.get(&era) {
+            Some(known) => known.open(&context, ciphertext),
+            // The owner can derive every key. For others this opens nothing.
+            None => {
+                let derived =
+                    share::later_data_key(&self.holder, &self.cluster, key.namespace, era);
+                Xaes::new(&derived).open(&context, ciphertext)
             }
         }
     }
 
-    fn seal(&mut self, key: &Key, version: &Version, plaintext: &[u8]) -> Bytes {
-        let nonce: [u8; NONCE] = rand::rng().random();
-        let cipher = self.key(version).expect("records are sealed under `generation`");
-        cipher.seal(&nonce, &self.context(key, version), plaintext).into()
-    }
-
-    fn open(&mut self, key: &Key, version: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        // The owner can derive the older keys that no share holds. For others this opens nothing.
-        let derived = self.key(version).is_none().then(|| {
-            let Self { holder, cluster, .. } = self;
-            let older = share::later_data_key(holder, cluster, key.namespace, version.generation);
-            Xaes::new(&older)
-        });
-        self.key(version).or(derived.as_ref())?.open(&self.context(key, version), ciphertext)
+    fn keyed_hash(&self, block: &[u8; 16]) -> u32 {
+        let mut block = *block;
+        self.masks.encrypt(&mut block).expect("it is one whole block");
+        u128::from_le_bytes(block) as u32
     }
 }
 
@@ -118,7 +164,7 @@ mod tests {
 
     const CLUSTER: Cluster = Cluster { operator: PublicKey([1; 32]), nonce: 2 };
     const KEY: Key = Key { namespace: Namespace([3; 8]), id: Id([4; 16]) };
-    const VERSION: Version = Version { generation: 1, counter: 5, tag: 6, step: 7 };
+    const ORIGIN: Ballot = Ballot { writer: 6, step: 7, ..Ballot::at(Era::FIRST, 5) };
 
     #[test]
     fn ids_are_the_hmac_of_rfc_4231() {
@@ -135,14 +181,14 @@ mod tests {
         assert_eq!(namer.id(Space::Status, &[7]).to_string(), "7b036197f4bc89fa43d5d3fb046571e2");
     }
 
-    /// Rival proposals share a key and a version, and come from different clients.
+    /// A stolen key can sign two writes at one ballot.
     #[test]
     fn no_two_ciphertexts_share_a_nonce() {
         let (secrets, mut nonces) = (NamespaceSecrets::generate(), BTreeSet::new());
         for _ in 0..2 {
             let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
             for _ in 0..2 {
-                assert!(nonces.insert(sealer.seal(&KEY, &VERSION, b"balance").slice(..NONCE)));
+                assert!(nonces.insert(sealer.seal(&KEY, ORIGIN, b"balance").slice(..NONCE)));
             }
         }
     }
@@ -151,26 +197,27 @@ mod tests {
     fn a_ciphertext_opens_only_in_its_own_place() {
         let secrets = NamespaceSecrets::generate();
         let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
-        let sealed = sealer.seal(&KEY, &VERSION, b"balance");
-        assert_eq!(sealer.open(&KEY, &VERSION, &sealed).unwrap(), b"balance");
+        let sealed = sealer.seal(&KEY, ORIGIN, b"balance");
+        assert_eq!(sealer.open(&KEY, ORIGIN, &sealed).unwrap(), b"balance");
 
         for key in [Key { id: Id([9; 16]), ..KEY }, Key { namespace: Namespace([9; 8]), ..KEY }] {
-            assert_eq!(sealer.open(&key, &VERSION, &sealed), None);
+            assert_eq!(sealer.open(&key, ORIGIN, &sealed), None);
         }
-        for version in [
-            Version { generation: 0, ..VERSION },
-            Version { generation: 2, ..VERSION },
-            Version { counter: 9, ..VERSION },
-            Version { tag: 9, ..VERSION },
-            Version { step: 9, ..VERSION },
+        for origin in [
+            Ballot { era: Era(0), ..ORIGIN },
+            Ballot { era: Era(2), ..ORIGIN },
+            Ballot { form: Form::Record, ..ORIGIN },
+            Ballot { counter: 9, ..ORIGIN },
+            Ballot { writer: 9, ..ORIGIN },
+            Ballot { step: 9, ..ORIGIN },
         ] {
-            assert_eq!(sealer.open(&KEY, &version, &sealed), None);
+            assert_eq!(sealer.open(&KEY, origin, &sealed), None);
         }
         let mut abroad =
             Sealer::new(Cluster { nonce: 9, ..CLUSTER }, &secrets, sealer.holder.clone());
-        assert_eq!(abroad.open(&KEY, &VERSION, &sealed), None);
+        assert_eq!(abroad.open(&KEY, ORIGIN, &sealed), None);
         for length in 0..sealed.len() {
-            assert_eq!(sealer.open(&KEY, &VERSION, &sealed[..length]), None);
+            assert_eq!(sealer.open(&KEY, ORIGIN, &sealed[..length]), None);
         }
     }
 }

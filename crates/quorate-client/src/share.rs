@@ -8,6 +8,7 @@ use dryoc::classic::crypto_sign_ed25519::{
 use dryoc::constants::CRYPTO_BOX_SEALBYTES;
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey, encode};
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::record::Namespace;
 use sha2::Sha256;
 use zeroize::Zeroizing;
@@ -20,7 +21,7 @@ pub(crate) fn later_data_key(
     owner: &SecretKey,
     cluster: &Cluster,
     namespace: Namespace,
-    generation: u32,
+    generation: Era,
 ) -> [u8; 32] {
     let mac = Hmac::<Sha256>::new_from_slice(owner.seed()).expect("any length will do");
     let label = encode(&("quorate/1/data-key", cluster, namespace, generation));

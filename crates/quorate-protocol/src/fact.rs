@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::credential::{Admission, Credential, Holder, Revocation};
 use crate::crypto::Signed;
 use crate::formats::era::{Charter, EraCertificate, Recovery};
-use crate::incarnation::Incarnation;
+use crate::incarnation::{Emergency, Incarnation};
 use crate::map::{GroupId, NodeId};
 use crate::quota::Order;
 use crate::record::{Key, Namespace, Version};
@@ -32,6 +32,8 @@ pub enum Fact {
     Charter(Box<(Signed<Admission>, Signed<Charter>)>) = 8,
     /// A group's latest restore, or its latest salvage.
     Recovery(Box<Signed<Recovery>>) = 9,
+    /// The operator's latest word on whether a group runs under an override.
+    Emergency(Signed<Emergency>) = 10,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -46,6 +48,7 @@ pub enum Topic {
     Charter(Namespace),
     Order(Namespace),
     Recovery { namespace: Namespace, group: GroupId, is_restore: bool },
+    Emergency(GroupId),
 }
 
 impl Topic {
@@ -57,7 +60,7 @@ impl Topic {
     /// The namespace that it concerns, if any.
     pub fn namespace(&self) -> Option<Namespace> {
         match self {
-            Self::Incarnation(_) => None,
+            Self::Incarnation(_) | Self::Emergency(_) => None,
             Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
             Self::Ceiling(namespace)
             | Self::Proposal(Key { namespace, .. }, _)
@@ -87,6 +90,7 @@ impl Fact {
             Self::Revoked(revoked) => Topic::Revoked(revoked.1.body.0),
             Self::Rotation(decree) => Topic::Charter(decree.namespace),
             Self::Order(signed) => Topic::Order(signed.body.namespace),
+            Self::Emergency(signed) => Topic::Emergency(signed.body.group),
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
             Self::Recovery(signed) => {
                 let Recovery { namespace, group, .. } = signed.body;
@@ -101,7 +105,7 @@ impl Fact {
             Self::Charter(signed) => Some(EraCertificate::Charter(signed.clone())),
             Self::Recovery(signed) => Some(EraCertificate::Recovery(signed.clone())),
             Self::Rotation(decree) => Some(EraCertificate::Decree(decree.clone())),
-            Self::Incarnation(_) | Self::Writer(_) | Self::Revoked(_) | Self::Order(_) => None,
+            _ => None,
         }
     }
 
@@ -116,6 +120,7 @@ impl Fact {
             (Self::Incarnation(new), Self::Incarnation(old)) => new.body.number > old.body.number,
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
             (Self::Recovery(new), Self::Recovery(old)) => new.body.era > old.body.era,
+            (Self::Emergency(new), Self::Emergency(old)) => new.body.serial > old.body.serial,
             _ => edition(self) > edition(known),
         }
     }

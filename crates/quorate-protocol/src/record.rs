@@ -5,8 +5,8 @@ use bytes::Bytes;
 
 use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
+use crate::formats::ballot::Era;
 use crate::merkle::Path;
-use crate::rotation::FIRST_GENERATION;
 
 /// The longest key name, in bytes.
 pub const MAX_NAME: usize = 1 << 10;
@@ -98,7 +98,7 @@ impl Version {
     /// see [`crate::rotation::Generations::carried`].
     pub fn follows(&self, base: &Self) -> bool {
         let origin = Self { generation: self.generation, ..Self::ABSENT };
-        let is_origin = *base == origin && base.generation > FIRST_GENERATION;
+        let is_origin = *base == origin && base.generation > Era::FIRST.0;
         let tag = if is_origin { self.tag } else { base.tag };
         Self { tag, ..*base }.successor(self.generation) == Some(*self)
     }

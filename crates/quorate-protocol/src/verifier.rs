@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 
 use rand::CryptoRng;
 
-use crate::batch::{BatchRoot, is_well_formed};
+use crate::batch::BatchRoot;
 use crate::credential::{Credential, Holder, Role};
 use crate::crypto::{
-    Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Signed, Statement, Verified,
+    Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Statement, Verified,
 };
 use crate::fact::Fact;
+use crate::formats::ballot::Era;
+use crate::formats::era::{Charter, EraCertificate, REGISTER_ID};
 use crate::map::Map;
-use crate::proposal::Proposal;
-use crate::record::{Fingerprint, Hashed, Id, Key, Namespace, Proof, Record, Stamp, Version};
-use crate::rotation::{Decree, FIRST_GENERATION, Generations, REGISTER_ID};
+use crate::record::{Id, Namespace, Proof};
+use crate::rules::eras::Eras;
 use crate::table::RecentSet;
 
 const CHECKED_ROOTS: usize = 1 << 14;
@@ -46,41 +47,11 @@ impl SignedStatement {
     }
 }
 
-/// Hashes a well-formed record up to the root that its writer must have signed.
-fn hash(record: Record) -> Option<(Hashed, Digest)> {
-    is_well_formed(&record.version, None, &record.ciphertext).then_some(())?;
-    let stamp = record.stamp();
-    let leaf = stamp.leaf(&record.key);
-    let root = record.proof.path.root(leaf)?;
-    Some((Hashed { record, stamp, fingerprint: Fingerprint::of(&leaf) }, root))
-}
-
-/// Checks that each record is signed by the key that it names, and returns `None` unless all are.
-/// Each comes with its batch's root. The caller must still ask whether [`Verifier::admits`] that key.
-pub(crate) fn check_signatures(
-    cluster: &Cluster,
-    records: Vec<Record>,
-    rng: &mut impl CryptoRng,
-) -> Option<Vec<(Verified<Hashed>, Digest)>> {
-    let (mut hashed, mut claims, mut last) = (Vec::with_capacity(records.len()), Vec::new(), None);
-    for record in records {
-        let (record, root) = hash(record)?;
-        let Proof { signer, signature, .. } = record.record.proof;
-        let signed = (signer, signature, root);
-        if last.replace(signed) != Some(signed) {
-            claims.push(Claim::new(cluster, &signer, &BatchRoot(root), &signature));
-        }
-        hashed.push((Verified(record), root));
-    }
-    let are_signed = !Claim::check_all(claims, rng).contains(&false);
-    are_signed.then_some(hashed)
-}
-
-/// Knows a cluster's writers.
+/// Knows a cluster's writers, and the eras in which they may sign.
 pub struct Verifier {
     cluster: Cluster,
     writers: BTreeMap<Holder, Verified<Credential>>,
-    rotations: BTreeMap<Namespace, Decree>,
+    eras: BTreeMap<Namespace, Eras>,
     checked: RecentSet<Digest>,
     /// How many batches' and votes' signatures it has checked. One in a failed batch counts twice.
     pub(crate) signatures: u64,
@@ -92,7 +63,7 @@ impl Verifier {
         Self {
             cluster,
             writers: BTreeMap::new(),
-            rotations: BTreeMap::new(),
+            eras: BTreeMap::new(),
             checked: RecentSet::new(CHECKED_ROOTS, seed),
             signatures: 0,
         }
@@ -123,79 +94,40 @@ impl Verifier {
         self.writers.get(holder).map(|verified| &verified.0)
     }
 
-    /// Takes in a verified rotation that is later than the one it knows.
-    pub fn adopt(&mut self, decree: Decree) {
-        self.rotations.insert(decree.namespace, decree);
+    pub(crate) fn learn_era(&mut self, certificate: Verified<EraCertificate>) {
+        let namespace = certificate.namespace();
+        self.eras.entry(namespace).or_insert_with(|| Eras::new(namespace)).learn(certificate);
     }
 
-    pub(crate) fn forget_rotation(&mut self, namespace: &Namespace) {
-        self.rotations.remove(namespace);
+    pub(crate) fn forget_eras(&mut self, namespace: &Namespace) {
+        self.eras.remove(namespace);
     }
 
-    pub(crate) fn rotation(&self, namespace: &Namespace) -> Option<&Decree> {
-        self.rotations.get(namespace)
+    /// A namespace's certificates, if it has any.
+    pub(crate) fn eras(&self, namespace: &Namespace) -> Option<&Eras> {
+        self.eras.get(namespace)
     }
 
-    pub(crate) fn rotations(&self) -> impl Iterator<Item = &Decree> {
-        self.rotations.values()
+    pub(crate) fn charter(&self, namespace: &Namespace) -> Option<&Charter> {
+        self.eras(namespace).map(Eras::charter)
     }
 
-    /// Whether any namespace's rotation is under way.
-    pub(crate) fn is_rotating(&self) -> bool {
-        self.rotations.values().any(|decree| !decree.complete)
+    pub(crate) fn latest_era(&self, namespace: &Namespace) -> Era {
+        self.eras(namespace).map_or(Era::FIRST, Eras::latest)
     }
 
-    pub(crate) fn generations(&self, namespace: &Namespace) -> Generations {
-        self.rotation(namespace).map(|decree| decree.generations()).unwrap_or_default()
-    }
-
-    /// Whether the signature of `writer` counts in the version's generation. Nobody's does in one
-    /// that the owner has not begun, or a thief could outrank it in advance.
-    pub(crate) fn permits(&self, writer: &Holder, version: &Version) -> bool {
-        version.generation <= FIRST_GENERATION
-            || (self.rotation(&writer.namespace))
-                .is_some_and(|decree| decree.permits(&writer.key, version.generation))
+    /// Whether `signer` is a known writer, `era` has begun, and the signer's signatures count in it.
+    pub(crate) fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+        let allows = |charter: &Charter| charter.records_from <= era && charter.allows(signer, era);
+        self.writers.contains_key(&Holder { namespace: *namespace, key: *signer })
+            && era <= self.latest_era(namespace)
+            && self.charter(namespace).is_none_or(allows)
     }
 
     /// Whether `writer` may sign under `ids`. A register has one record, so it is no place for data.
     pub(crate) fn reaches(&self, writer: &Holder, ids: impl IntoIterator<Item = Id>) -> bool {
         !self.writer(writer).is_some_and(Credential::is_for_register)
             || ids.into_iter().all(|id| id == REGISTER_ID)
-    }
-
-    /// Whether `signer` is known as a writer that may sign this version of `key`. An honest replica
-    /// may hold a record for which this is false: the owner may have shown it another decree, or
-    /// damage may have taken the credential.
-    pub(crate) fn admits(&self, key: &Key, signer: PublicKey, version: &Version) -> bool {
-        let writer = Holder { namespace: key.namespace, key: signer };
-        self.writer(&writer).is_some()
-            && self.reaches(&writer, [key.id])
-            && self.permits(&writer, version)
-    }
-
-    /// Whether `writer` may sign in its namespace's current generation.
-    pub(crate) fn is_member(&self, writer: &Holder) -> bool {
-        self.permits(writer, &self.generations(&writer.namespace).origin())
-    }
-
-    /// Whether `fact` is a ceiling that would count now, if its signature is valid.
-    pub(crate) fn is_current_ceiling(&self, fact: &Fact) -> bool {
-        let is_current = match fact {
-            Fact::Ceiling(Signed { body, .. }) => {
-                let current = self.generations(&body.namespace).origin().generation;
-                body.generation == current.max(FIRST_GENERATION)
-            }
-            // It names no generation, so a liar could offer it again after any rotation.
-            Fact::OldCeiling(Signed { body, .. }) => self.rotation(&body.namespace).is_none(),
-            _ => false,
-        };
-        is_current && fact.signer().is_some_and(|by| self.is_member(&by))
-    }
-
-    /// Whether a writer that may do so signed the record of `key` with this stamp.
-    pub(crate) fn record(&mut self, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
-        self.admits(key, proof.signer, &stamp.version)
-            && self.signed(key.namespace, stamp.leaf(key), proof)
     }
 
     pub(crate) fn signed_root(
@@ -255,47 +187,6 @@ impl Verifier {
         keys.iter().map(|key| !unchecked.contains_key(key)).collect()
     }
 
-    /// Checks records together. Returns `None` unless all are valid.
-    pub fn records(
-        &mut self,
-        records: Vec<Record>,
-        rng: &mut impl CryptoRng,
-    ) -> Option<Vec<Verified<Hashed>>> {
-        let mut roots = Vec::with_capacity(records.len());
-        let mut hashed = Vec::with_capacity(records.len());
-        for record in records {
-            if !self.admits(&record.key, record.proof.signer, &record.version) {
-                return None;
-            }
-            let (record, root) = hash(record)?;
-            let Proof { signer, signature, .. } = record.record.proof;
-            roots.push(self.signed_root(signer, root, signature));
-            hashed.push(Verified(record));
-        }
-        self.check(&roots, rng).into_iter().all(|valid| valid).then_some(hashed)
-    }
-
-    /// Whether a writer proposed this, under this ballot.
-    pub fn proposal(&mut self, proposal: &Proposal) -> bool {
-        let Proposal { key, bid, version, ciphertext, proof } = proposal;
-        is_well_formed(version, Some(bid), ciphertext)
-            && self.admits(key, proof.signer, version)
-            && self.signed(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
-    }
-
-    /// Checks proposals' signatures together, so that [`Verifier::proposal`] finds them checked.
-    pub(crate) fn expect_proposals<'a>(
-        &mut self,
-        proposals: impl Iterator<Item = &'a Proposal>,
-        rng: &mut impl CryptoRng,
-    ) {
-        let root = |Proposal { key, bid, version, ciphertext, proof }: &Proposal| {
-            self.proven_root(key.namespace, bid.leaf(key, &Stamp::of(*version, ciphertext)), proof)
-        };
-        let roots: Vec<_> = proposals.filter_map(root).collect();
-        self.check(&roots, rng);
-    }
-
     /// Whether `fact` proves itself.
     pub fn fact(&mut self, map: &Map, fact: &Fact) -> bool {
         let cluster = self.cluster;
@@ -314,16 +205,10 @@ impl Verifier {
                     && admission.is_by(&cluster, &cluster.operator)
                     && revocation.is_by(&cluster, &admission.body.owner)
             }
-            Fact::OldCeiling(signed) => {
-                fact.signer().is_some_and(|signer| self.writer(&signer).is_some())
-                    && signed.is_by(&cluster, &signed.body.signer)
+            Fact::Rotation(_) | Fact::Charter(_) | Fact::Recovery(_) => {
+                fact.certificate().and_then(|it| it.verify(&cluster)).is_some()
             }
-            Fact::Ceiling(signed) => {
-                fact.signer().is_some_and(|signer| self.writer(&signer).is_some())
-                    && signed.is_by(&cluster, &signed.body.signer)
-            }
-            Fact::Proposal(proposal) => self.proposal(proposal),
-            Fact::Rotation(decree) => decree.is_valid(&cluster),
+            Fact::Emergency(signed) => signed.is_by(&cluster, &cluster.operator),
             Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),
         }
     }

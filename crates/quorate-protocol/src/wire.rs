@@ -15,13 +15,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use lookup::{Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, OpenTop};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
-use crate::credential::Credential;
-use crate::crypto::{Digest, Signature, Signed};
+use crate::credential::{Credential, Revocation};
+use crate::crypto::{Digest, PublicKey, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::formats::ballot::Ballot;
 use crate::formats::batch::Batch;
 use crate::formats::bounds::{Bounds, Ceiling};
-use crate::formats::era::EraCertificate;
+use crate::formats::era::{EraCertificate, EraReport, EraSummary};
 use crate::formats::messages::{Ask, Tell};
 use crate::formats::pass;
 use crate::formats::votes::{BatchVotes, Bitmap};
@@ -96,6 +96,12 @@ pub enum Request {
     /// The first round of many gets or writes. It also asks for the values of the reads numbered from
     /// `values.0` up to `values.1`. Answered by [`Reply::Found`].
     Lookup { request: RequestId, lookup: Arc<Lookup>, values: (u16, u16) },
+    /// From a client: asks for the revocations that its namespace's charter does not list. Answered by
+    /// [`Reply::Revoked`], with those of `keys` first, and then those whose signatures still count.
+    Revoked { request: RequestId, keys: Vec<PublicKey> },
+    /// Asks how far the eras of these namespaces have got. A client may name only its own. The answer
+    /// follows any certificates that are later than those named.
+    Survey { request: RequestId, known: Vec<EraSummary> },
     /// From a client: asks for a commit soon, even an empty one, so that later reports show whether
     /// the disk works. It has no reply.
     Sync,
@@ -136,6 +142,8 @@ impl Request {
             | Self::Audit { request, .. }
             | Self::Facts { request, .. }
             | Self::Pass { request, .. }
+            | Self::Revoked { request, .. }
+            | Self::Survey { request, .. }
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
@@ -256,6 +264,16 @@ pub enum Reply {
         #[borsh(deserialize_with = "read_testimonies")]
         testimonies: Vec<Option<Signed<Testimony>>>,
     },
+    Revoked {
+        request: RequestId,
+        revocations: Vec<Signed<Revocation>>,
+    },
+    /// With the replica's time of day.
+    Survey {
+        request: RequestId,
+        clock: Micros,
+        reports: Vec<EraReport>,
+    },
     /// To a peer, before any reply that lacks the evicted namespace's records.
     Evicted(Signed<Order>),
     /// To a writer, ahead of a promise, when it has changed: why the namespace's records can't grow, if they can't.
@@ -322,6 +340,8 @@ impl Reply {
             | Self::Audited { request, .. }
             | Self::Status { request, .. }
             | Self::Listed { request, .. }
+            | Self::Revoked { request, .. }
+            | Self::Survey { request, .. }
             | Self::Usage { request, .. }
             | Self::Clock { request, .. }
             | Self::Reserved { request, .. }

@@ -24,18 +24,17 @@ impl Exit {
             return Self::Unavailable;
         }
         let cause = match error.downcast_ref::<RotationError>() {
-            Some(RotationError::Overtaken) => return Self::Unavailable,
+            Some(RotationError::Overtaken | RotationError::Incomplete { .. }) => {
+                return Self::Unavailable;
+            }
+            Some(RotationError::Cluster(Error::OutcomeUnknown(_))) => return Self::Unavailable,
             Some(RotationError::Cluster(cause)) => Some(cause),
             _ => error.downcast_ref::<Error>(),
         };
         match cause {
             Some(Error::OutcomeUnknown(_)) => Self::OutcomeUnknown,
             Some(Error::NotApplied(Reason::Protocol(
-                Cause::Denied(_)
-                | Cause::ReadOnly
-                | Cause::Undecryptable(_)
-                | Cause::LeftBehind(_)
-                | Cause::Restored(_),
+                Cause::Denied(_) | Cause::ReadOnly | Cause::Undecryptable(_) | Cause::LeftBehind(_),
             ))) => Self::BadInput,
             Some(Error::NotApplied(Reason::Protocol(_))) => Self::Unavailable,
             _ => Self::BadInput,

@@ -65,13 +65,13 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
     }
     let own = entries.into_iter().filter(|(holder, _)| holder.namespace == owner.namespace());
     let mut entries: BTreeMap<_, _> = own.map(|(holder, entry)| (holder.key, entry)).collect();
-    if let Some(decree) =
-        rotate::last_decree(owner_file).filter(|d| d.namespace == owner.namespace())
+    if let Some(charter) =
+        rotate::last_charter(owner_file).filter(|it| it.namespace == owner.namespace())
     {
-        entries.values_mut().for_each(|entry| entry.lacks_data_key = true);
-        for member in decree.credentials() {
-            entries.entry(member.key).or_default().lacks_data_key =
-                member.generation < decree.generation;
+        charter.listed.keys().for_each(|key| _ = entries.entry(*key).or_default());
+        for (key, entry) in &mut entries {
+            entry.is_revoked |= charter.has_revoked(key);
+            entry.lacks_data_key = !charter.allows(key, charter.era);
         }
     }
     Ok(entries)

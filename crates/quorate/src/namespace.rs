@@ -4,17 +4,13 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use quorate_client::admin::Admin;
 use quorate_client::keys::{Owner, Role};
-use quorate_protocol::credential::Holder;
-use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::map::Map;
 use serde_json::json;
 
 use crate::cli::Global;
 use crate::exit::Exit;
 use crate::holders::Target;
-use crate::operator::{Home, PATIENCE, quotas, report_delivery};
+use crate::operator::{Home, quotas};
 use crate::output::{note, report};
 use crate::{issued, rotate, times};
 
@@ -50,7 +46,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "PATH")]
         owner: PathBuf,
     },
-    /// End a credential's sessions for good. What it wrote stays
+    /// Shut a credential out for good, so that it can plant no write. What it wrote stays
     Revoke {
         /// The public key that `issue` printed, or the credential's file
         credential: String,
@@ -62,8 +58,10 @@ pub(crate) enum Command {
         /// The credentials that get the new key, as public keys or files. All others lose access
         #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
         keep: Vec<String>,
-        #[command(flatten)]
-        answer: rotate::Answer,
+        /// A group's disks were restored or salvaged. Without --keep, repeat the revocations and the rotation
+        /// that this may have undone. With it, always begin a new rotation
+        #[arg(long)]
+        disks_restored: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -115,45 +113,18 @@ impl Command {
                 }
                 let key = access.key.public().to_string();
                 report(global.json, json!({ "key": key }), key)?;
-                if rotate::record_path(&owner).exists() {
+                if rotate::last_charter(&owner).is_some_and(|it| it.members_only_from.is_some()) {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }
             }
             Self::Credentials { owner } => issued::show(&owner, global.json)?,
-            Self::Rotate { keep, answer, target } => {
-                rotate::rotate(&target, &keep, answer, global)?
+            Self::Rotate { keep, disks_restored, target } => {
+                rotate::rotate(&target, &keep, disks_restored, global)?
             }
             Self::Operator(command) => return command.run(global),
             Self::Share { with, target } => rotate::share(&target, &with, global)?,
-            Self::Revoke { credential, target } => {
-                let owner = Owner::load(&target.owner)?;
-                let holder = target.holders(&owner, &[credential])?[0];
-                return revoke(&target, &owner, holder, target.map(global)?, global.json);
-            }
+            Self::Revoke { credential, target } => rotate::revoke(&target, credential, global)?,
         }
         Ok(Exit::Success)
     }
-}
-
-fn revoke(
-    target: &Target,
-    owner: &Owner,
-    holder: PublicKey,
-    map: Map,
-    json: bool,
-) -> anyhow::Result<Exit> {
-    let mut admin = Admin::as_client(map, &owner.own_access())?;
-    let answers = admin.deliver(&owner.revoke(holder), PATIENCE);
-    let map = admin.map();
-    let Some(told) = report_delivery(map, &answers, "were told") else {
-        return Ok(Exit::Unavailable);
-    };
-    let holder = Holder { namespace: owner.namespace(), key: holder };
-    if let Err(error) = issued::record_revocation(&target.owner, holder) {
-        note(format_args!("can't list the credential as revoked: {error:#}"));
-    }
-    let servers = map.nodes.len();
-    let value = json!({ "revoked": holder.key.to_string(), "told": told, "servers": servers });
-    report(json, value, format_args!("revoked at {told} of {servers} servers"))?;
-    Ok(Exit::Success)
 }

@@ -11,11 +11,11 @@ use super::{Admin, Answers, Problem, Step};
 use crate::{Error, Reason};
 
 /// How long the last f members get, where their answers help.
-const GRACE: Duration = Duration::from_millis(500);
+pub(super) const GRACE: Duration = Duration::from_millis(500);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// Fails with a group in which fewer than 2f+1 have answered.
-fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
+pub(super) fn check_quorums<T>(map: &Map, answers: &Answers<T>) -> Result<(), Cause> {
     for (&group, members) in &map.layout.groups {
         let obstacle = |node| {
             let obstacle = match answers.get(node)?.as_ref().err()? {

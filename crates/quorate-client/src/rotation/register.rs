@@ -1,112 +1,90 @@
-//! How copies of the owner's file agree on each decree.
+//! How copies of the owner's file agree on each charter.
 //!
 //! The latest one is kept in the namespace's [register](quorate_protocol::record::Namespace::register),
-//! and replaced by compare-and-swap. It is kept unsigned and without its shares, so a decree that
-//! loses gives nobody a key, and any copy can deliver the one that won.
+//! and replaced by compare-and-swap. It is kept as a *plan*, unsigned and without its keys. So a charter
+//! that loses gives nobody a key, and any copy can deliver the one that won.
 
+use bytes::Bytes;
 use quorate_protocol::client::Operation;
-use quorate_protocol::crypto::{PublicKey, encode};
-use quorate_protocol::rotation::{Decree, Member, REGISTER_ID, Rank, Rotation};
+use quorate_protocol::crypto::{PublicKey, Statement, encode};
+use quorate_protocol::formats::era::{Edition, Listing, REGISTER_ID};
+use quorate_protocol::rotation::Rotation;
 
-use super::{RotationError, Rotator};
-use crate::Client;
-use crate::pending::Finish;
+use super::{Charter, RotationError};
+use crate::keys::Owner;
+use crate::{Client, Error, Map, OpenError, Options};
 
-/// A key that no share can be sealed to. Release 0.3.0 listed it in the register, among the members.
-const UNSEALABLE: PublicKey = PublicKey([0; 32]);
+/// A plan begins with this. Without it, the register holds what a release before 0.4.0 planned.
+const TAG: &[u8] = Charter::DOMAIN.as_bytes();
 
-fn decode(plaintext: Option<&[u8]>) -> Option<Rotation> {
-    let mut plan: Rotation = borsh::from_slice(plaintext?).ok()?;
-    plan.members.retain(|member| member.key != UNSEALABLE);
-    Some(plan)
+pub(super) struct Register(Client);
+
+fn decode(plaintext: Option<&[u8]>) -> Option<Charter> {
+    match plaintext?.strip_prefix(TAG) {
+        Some(plan) => borsh::from_slice(plan).ok(),
+        None => Some(Charter::from(&borsh::from_slice::<Rotation>(plaintext?).ok()?)),
+    }
 }
 
-fn rank(decree: Option<&Decree>) -> Option<Rank> {
-    decree.map(|decree| decree.rank())
-}
-
-/// Whether the register's `held` follows the decree of rank `last`. One that skips the generation of
-/// `last` does not. That generation was erased by a restore and has since come back, with writes.
-fn follows(held: &Rotation, last: Option<Rank>) -> bool {
-    let is_skipped = |(generation, ..): Rank| {
-        !held.complete && held.previous() < generation && generation < held.generation
-    };
-    Some(held.rank()) > last && !last.is_some_and(is_skipped)
-}
-
-/// The members that the register's `held` has added to the rotation of `last`, and `last` lacks.
+/// The members that `plan` has added under the data key of `last`, and that `last` lacks.
 ///
-/// A complete decree that a restore has erased outranks every share that was made under the restored,
-/// unfinished one. Merges would pass over what those members have saved. Only a number that was skipped
-/// to is sure to name the same rotation in both.
-fn outranked_members(held: &Rotation, last: &Rotation) -> Vec<PublicKey> {
-    let is_same = (held.generation, held.previous()) == (last.generation, last.previous())
-        && last.previous() + 1 < last.generation;
-    let is_lacking = |member: &&Member| {
-        is_same
-            && member.generation == last.generation
-            && !last.permits(&member.key, last.generation)
-    };
-    held.credentials().filter(is_lacking).map(|member| member.key).collect()
+/// A charter that a restore has erased can come back, and outrank a share that was made since. Release 0.2.0
+/// counted its rotations by one, so such a number may name two of them.
+pub(super) fn outranked_members(plan: &Charter, last: &Charter) -> Vec<PublicKey> {
+    let (current, previous) = (last.keyring.current, last.keyring.previous);
+    let is_same = plan.keyring.current == current && previous.0 + 1 < current.0;
+    let lacks = |key: &&PublicKey| is_same && last.share(key).is_none() && !last.has_revoked(key);
+    plan.members().filter(lacks).copied().collect()
 }
 
-impl Rotator {
-    /// Writes `next` unless the register is past `last`, and returns what the register held. It
-    /// writes in any case, which settles a proposal that a killed command left open.
-    fn swap(
-        &self,
-        last: Option<Rank>,
-        next: Option<Vec<u8>>,
-    ) -> Result<Option<Rotation>, RotationError> {
-        let client = Client::new(self.map(), &self.owner.register_access(), self.options.clone())?;
-        let swap = move |found: Option<&[u8]>| {
-            let next =
-                next.as_deref().filter(|_| !decode(found).is_some_and(|held| follows(&held, last)));
-            Some(next.or(found).unwrap_or_default().to_vec())
-        };
-        let swap = Operation::Update(Box::new(swap));
-        Ok(decode(client.submit(REGISTER_ID, swap, 0, Finish::plaintext()).wait()?.as_deref()))
+impl Register {
+    pub(super) fn open(owner: &Owner, map: Map, options: Options) -> Result<Self, OpenError> {
+        Client::new(map, &owner.register_access(), options).map(Self)
     }
 
-    /// Makes `next` the one successor of `last`. Show it to nobody unless this succeeds.
-    pub fn agree(&self, last: Option<&Decree>, next: &Decree) -> Result<(), RotationError> {
-        let bare = |member: &Member| Member { share: Default::default(), ..*member };
-        let plan = Rotation { members: next.members.iter().map(bare).collect(), ..**next };
-        let held = self.swap(rank(last), Some(encode(&plan)))?;
-        match held.filter(|held| follows(held, rank(last))) {
-            Some(other) if other != plan => Err(RotationError::Overtaken),
+    fn run(&self, operation: Operation) -> Result<Option<Charter>, Error> {
+        Ok(decode(self.0.raw(REGISTER_ID, operation).wait()?.found.as_deref()))
+    }
+
+    /// The latest plan. No write that a killed command left unfinished can take effect afterwards.
+    pub(super) fn read(&self) -> Result<Option<Charter>, Error> {
+        self.run(Operation::settle())
+    }
+
+    /// Makes `next` the one successor of the charter of edition `last`.
+    pub(super) fn replace(&self, last: Edition, mut next: Charter) -> Result<(), RotationError> {
+        next.retired.values_mut().for_each(Bytes::clear);
+        let members = next.listed.values_mut().filter(|it| matches!(it, Listing::Member(_)));
+        members.for_each(|listing| *listing = Listing::Member(Bytes::new()));
+        let (plan, is_later) =
+            ([TAG, &encode(&next)].concat(), move |it: &Charter| it.edition() > last);
+        let swap = move |found: Option<&[u8]>| {
+            decode(found).filter(is_later).is_none().then(|| plan.clone())
+        };
+        match self.run(Operation::update(swap))?.filter(is_later) {
+            Some(other) if other != next => Err(RotationError::Overtaken),
             _ => Ok(()),
         }
-    }
-
-    /// The latest decree. It delivers one that was agreed, and then not delivered everywhere. It also
-    /// repeats a share that a decree from before a restore has outranked.
-    pub fn latest(&mut self) -> Result<Option<Decree>, RotationError> {
-        let (agreed, delivered) = (self.swap(None, None)?, self.sync()?);
-        let Some(agreed) = agreed else { return Ok(delivered) };
-        if follows(&agreed, rank(delivered.as_ref())) {
-            return self.deliver(&self.owner.sign(agreed)?).map(Some);
-        }
-        let Some(last) = delivered else { return Ok(None) };
-        let members = outranked_members(&agreed, &last);
-        if members.is_empty() {
-            return Ok(Some(last));
-        }
-        let shared = self.owner.share(&last, &members)?;
-        self.agree(Some(&last), &shared)?;
-        self.deliver(&shared).map(Some)
     }
 }
 
 #[test]
-fn a_plan_that_the_last_release_stored_is_read_without_its_false_member() {
+fn a_plan_that_the_last_release_stored_is_read_without_its_false_members() {
     use quorate_protocol::record::Namespace;
-    use quorate_protocol::rotation::Extension;
+    use quorate_protocol::rotation::Member;
 
-    let extension = Extension { previous: 1, ..Extension::implied(900) };
-    let (namespace, members) = (Namespace([1; 8]), vec![extension.entry(900)]);
-    let plan = Rotation { namespace, generation: 900, complete: false, serial: 1, members };
-    let mut stored = plan.clone();
-    stored.members.insert(0, Member { key: UNSEALABLE, generation: 900, share: "".into() });
-    assert_eq!(decode(Some(&encode(&stored))), Some(plan));
+    let member = |key, generation| Member { key: PublicKey(key), generation, share: Bytes::new() };
+    let mut extension = [0; 32];
+    extension[22..26].copy_from_slice(&900_u32.to_be_bytes());
+    let members = vec![member([0; 32], 900), member(extension, 7), member([5; 32], 900)];
+    let stored = Rotation {
+        namespace: Namespace([1; 8]),
+        generation: 900,
+        complete: false,
+        serial: 1,
+        members,
+    };
+    let plan = decode(Some(&encode(&stored))).unwrap();
+    assert_eq!(Vec::from_iter(plan.listed.keys()), [&PublicKey([5; 32])]);
+    assert_eq!((plan.keyring.previous.0, plan.keyring.current.0), (7, 900));
 }

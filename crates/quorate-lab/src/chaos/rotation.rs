@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::ensure;
-use quorate_client::rotation::Decree;
+use anyhow::{Context, ensure};
+use quorate_client::rotation::EraCertificate;
 
 use super::task::Task;
 
@@ -23,17 +23,18 @@ impl Rotation {
 
     /// If the command is running, how far it has got.
     pub fn state(&self) -> Option<String> {
-        // It has no ledger until it has signed a decree.
+        // It has no ledger until it has signed a charter.
         self.running.as_ref().map(|_| self.read_ledger().unwrap_or_else(|_| "starting".into()))
     }
 
     fn read_ledger(&self) -> anyhow::Result<String> {
         let path = self.dir.join("cluster/client/dev.owner.rotation");
-        let decree: Decree = quorate_files::read_public(&path, "rotation")?;
+        let record: EraCertificate = quorate_files::read_public(&path, "charter")?;
+        let keyring = record.charter().context("the record holds no charter")?.keyring;
         let log = fs::read_to_string(self.dir.join("rotations.log"))?;
         let progress = log.lines().next_back().filter(|line| line.contains("% "));
-        let stage = progress.unwrap_or(if decree.complete { "complete" } else { "begun" });
-        Ok(format!("generation {}, {stage}", decree.generation))
+        let stage = progress.unwrap_or(if keyring.is_rotating { "begun" } else { "complete" });
+        Ok(format!("generation {}, {stage}", keyring.current.0))
     }
 
     /// Begins a rotation. If one is under way, its command is killed and run again.

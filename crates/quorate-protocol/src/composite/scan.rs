@@ -11,9 +11,11 @@ use super::{MAX_BYTES, Runtime, ScanPosition, Window};
 use crate::client::{Operation, Success};
 use crate::envelope::{Content, Envelope, Kind, Space};
 use crate::error::{Error, Reason};
+use crate::formats::ballot::Era;
 use crate::map::{Map, SLOTS, SlotSet};
 use crate::record::{Id, MAX_VALUE};
 use crate::time::{MILLISECOND, Micros};
+use crate::transactions::reencrypt::reencrypt;
 
 const GROUPS_AT_ONCE: usize = 4;
 /// How long its reads may wait in queues.
@@ -57,10 +59,8 @@ pub trait Lists: Runtime {
 pub enum Purpose {
     /// It reads the key, and gives its entry unless it is deleted.
     Read,
-    /// It carries the key into the current generation, deleted or not, and gives an empty entry.
-    Carry,
-    /// The same for keys that have been carried once, so that most need only be read.
-    Sweep,
+    /// It [encrypts again](reencrypt) a key whose origin is before this era, and gives an empty entry.
+    Reencrypt(Era),
 }
 
 /// A scan of several groups at once. An error does not end it: polled again, it tries again.
@@ -192,7 +192,7 @@ impl<R: Lists> Part<R> {
         }
         let first = (0..SLOTS).take_while(|&slot| !remaining.contains(slot)).count();
         let window =
-            if self.limits.purpose == Purpose::Carry { Window::of_carries } else { Window::new };
+            if self.limits.purpose != Purpose::Read { Window::of_carries } else { Window::new };
         Ok(Some(Group {
             listing: Some(self.runtime.list(first, remaining)?),
             slots: SlotSet::from_fn(|_| false),
@@ -222,7 +222,7 @@ impl<R: Lists> Part<R> {
                 Step::Read(id, read) => {
                     let mut entry = read.and_then(|read| match limits.purpose {
                         Purpose::Read => Entry::of(runtime, id, read),
-                        Purpose::Carry | Purpose::Sweep => Ok(read.map(|_| Entry::default())),
+                        Purpose::Reencrypt(_) => Ok(read.map(|_| Entry::default())),
                     });
                     if let (Err(error), Some(skipped)) = (&entry, &mut *skipped)
                         && error.reason().is_unreadable_record()
@@ -233,7 +233,7 @@ impl<R: Lists> Part<R> {
                         group.running.clear();
                         group.finished.clear();
                         group.held = 0;
-                        if limits.purpose == Purpose::Carry {
+                        if limits.purpose != Purpose::Read {
                             group.window.write_failed();
                         }
                     })?;
@@ -333,7 +333,7 @@ impl<R: Lists> Group<R> {
             for index in self.running.len() + self.finished.len()..ahead.min(self.ids.len()) {
                 let operation = match purpose {
                     Purpose::Read => Operation::Get,
-                    Purpose::Carry | Purpose::Sweep => Operation::Carry,
+                    Purpose::Reencrypt(era) => reencrypt(*era),
                 };
                 let call = runtime.start(self.ids[index], operation);
                 self.running.push(join(future::ready((self.done + index as u64, now)), call));

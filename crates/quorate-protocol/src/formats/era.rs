@@ -339,7 +339,16 @@ impl EraCertificate {
 
 /// What keeps an era from being complete at one replica.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, thiserror::Error,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    thiserror::Error,
 )]
 #[allow(missing_docs)]
 pub enum Holdup {
@@ -355,15 +364,29 @@ pub enum Holdup {
     Full,
 }
 
-/// A replica's word on how far one namespace's eras have got on its disk.
+/// Names the latest certificates that somebody has of a namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct EraReport {
+pub struct EraSummary {
     /// The namespace.
     pub namespace: Namespace,
     /// The edition of its charter.
     pub charter: Edition,
     /// The era of its last restore or salvage.
     pub recovered: Option<Era>,
+}
+
+impl EraSummary {
+    /// Whether it names nothing older than `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.charter >= other.charter && self.recovered >= other.recovered
+    }
+}
+
+/// A replica's word on how far one namespace's eras have got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EraReport {
+    /// The certificates on its disk.
+    pub known: EraSummary,
     /// Whether it votes on all of its slots.
     pub is_voting: bool,
     /// The lowest watermark and horizon, and the highest ceiling, of its slots. They are absent if it

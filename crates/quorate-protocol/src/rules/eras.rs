@@ -10,7 +10,7 @@ use super::quorum::Faults;
 use crate::crypto::{PublicKey, Verified};
 use crate::formats::ballot::{Ballot, Era, Form};
 use crate::formats::bounds::Bounds;
-use crate::formats::era::{Charter, EraCertificate, Recovery, Remedy};
+use crate::formats::era::{Charter, EraCertificate, EraSummary, Recovery, Remedy};
 use crate::map::GroupId;
 use crate::record::Namespace;
 use crate::time::{Micros, SECOND};
@@ -65,6 +65,12 @@ impl Eras {
             .chain(self.recoveries.values().map(|(_, certificate)| certificate))
     }
 
+    /// Names those certificates.
+    pub fn summary(&self) -> EraSummary {
+        let (namespace, charter) = (self.charter.namespace, self.charter.edition());
+        EraSummary { namespace, charter, recovered: self.last_recovery() }
+    }
+
     /// The owner's latest charter.
     pub fn charter(&self) -> &Charter {
         &self.charter
@@ -99,17 +105,6 @@ impl Eras {
     /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.
     pub fn believes_votes(&self, ballot: Ballot) -> bool {
         self.last_recovery().is_none_or(|era| era <= ballot.era)
-    }
-
-    /// Names the data key of a write with this origin, unless that is older than the keyring.
-    pub fn data_key(&self, origin: Ballot) -> Option<Era> {
-        let keyring = self.charter.keyring;
-        match origin.form {
-            Form::Record => Some(origin.era),
-            Form::Write => {
-                [keyring.current, keyring.previous].into_iter().find(|key| *key <= origin.era)
-            }
-        }
     }
 
     /// The number of a new era. `clock` is a time that an honest replica has reached, so that a restore

@@ -23,6 +23,7 @@ pub mod attempt;
 pub mod cleanup;
 pub mod plaintext;
 pub mod reads;
+pub mod reencrypt;
 pub mod resolve;
 pub mod seen;
 pub mod snapshot;

@@ -62,6 +62,8 @@ enum Command {
         /// The override
         file: PathBuf,
     },
+    /// End the restore of a group's disks, so that no write which it erased can return
+    Restore(super::restore::Restore),
     /// Print the newest map as a server list, by group
     Show,
     /// Show the health of each group and replica
@@ -91,6 +93,7 @@ impl Args {
         let connect = || Change::connect(Ledger::open(home)?, signer(home, global)?);
         match self.command {
             Command::Preview => preview(home, &list()?, json)?,
+            Command::Restore(restore) => return restore.run(home, json),
             Command::Create(providers) => {
                 let list = list()?;
                 providers.check(None, &first_map(&list)?)?;

@@ -18,6 +18,7 @@ mod preview;
 mod providers;
 pub(crate) mod quotas;
 mod reservation;
+mod restore;
 mod server_list;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,236 @@
+//! Beginning an era in every namespace, once a group's disks have been restored or salvaged.
+//!
+//! The writes that such a group has lost are still validly signed. When the new era is complete, nobody can
+//! bring one back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::era::{
+    EraCertificate, EraReport, Holdup, MAX_SURVEYED, Recovery, Remedy,
+};
+use quorate_protocol::map::{GroupId, NodeId};
+use quorate_protocol::record::Namespace;
+use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::wire::{Reply, Request};
+
+use super::quorums::check_quorums;
+use super::surveys::Lag;
+use super::{Admin, Answers, Step, Surveys};
+use crate::rotation::RotationError;
+use crate::{Error, Reason};
+
+const POLL: Duration = Duration::from_millis(50);
+/// How long the last members get to say what their copies hold.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// What the servers hold, before the operator begins a new era.
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    group: GroupId,
+    namespaces: BTreeMap<Namespace, Eras>,
+    /// Those among them that are registers.
+    registers: BTreeSet<Namespace>,
+    /// Each namespace's lowest watermark in the group.
+    floors: BTreeMap<Namespace, Ballot>,
+    /// The members of the group that did not answer.
+    pub silent: BTreeSet<NodeId>,
+    /// The members whose watermark is below another's horizon. A restore may then bring back a key that
+    /// was deleted after that watermark.
+    pub outdated: BTreeSet<NodeId>,
+}
+
+impl Inventory {
+    /// The namespaces that it covers.
+    pub fn namespaces(&self) -> impl Iterator<Item = Namespace> {
+        self.namespaces.keys().copied().filter(|it| !self.registers.contains(it))
+    }
+
+    fn add(&mut self, namespace: Namespace) -> &mut Eras {
+        self.namespaces.entry(namespace).or_insert_with(|| Eras::new(namespace))
+    }
+
+    fn add_with_register(&mut self, namespace: Namespace) {
+        self.add(namespace);
+        self.add(namespace.register());
+        self.registers.insert(namespace.register());
+    }
+}
+
+impl Admin {
+    /// Finds every namespace that a server knows, and what the members of `group` hold of those and of `others`.
+    /// Only the operator may ask.
+    pub fn inventory(
+        &mut self,
+        group: GroupId,
+        others: &[Namespace],
+        timeout: Duration,
+    ) -> Result<Inventory, Error> {
+        let (namespaces, registers, floors, silent, outdated) = Default::default();
+        let mut found = Inventory { group, namespaces, registers, floors, silent, outdated };
+        others.iter().for_each(|namespace| found.add_with_register(*namespace));
+        self.list_namespaces(&mut found, timeout)?;
+        for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
+            let surveys = self.survey_some(&mut found, (Vec::new(), some), (timeout, GRACE))?;
+            let members = self.map.layout.members(group);
+            found
+                .silent
+                .extend(members.iter().filter(|it| surveys.report(**it, &some[0]).is_none()));
+            for namespace in some {
+                let bounds =
+                    |node: &NodeId| Some((*node, surveys.report(*node, namespace)?.bounds?));
+                let copies = || members.iter().filter_map(bounds);
+                let horizon = copies().map(|(_, it)| it.horizon.ballot).max().unwrap_or_default();
+                found
+                    .outdated
+                    .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));
+                found.floors.extend(copies().map(|(_, it)| (*namespace, it.watermark)).min());
+            }
+        }
+        Ok(found)
+    }
+
+    /// A namespace counts only with the operator's signature, so no liar can invent one.
+    fn list_namespaces(&mut self, found: &mut Inventory, timeout: Duration) -> Result<(), Error> {
+        let (request, map, mut quorate) = (self.next_request(), self.map.clone(), None);
+        let (cluster, list) = (map.cluster, |after| Request::Facts { request, after, since: None });
+        let judge = |_, reply| {
+            let Reply::Facts { facts, more, .. } = reply else { return Step::Ignore };
+            for fact in &facts {
+                if let Fact::Writer(credential) = fact
+                    && !found.registers.contains(&credential.admission.body.namespace.register())
+                    && credential.admission.is_by(&cluster, &cluster.operator)
+                {
+                    found.add_with_register(credential.admission.body.namespace);
+                }
+            }
+            if more { Step::Ask(list(facts.last().map(Fact::topic))) } else { Step::Finish(()) }
+        };
+        let enough = |answers: &Answers<()>| {
+            check_quorums(&map, answers).is_ok()
+                && quorate.get_or_insert_with(Instant::now).elapsed() >= GRACE
+        };
+        let answers = self.ask_until(map.nodes.clone(), &[list(None)], timeout, judge, enough);
+        check_quorums(&map, &answers).map_err(|cause| Error::NotApplied(Reason::Protocol(cause)))
+    }
+
+    fn survey_some(
+        &mut self,
+        inventory: &mut Inventory,
+        (offered, some): (Vec<EraCertificate>, &[Namespace]),
+        patience: (Duration, Duration),
+    ) -> Result<Surveys, Error> {
+        let known =
+            some.iter().map(|namespace| inventory.namespaces[namespace].summary()).collect();
+        let mut surveys = self.survey(offered, known, patience)?;
+        for certificate in std::mem::take(&mut surveys.certificates) {
+            if let Some(eras) = inventory.namespaces.get_mut(&certificate.namespace()) {
+                eras.learn(certificate);
+            }
+        }
+        Ok(surveys)
+    }
+
+    /// Begins the era of a restore in each namespace. It returns once 2f+1 of every group have that on disk.
+    pub fn begin_restore(
+        &mut self,
+        inventory: &mut Inventory,
+        operator: &SecretKey,
+        timeout: Duration,
+    ) -> Result<(), RotationError> {
+        self.begin_recovery(inventory, operator, timeout, |floor| Remedy::Restore { floor })
+    }
+
+    /// The same for a salvage.
+    pub fn begin_salvage(
+        &mut self,
+        inventory: &mut Inventory,
+        operator: &SecretKey,
+        timeout: Duration,
+    ) -> Result<(), RotationError> {
+        self.begin_recovery(inventory, operator, timeout, |_| Remedy::Salvage)
+    }
+
+    fn begin_recovery(
+        &mut self,
+        inventory: &mut Inventory,
+        operator: &SecretKey,
+        timeout: Duration,
+        remedy: fn(Ballot) -> Remedy,
+    ) -> Result<(), RotationError> {
+        let clock = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?.unique_time(&self.map);
+        let (cluster, group) = (self.map.cluster, inventory.group);
+        for (&namespace, eras) in &mut inventory.namespaces {
+            let era = eras.next(clock).ok_or(RotationError::NoEraLeft)?;
+            let remedy = remedy(inventory.floors.get(&namespace).copied().unwrap_or_default());
+            let signed =
+                Signed::new(&cluster, operator, Recovery { namespace, era, group, remedy });
+            let certificate = EraCertificate::Recovery(Box::new(signed)).verify(&cluster);
+            eras.learn(certificate.ok_or(crate::OpenError::from(crate::keys::NotTheOperator))?);
+        }
+        match self.await_all(inventory, timeout, |_, _| true)?.into_values().next() {
+            Some((group, holdups)) => Err(RotationError::Incomplete { group, holdups }),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits for those eras to complete. Returns the namespaces whose era has not, and why.
+    pub fn await_recovery(
+        &mut self,
+        inventory: &mut Inventory,
+        timeout: Duration,
+    ) -> Result<BTreeMap<Namespace, Holdup>, Error> {
+        let has_entered = |eras: &Eras, report: &EraReport| {
+            report.bounds.is_some_and(|it| it.watermark.min(it.horizon.ballot).era >= eras.latest())
+        };
+        let left = self.await_all(inventory, timeout, has_entered)?.into_iter();
+        let explain = |(namespace, (_, holdups)): (Namespace, Lag)| {
+            let own = if inventory.registers.contains(&namespace) {
+                namespace.register()
+            } else {
+                namespace
+            };
+            (own, holdups.into_iter().map(|it| it.1).max().unwrap_or(Holdup::Peers))
+        };
+        Ok(left.map(explain).collect())
+    }
+
+    /// Delivers each namespace's certificates, until 2f+1 of every group have them and are done.
+    fn await_all(
+        &mut self,
+        inventory: &mut Inventory,
+        timeout: Duration,
+        is_done: impl Fn(&Eras, &EraReport) -> bool,
+    ) -> Result<BTreeMap<Namespace, Lag>, Error> {
+        let (began, mut left) =
+            (Instant::now(), Vec::from_iter(inventory.namespaces.keys().copied()));
+        let mut missed = BTreeSet::new();
+        loop {
+            let (mut lags, waited) = (BTreeMap::new(), began.elapsed());
+            for some in left.chunks(MAX_SURVEYED) {
+                let owed = some.iter().filter(|it| missed.remove(*it));
+                let offered =
+                    owed.flat_map(|it| inventory.namespaces[it].certificates()).cloned().collect();
+                let surveys =
+                    self.survey_some(inventory, (offered, some), (timeout, waited / 4))?;
+                for namespace in some {
+                    let eras = &inventory.namespaces[namespace];
+                    let lag = surveys.lag(&self.map, eras, |reports| {
+                        reports.iter().filter(|it| is_done(eras, &it.1)).count()
+                            >= self.map.quorum()
+                    });
+                    lags.extend(lag.map(|lag| (*namespace, lag)));
+                    missed.extend(surveys.is_missed(eras).then_some(*namespace));
+                }
+            }
+            if lags.is_empty() || waited >= timeout {
+                return Ok(lags);
+            }
+            left = lags.into_keys().collect();
+            std::thread::sleep(POLL);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! `cluster restore`, which ends the restore of a group's disks.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use quorate_client::admin::Admin;
+use quorate_protocol::map::GroupId;
+use quorate_protocol::record::Namespace;
+use serde_json::json;
+
+use super::{Home, PATIENCE};
+use crate::exit::Exit;
+use crate::output::{note, report};
+use crate::status::names;
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Restore {
+    /// The group whose members now run on copies of their disks
+    #[arg(long)]
+    group: GroupId,
+    /// A namespace that no server knows, since it was created after the copies were made
+    #[arg(long = "namespace", value_name = "ID")]
+    namespaces: Vec<Namespace>,
+    /// Go on though a member is silent or its copy is outdated, and accept that deleted keys may return
+    #[arg(long)]
+    accept_deleted_keys: bool,
+    /// How long to wait for each step
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crate::times::duration)]
+    timeout: Duration,
+}
+
+impl Restore {
+    pub(crate) fn run(self, home: &Home, json: bool) -> anyhow::Result<Exit> {
+        let Self { group, timeout, .. } = self;
+        let map = home.newest_map()?;
+        let key = home.key_for(&map)?;
+        let mut admin = Admin::as_operator(map.clone(), &key)?;
+        admin.offer_map(&map, PATIENCE)?;
+        ensure!(admin.map().layout.groups.contains_key(&group), "the map has no group {group}");
+
+        let mut inventory = admin.inventory(group, &self.namespaces, timeout)?;
+        let doubts = [
+            (&inventory.silent, "did not answer; start every member"),
+            (
+                &inventory.outdated,
+                "may have missed deletes that another member has forgotten; wait for it to catch up, or use a later copy",
+            ),
+        ];
+        for (members, doubt) in doubts {
+            ensure!(
+                members.is_empty() || self.accept_deleted_keys,
+                "nothing was done, since {} {doubt}. To go on, add --accept-deleted-keys: a key that was \
+                 deleted after that copy was made may then return",
+                names(admin.map(), members.iter().copied()).join(", ")
+            );
+        }
+        admin.begin_restore(&mut inventory, &key, timeout)?;
+        let unfinished = admin.await_recovery(&mut inventory, timeout)?;
+        for (namespace, why) in &unfinished {
+            note(format_args!(
+                "namespace {namespace} will finish by itself, and an erased write can surface until then. \
+                 A server says that {why}"
+            ));
+        }
+        let count = inventory.namespaces().count();
+        let unfinished = Vec::from_iter(unfinished.keys().map(Namespace::to_string));
+        let value = json!({ "group": group, "namespaces": count, "unfinished": unfinished });
+        report(json, value, format_args!("restored group {group} in {count} namespaces"))?;
+        Ok(Exit::Success)
+    }
+}
