@@ -205,13 +205,13 @@ impl Admin {
                 status_in(reply, request).map_or(Step::Ignore, |_| Step::Finish(Delivery::Received))
             });
         }
-        let list = |after| Request::Facts { request, after, lasting: true, since: None };
+        let list = |after| Request::Facts { request, after, since: None };
         self.ask(nodes, &[learn, list(None)], timeout, |reply| match reply {
             Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
                 Step::Finish(Delivery::Confirmed)
             }
             // At the list's end it starts again.
-            Reply::Facts { request: answered, facts, more } if answered == request => {
+            Reply::Facts { request: answered, facts, more, .. } if answered == request => {
                 Step::Ask(list(facts.last().filter(|_| more).map(Fact::topic)))
             }
             _ => Step::Ignore,

@@ -94,7 +94,7 @@ impl Client {
     /// The time by this machine's clock, and by those of the key's group. It fails if they differ by
     /// more than two seconds.
     pub fn times(&self, name: impl AsRef<[u8]>) -> Pending<Times> {
-        let convert = |_: &[u8], success: Success| Ok(*success.times.expect("it gives times"));
+        let convert = |_: &[u8], success: Success| Ok(success.times.expect("it gives times"));
         self.start(name.as_ref(), [], || {
             (Operation::Clock(Now::read()), Finish::read(b"", convert))
         })

@@ -229,8 +229,11 @@ impl Rotator {
         })
     }
 
-    /// Waits until the charter's era is complete. From then on, no write of a signer that it voids can appear.
-    fn complete(&mut self) -> Result<(), RotationError> {
+    /// Returns once no value of a signer that the charter voids can appear any more.
+    ///
+    /// That takes two eras. Until the first is complete, an honest call can find a thief's write and repeat it
+    /// under its own signature. The second ends any such write that was left unfinished.
+    fn shut_out(&mut self) -> Result<(), RotationError> {
         // Replicas offer their undecided keys to a writer that has a session.
         let map = self.admin.map();
         let mut groups = BTreeSet::new();
@@ -240,6 +243,20 @@ impl Rotator {
         {
             drop(self.client.raw(id, Operation::Get));
         }
+        self.complete_era()?;
+        self.begin_era()?;
+        self.complete_era()
+    }
+
+    fn begin_era(&mut self) -> Result<(), RotationError> {
+        self.amend(|rotator| {
+            let era = rotator.next_era()?;
+            Ok(rotator.charter().clone().revoke(era, &[])?)
+        })
+    }
+
+    /// Waits until the charter's era is complete.
+    fn complete_era(&mut self) -> Result<(), RotationError> {
         loop {
             // A member that heard of a recovery first may have taken a void signer's write in that era.
             let is_overtaken = |eras: &Eras| eras.last_recovery() >= Some(eras.charter().era);
@@ -253,10 +270,7 @@ impl Rotator {
             if !is_overtaken(&self.eras) {
                 return Ok(());
             }
-            self.amend(|rotator| {
-                let era = rotator.next_era()?;
-                Ok(rotator.charter().clone().revoke(era, &[])?)
-            })?;
+            self.begin_era()?;
         }
     }
 

@@ -52,7 +52,7 @@ impl Rotator {
     ) -> Result<u64, RotationError> {
         let (data_key, mut keys) = (self.latest()?.keyring.current, 0);
         while self.certificate().is_some() {
-            self.complete()?;
+            self.shut_out()?;
             let under = (data_key, self.eras.last_recovery());
             let position = bookmark.take().filter(|it| it.under == under).map(|it| it.position);
             if data_key > Era::FIRST {

@@ -36,7 +36,7 @@ impl Rotator {
             })?;
             unlisted = self.exchange_revocations(&[], &[])?;
             if unlisted.is_empty() {
-                return if self.certificate().is_some() { self.complete() } else { Ok(()) };
+                return if self.certificate().is_some() { self.shut_out() } else { Ok(()) };
             }
         }
     }
