@@ -8,7 +8,8 @@ use quorate_protocol::wire::{Reply, Request};
 
 use super::scene::Scene;
 use super::script::ScriptError;
-use super::{columns, feeds, paxos, reads, sessions, votes};
+use super::tops::Poses;
+use super::{bounds, columns, feeds, paxos, reads, sessions, votes};
 
 /// One way to misbehave. Each hook returns `None` to leave things to the honest replica.
 pub(super) trait Attack: Sync {
@@ -32,25 +33,33 @@ pub(super) trait Attack: Sync {
 pub(super) enum Diversion {
     /// The liar answers it.
     Answer(Reply),
-    /// The replica is asked this instead.
+    /// The replica is asked this instead, which is no lie by itself.
     Ask(Request),
+    /// The replica is asked for less, and its answer passes for the whole.
+    Shirk(Request),
 }
 
 /// What becomes of an honest reply.
 pub(super) enum Lie {
     Withhold,
     Delay,
-    Instead(Reply),
+    Instead(Vec<Reply>),
     /// This goes first, and the honest reply follows.
     Before(Reply),
+}
+
+impl Lie {
+    pub fn instead(reply: Reply) -> Self {
+        Self::Instead(vec![reply])
+    }
 }
 
 /// Work that a liar does only if an attack calls for it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
-    OldestRecords,
-    PreviousRecords,
-    Proposals,
+    OldestWrites,
+    PreviousWrites,
+    Batches,
     Incarnations,
 }
 
@@ -59,20 +68,23 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("false-promises", &paxos::FalsePromises),
     ("false-outbid", &paxos::FalseOutbid),
     ("false-forgotten", &paxos::FalseForgotten),
-    ("hidden-proposals", &paxos::HiddenProposals),
-    ("replayed-proposals", &paxos::ReplayedProposals),
-    ("raised-ballots", &paxos::RaisedBallots),
-    ("proposal-as-record", &paxos::ProposalAsRecord),
+    ("hidden-proposals", &Poses(reads::hidden_proposals, Some(Need::PreviousWrites))),
+    ("replayed-proposals", &Poses(reads::replayed_proposals, Some(Need::Batches))),
+    ("raised-ballots", &Poses(reads::raised_ballots, Some(Need::Batches))),
+    ("proposal-as-record", &Poses(reads::proposal_as_record, Some(Need::Batches))),
+    ("false-finals", &Poses(reads::false_finals, None)),
+    ("hoarded-accepts", &votes::HoardedAccepts),
+    ("false-tails", &paxos::FalseTails),
     ("false-notices", &paxos::FalseNotices),
     ("false-offers", &paxos::FalseOffers),
-    ("stale", &reads::Stale),
-    ("lagging", &reads::Lagging),
-    ("absent", &reads::Absent),
-    ("forged-values", &reads::ForgedValues),
-    ("inflated-versions", &reads::InflatedVersions),
-    ("self-signed", &reads::SelfSigned),
-    ("swapped-records", &reads::SwappedRecords),
-    ("withheld-values", &reads::WithheldValues),
+    ("stale", &Poses(reads::stale, Some(Need::OldestWrites))),
+    ("lagging", &Poses(reads::lagging, Some(Need::PreviousWrites))),
+    ("absent", &Poses(reads::absent, None)),
+    ("forged-values", &Poses(reads::forged_values, None)),
+    ("inflated-versions", &Poses(reads::inflated_versions, Some(Need::OldestWrites))),
+    ("self-signed", &Poses(reads::self_signed, None)),
+    ("swapped-records", &Poses(reads::swapped_records, Some(Need::PreviousWrites))),
+    ("withheld-values", &Poses(reads::withheld_values, None)),
     ("bad-columns", &columns::BadColumns),
     ("stalled-values", &columns::StalledValues),
     ("bad-signatures", &votes::BadSignatures),
@@ -80,10 +92,13 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("endless-feed", &feeds::Endless),
     ("false-feed", &feeds::FalseEntries),
     ("omitting-feed", &feeds::Omitting),
+    ("hiding", &feeds::Hiding),
     ("slow-feed", &feeds::Slow),
     ("stonewall-fetches", &feeds::StonewallFetches),
     ("forged-fetches", &feeds::ForgedFetches),
     ("stonewall-merges", &feeds::StonewallMerges),
+    ("false-watermarks", &bounds::FalseWatermarks),
+    ("false-bounds", &bounds::FalseBounds),
     ("false-standings", &sessions::FalseStandings),
     ("incarnation-churn", &sessions::IncarnationChurn),
     ("false-refusals", &sessions::FalseRefusals),

@@ -1,17 +1,33 @@
-//! Lies to peers that follow the change feed or merge, and to clients that list it.
+//! Lies to peers that follow a replica or merge from it, and to clients that list its keys.
 
-use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
-use quorate_protocol::wire::{Page, Reply};
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::pass::{self, Body, Entries, Page, Receipt};
+use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
-use super::catalog::{Attack, Lie};
+use super::catalog::{Attack, Diversion, Lie};
+use super::reads::absent;
 use super::scene::{Question, Scene};
+use super::tops::Poses;
+
+fn body_of(reply: &Reply) -> Option<&Body> {
+    if let Reply::Pass { message, .. } = reply { Some(&message.body) } else { None }
+}
+
+fn rewrite_body(honest: &Reply, rewrite: impl FnOnce(&mut Body)) -> Option<Lie> {
+    let Reply::Pass { request, message } = honest else { return None };
+    let mut message = message.clone();
+    rewrite(&mut message.body);
+    Some(Lie::instead(Reply::Pass { request: *request, message }))
+}
 
 fn rewrite_page(honest: &Reply, rewrite: impl FnOnce(&mut Page)) -> Option<Lie> {
-    let Reply::Page { request, page } = honest else { return None };
-    let mut page = page.clone();
-    rewrite(&mut page);
-    Some(Lie::Instead(Reply::Page { request: *request, page }))
+    rewrite_body(honest, |body| {
+        if let Body::Page(page) = body {
+            rewrite(page);
+        }
+    })
 }
 
 fn rewrite_list(honest: &Reply, rewrite: impl FnOnce(&mut Vec<Id>, &mut bool)) -> Option<Lie> {
@@ -19,103 +35,130 @@ fn rewrite_list(honest: &Reply, rewrite: impl FnOnce(&mut Vec<Id>, &mut bool)) -
     if let Reply::Listed { ids, more, .. } = &mut lie {
         rewrite(ids, more);
     }
-    Some(Lie::Instead(lie))
+    Some(Lie::instead(lie))
 }
 
-/// Says that there is always more of its feed.
+/// Never ends a listing, and says that it always has more news.
 pub struct Endless;
 
 impl Attack for Endless {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        rewrite_page(honest, |page| page.remaining = page.remaining.max(1 << 40)).or_else(|| {
-            rewrite_list(honest, |ids, more| {
-                ids.extend((0..64).map(|_| Id(scene.props.rng.random())));
-                *more = true;
-            })
-        })
+        rewrite_page(honest, |page| (page.ends_listing, page.has_more) = (false, true)).or_else(
+            || {
+                rewrite_list(honest, |ids, more| {
+                    ids.extend((0..64).map(|_| Id(scene.props.rng.random())));
+                    *more = true;
+                })
+            },
+        )
     }
 }
 
-/// Lists real keys under false fingerprints, and keys that do not exist.
+/// Lists real keys under false fingerprints, keys that do not exist, and receipts that name no batch.
 pub struct FalseEntries;
 
 impl Attack for FalseEntries {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
         let rng = &mut scene.props.rng;
-        let Question::Pull { brief } = scene.question else {
+        let Question::Pass(asked) = scene.question else {
             return rewrite_list(honest, |ids, _| {
                 *ids = (0..ids.len().max(64)).map(|_| Id(rng.random())).collect();
             });
         };
+        let ceiling = &scene.props.memory.ceiling.as_ref()?.body;
+        let (namespace, bound) = (ceiling.namespace, ceiling.ballot().previous());
         rewrite_page(honest, |page| {
-            let namespace = page.keys.first().map_or(Namespace([0; 8]), |key| key.namespace);
-            let invented = 64usize.saturating_sub(page.fingerprints.len());
-            let length = page.fingerprints.len() + invented;
-            page.fingerprints = (0..length).map(|_| Fingerprint(rng.random())).collect();
-            if !brief {
-                page.keys.extend((0..invented).map(|_| Key { namespace, id: Id(rng.random()) }));
+            let invented = || Receipt { namespace, root: Digest(rng.random()), accepted: None };
+            page.receipts.resize_with(page.receipts.len().max(16), invented);
+            if matches!(**asked, pass::Request::Pull { wants_entries: true, .. }) {
+                let tops = (0..64).map(|_| (Id(rng.random()), Fingerprint::ABSENT)).collect();
+                page.entries.push(Entries { namespace, bound, tops });
             }
+            let tops = page.entries.iter_mut().flat_map(|entries| &mut entries.tops);
+            tops.for_each(|top| top.1 = Fingerprint(rng.random()));
         })
     }
 }
 
-/// Lists no record and no fact.
+/// Gives no receipt, and lists no key and no fact.
 pub struct Omitting;
 
 impl Attack for Omitting {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        if let Reply::Facts { request, .. } = *honest {
-            return Some(Lie::Instead(Reply::Facts { request, facts: Vec::new(), more: false }));
+        if let Reply::Facts { request, latest, .. } = *honest {
+            return Some(Lie::instead(Reply::Facts {
+                request,
+                facts: Vec::new(),
+                more: false,
+                latest,
+            }));
         }
-        if let Reply::Superseded { request, .. } = *honest {
-            let (proposals, gaps) = (Vec::new(), Some(Vec::new()));
-            return Some(Lie::Instead(Reply::Superseded { request, proposals, gaps }));
-        }
-        rewrite_page(honest, |page| {
-            page.fingerprints.clear();
-            page.keys.clear();
-            page.remaining = 0;
-        })
-        .or_else(|| rewrite_list(honest, |ids, more| (*ids, *more) = (Vec::new(), false)))
+        rewrite_page(honest, |page| (page.receipts, page.entries) = Default::default())
+            .or_else(|| rewrite_list(honest, |ids, more| (*ids, *more) = (Vec::new(), false)))
     }
 }
 
-/// Sends its feed, and the records in it, late.
+/// Votes and serves its clients truly, but shows its peers no receipt, no top and no batch.
+pub struct Hiding;
+
+impl Attack for Hiding {
+    fn divert(&self, scene: &mut Scene, asked: &Request) -> Option<Diversion> {
+        Poses(absent, None).divert(scene, asked)
+    }
+
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        match body_of(honest)? {
+            Body::Page(_) => Omitting.tamper(scene, honest),
+            Body::Batches(all) => {
+                rewrite_body(honest, |it| *it = Body::Batches(vec![None; all.len()]))
+            }
+            _ => Poses(absent, None).tamper(scene, honest),
+        }
+    }
+}
+
+/// Answers passes and listings late.
 pub struct Slow;
 
 impl Attack for Slow {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        matches!(honest, Reply::Page { .. } | Reply::Fetched { .. } | Reply::Listed { .. })
-            .then_some(Lie::Delay)
+        matches!(honest, Reply::Pass { .. } | Reply::Listed { .. }).then_some(Lie::Delay)
     }
 }
 
-/// Lists its records, and never hands them over.
+/// Lists its writes, and never hands them over.
 pub struct StonewallFetches;
 
 impl Attack for StonewallFetches {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        matches!(honest, Reply::Fetched { .. }).then_some(Lie::Withhold)
+        matches!(body_of(honest)?, Body::Writes(_) | Body::Batches(_)).then_some(Lie::Withhold)
     }
 }
 
-/// Hands over its records under higher versions than their writers signed.
+/// Hands over its writes under higher ballots than their writers signed.
 pub struct ForgedFetches;
 
 impl Attack for ForgedFetches {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let Reply::Fetched { request, records, covered } = honest else { return None };
-        let mut records = records.clone();
-        records.iter_mut().for_each(|record| record.version.counter |= 1 << 62);
-        Some(Lie::Instead(Reply::Fetched { request: *request, records, covered: *covered }))
+        rewrite_body(honest, |body| {
+            let writes: Vec<_> = match body {
+                Body::Writes(all) => all.iter_mut().flatten().map(|it| &mut it.write).collect(),
+                Body::Batches(all) => {
+                    let writes = all.iter_mut().flatten().flat_map(|(_, batch)| &mut batch.writes);
+                    writes.map(|(_, write)| write).collect()
+                }
+                _ => Vec::new(),
+            };
+            writes.into_iter().for_each(|write| write.header.ballot.counter |= 1 << 62);
+        })
     }
 }
 
-/// Ignores a peer that fences, or asks for what only a merge needs.
+/// Ignores a peer that fences or merges.
 pub struct StonewallMerges;
 
 impl Attack for StonewallMerges {
     fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
-        matches!(scene.question, Question::Merge).then_some(Lie::Withhold)
+        (scene.is_merging || matches!(scene.question, Question::Fence)).then_some(Lie::Withhold)
     }
 }

@@ -1,36 +1,35 @@
 //! The wrapper that turns an honest replica into a liar.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use quorate_protocol::batch::MAX_ITEMS;
 use quorate_protocol::credential::Holder;
-use quorate_protocol::crypto::{PublicKey, SecretKey, Signed};
-use quorate_protocol::fact::Fact;
+use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::record::{Key, Namespace};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::{
-    Answer, Cell, Found, Lookup, Reply, Request, RequestId, Want, follow_up,
-};
+use quorate_protocol::wire::{Cell, Reply, Request, RequestId};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::catalog::{AttackId, AttackSet, Diversion, Lie, Lies, Need};
-use super::columns::edit_cells;
 use super::memory::Memory;
 use super::outbox::Outbox;
-use super::scene::{COSTLY_LIE_GAP, Props, Question, Scene, request_of};
+use super::scene::{COSTLY_LIE_GAP, Caller, Props, Question, Scene};
 use super::script::{MAX_STEPS, Script, Step};
 
 /// Marks the requests that the liar makes for itself. Their replies go no further.
 const OWN_REQUEST: RequestId = 0x11A2_11A2_11A2_11A2;
 /// A session's unanswered requests are forgotten, and so answered honestly, past this many.
 const MAX_PENDING: usize = 1 << 16;
+/// How often it reconsiders the replies that it has withheld from passes.
+const SECOND_THOUGHTS: Micros = 250 * MILLISECOND;
 
 /// A liar's part in a conspiracy.
 #[derive(Clone, Debug, Default)]
@@ -43,54 +42,31 @@ pub struct Plot {
     pub rank: usize,
 }
 
-/// A request that is under attack.
-#[derive(Clone)]
-struct Pending {
-    question: Question,
-    /// If it is a lookup: what it asks, and whose values it wants.
-    lookup: Option<(Arc<Lookup>, (u16, u16))>,
-    attacks: AttackSet,
-    delay: Micros,
-}
-
 struct Session {
-    key: PublicKey,
-    /// A client's. Peers and the operator have none.
-    namespace: Option<Namespace>,
-    is_peer: bool,
-    standing: Option<Arc<Standing>>,
-    /// The attacks under which it was last shown a false standing, until it is shown the true one.
+    caller: Caller,
+    is_operator: bool,
+    /// The attacks under which it was last shown a false standing or false bounds, until it is shown the truth.
     misled_by: Option<AttackSet>,
-    next_costly_lie: Micros,
     writers_shown: HashSet<Holder>,
-    pending: HashMap<RequestId, Pending>,
+    /// Each with the number of replies that are still to come.
+    pending: HashMap<RequestId, (Question, usize)>,
 }
 
 impl Session {
-    fn scene<'a>(
-        &'a mut self,
-        now: Now,
-        map: &'a Map,
-        props: &'a mut Props,
-        (request, question): (RequestId, Question),
-    ) -> Scene<'a> {
-        let (requester, namespace) = (self.key, self.namespace());
-        let (standing, next_costly_lie) = (self.standing.as_deref(), &mut self.next_costly_lie);
-        Scene {
-            now,
-            map,
-            props,
-            request,
-            question,
-            requester,
-            namespace,
-            standing,
-            next_costly_lie,
+    /// What `reply` answers, if it is open to attack.
+    fn question(&mut self, reply: &Reply) -> Option<Question> {
+        if let Reply::Tell { .. } | Reply::Declined { .. } | Reply::Voted(_) = reply {
+            return Some(Question::Other);
         }
-    }
-
-    fn namespace(&self) -> Namespace {
-        self.namespace.unwrap_or(Namespace([0; 8]))
+        let request = reply.request()?;
+        let (question, mut left) = self.pending.remove(&request)?;
+        if let Reply::Found { found, .. } = reply {
+            left += found.cells.iter().filter(|cell| cell.1 == Cell::Deferred).count();
+        }
+        if left > 1 {
+            self.pending.insert(request, (question.clone(), left - 1));
+        }
+        Some(question)
     }
 }
 
@@ -111,7 +87,9 @@ pub struct Liar<M> {
     churns: bool,
     attacks_peers: bool,
     /// What each connected peer last said of itself.
-    peers: BTreeMap<NodeId, Condition>,
+    peers: BTreeMap<NodeId, Arc<Standing>>,
+    /// A follower asks nothing more until it is answered, so later lies need these to go out in the end.
+    withheld: VecDeque<(Micros, SessionId, Question, Reply)>,
     next_churn: Micros,
     sessions: HashMap<SessionId, Session>,
     props: Props,
@@ -138,6 +116,7 @@ impl<M: Machine> Liar<M> {
             churns: false,
             attacks_peers: false,
             peers: BTreeMap::new(),
+            withheld: VecDeque::new(),
             next_churn: 0,
             sessions: HashMap::default(),
             props: Props { key, shared_seed: seed, rng, memory, incarnation: None },
@@ -152,7 +131,7 @@ impl<M: Machine> Liar<M> {
     fn set_script(&mut self, mut script: Script) {
         script.steps.truncate(MAX_STEPS);
         let all: AttackSet = script.steps.iter().flat_map(|step| step.attacks.clone()).collect();
-        self.keeps_oldest = all.needing(Need::OldestRecords).is_some();
+        self.keeps_oldest = all.needing(Need::OldestWrites).is_some();
         self.churns |= all.needing(Need::Incarnations).is_some();
         self.script = script;
         self.reviewed = None;
@@ -185,28 +164,25 @@ impl<M: Machine> Liar<M> {
         self.running_set = self.running.iter().map(|&(_, attack)| attack).collect();
     }
 
-    /// Takes note of what a client is about to overwrite, and of what it proposes.
+    /// Takes note of what a client is about to overwrite, and of what it sends.
     fn hoard(&mut self, now: Now, id: SessionId, request: &Request) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let Some(Session { caller, .. }) = self.sessions.get_mut(&id) else { return };
         let memory = &mut self.props.memory;
-        match (request, session.namespace) {
+        match (request, caller.namespace) {
             (Request::Hello { credential: Some(credential), .. }, _) => {
-                session.namespace = Some(credential.holder().namespace);
+                caller.namespace = Some(credential.holder().namespace);
                 memory.keep_writer(credential);
             }
-            (Request::Learn(Fact::Ceiling(ceiling)), _) => memory.ceiling = Some(ceiling.clone()),
-            (Request::Write { batch, .. }, Some(namespace)) if batch.items.len() <= MAX_ITEMS => {
-                if self.running_set.needing(Need::Proposals).is_some() {
-                    memory.keep_proposals(Holder { namespace, key: session.key }, batch);
+            (Request::Ceiling(ceiling), _) => memory.ceiling = Some(ceiling.clone()),
+            (Request::Write { batch, .. }, Some(namespace)) => {
+                if self.running_set.needing(Need::Batches).is_some() {
+                    memory.keep_batch(Holder { namespace, key: caller.key }, batch);
                 }
-                let keeps_previous = self.running_set.needing(Need::PreviousRecords).is_some();
-                for item in batch.items.iter().filter(|item| item.bid.is_none()) {
-                    memory.generation = item.version.generation;
-                    let key = Key { namespace, id: item.id };
+                let keeps_previous = self.running_set.needing(Need::PreviousWrites).is_some();
+                for key in batch.writes.iter().map(|&(id, _)| Key { namespace, id }) {
                     if keeps_previous || self.keeps_oldest && memory.oldest.wants(&key) {
-                        let (request, want) = (OWN_REQUEST, Want::Record);
-                        let peek = Request::Read { request, id: item.id, want };
-                        self.inner.handle(now, Event::Request(id, peek));
+                        let peek = Ask::Read { round: Round(OWN_REQUEST), wants_value: true };
+                        self.inner.handle(now, Event::Request(id, Request::Ask(key.id, peek)));
                     }
                 }
             }
@@ -214,148 +190,174 @@ impl<M: Machine> Liar<M> {
         }
     }
 
-    /// Picks the attacks on `request`, and returns what the replica is to be asked, if anything.
-    fn intercept(&mut self, now: Now, id: SessionId, request: Request) -> Option<Request> {
-        let Some(session) = self.sessions.get_mut(&id) else { return Some(request) };
-        let (mut attacks, mut delay) = (AttackSet::default(), 0);
+    /// Picks the attacks on one request or reply, and how late a slow one is.
+    fn draw(&mut self, id: SessionId, question: &Question) -> (AttackSet, Micros) {
+        let (session, mut attacks, mut delay) = (&self.sessions[&id], AttackSet::default(), 0);
         for &(step, attack) in &self.running {
             let step = &self.script.steps[step];
-            let is_victim = match (&request, session.namespace) {
-                (Request::Status { .. }, _) => step.status,
-                (_, Some(_)) => step.clients.include(&session.key, self.props.shared_seed),
-                _ if session.is_peer => step.peers && self.attacks_peers,
-                _ => step.status,
+            let is_victim = match (question, session.caller.namespace) {
+                (Question::Status, _) => step.status,
+                (_, Some(_)) => step.clients.include(&session.caller.key, self.props.shared_seed),
+                _ if session.is_operator => step.status,
+                _ => step.peers && self.attacks_peers,
             };
             if is_victim && (step.chance >= 1.0 || self.props.rng.random::<f64>() < step.chance) {
                 attacks.insert(attack);
                 delay = delay.max(Micros::from(step.delay_ms) * MILLISECOND);
             }
         }
-        if session.misled_by.take_if(|misled_by| *misled_by != attacks).is_some()
-            && let Some(standing) = session.standing.clone()
-        {
-            self.outbox.send_in(id, None, Output::Reply(id, Reply::Standing(standing)));
-        }
-        let is_oversized =
-            matches!(&request, Request::Write { batch, .. } if batch.items.len() > MAX_ITEMS);
-        if attacks.is_empty() || is_oversized {
+        (attacks, delay)
+    }
+
+    fn scene<'a>(&'a mut self, now: Now, id: SessionId, question: &'a Question) -> Scene<'a> {
+        let session = &mut self.sessions.get_mut(&id).expect("the session is open").caller;
+        let map = self.inner.map();
+        let peer = session.namespace.is_none().then(|| map.node_with_key(&session.key)).flatten();
+        // A peer that has just started may call before it can be called.
+        let votes = |peer| self.peers.get(&peer).is_some_and(|it| it.is_voting() && !it.adopting);
+        let is_merging = peer.is_some_and(|peer| !votes(peer));
+        Scene { now, map, props: &mut self.props, question, session, is_merging }
+    }
+
+    fn send(&mut self, id: SessionId, due: Option<Micros>, reply: Reply) {
+        self.outbox.send_in(id, due, Output::Reply(id, reply));
+    }
+
+    /// Returns what the replica is to be asked in place of `request`, if anything.
+    fn intercept(&mut self, now: Now, id: SessionId, request: Request) -> Option<Request> {
+        let Some((session, question)) = self.sessions.get_mut(&id).zip(Question::of(&request))
+        else {
             return Some(request);
-        }
-        let Some(asked) = Question::of(session.namespace(), &request) else { return Some(request) };
-        let mut scene = session.scene(now, self.inner.map(), &mut self.props, asked);
-        let divert =
-            |attack: AttackId| Some((attack, attack.attack().divert(&mut scene, &request)?));
-        let request = match attacks.iter().find_map(divert) {
-            None => request,
-            Some((_, Diversion::Ask(other))) => other,
-            Some((attack, Diversion::Answer(reply))) => {
-                self.lies.count(attack);
-                self.outbox.send_in(id, None, Output::Reply(id, reply));
-                return None;
-            }
         };
         if session.pending.len() == MAX_PENDING {
             session.pending.clear();
         }
-        let lookup = match &request {
-            Request::Lookup { lookup, values, .. } => Some((lookup.clone(), *values)),
-            _ => None,
-        };
-        session.pending.insert(asked.0, Pending { question: asked.1, lookup, attacks, delay });
-        Some(request)
+        // A vote does not name its request.
+        if let Some(number) = request.id().filter(|_| !matches!(request, Request::Write { .. })) {
+            session.pending.insert(number, (question.clone(), 1));
+        }
+        let ((attacks, _), mut scene) = (self.draw(id, &question), self.scene(now, id, &question));
+        let divert =
+            |attack: AttackId| Some((attack, attack.attack().divert(&mut scene, &request)?));
+        match attacks.iter().find_map(divert) {
+            None => Some(request),
+            Some((_, Diversion::Ask(other))) => Some(other),
+            Some((attack, Diversion::Shirk(less))) => {
+                self.lies.count(attack);
+                Some(less)
+            }
+            Some((attack, Diversion::Answer(reply))) => {
+                self.lies.count(attack);
+                self.send(id, None, reply);
+                None
+            }
+        }
     }
 
-    /// Sends `honest`, or the first lie that the attacks on its request have to tell.
-    fn answer(&mut self, now: Now, id: SessionId, mut honest: Reply) {
-        let Some(session) = self.sessions.get_mut(&id) else {
-            return self.outbox.send_in(id, None, Output::Reply(id, honest));
-        };
-        let request = request_of(&honest);
+    /// Takes note of what the replica says, and passes it on.
+    fn overhear(&mut self, now: Now, id: SessionId, mut honest: Reply) {
+        let Some(session) = self.sessions.get_mut(&id) else { return self.send(id, None, honest) };
         match honest {
-            Reply::Holds { request: OWN_REQUEST, answer: Answer::Record(record) } => {
-                let as_previous = self.running_set.needing(Need::PreviousRecords).is_some();
-                return self.props.memory.keep_record(*record, as_previous);
+            Reply::Tell { id, tell: Tell::Shown(Round(OWN_REQUEST), shown), .. } => {
+                if let Shown { body: Some(Body::Value(write)), proof: Some(proof), .. } = *shown
+                    && let Some(namespace) = session.caller.namespace
+                {
+                    let as_previous = self.running_set.needing(Need::PreviousWrites).is_some();
+                    let (key, signed) = (Key { namespace, id }, SignedWrite { write, proof });
+                    self.props.memory.keep_top(key, signed, as_previous);
+                }
+                return;
             }
-            _ if request == Some(OWN_REQUEST) => return,
             // Its true offers would help the honest replicas to drain.
-            Reply::Abandoned(_) if !self.running_set.is_empty() => return,
+            Reply::Offer(_) if !self.running_set.is_empty() => return,
             Reply::Standing(ref mut standing) => {
                 // The replica takes its made-up incarnations for signs of a lost disk.
                 if self.churns && standing.condition == Condition::Lost {
                     Arc::make_mut(standing).condition = Condition::Unproven;
                 }
-                session.standing = Some(standing.clone());
+                session.caller.standing = Some(standing.clone());
             }
+            Reply::Pass { ref mut message, .. } if self.churns => {
+                let conditions = message.reports.iter_mut().map(|it| &mut it.stance.condition);
+                conditions
+                    .filter(|it| **it == Condition::Lost)
+                    .for_each(|it| *it = Condition::Unproven);
+            }
+            Reply::Bounds(ref bounds) => session.caller.bounds = Some(bounds.clone()),
             Reply::Writer(ref credential) => {
                 session.writers_shown.insert(credential.holder());
                 self.props.memory.keep_writer(credential);
             }
             _ => {}
         }
-        let pending = |request| match honest {
-            Reply::Notice { .. } => Some((request, session.pending.get(&request)?.clone())),
-            _ => session.pending.remove_entry(&request),
-        };
-        let Some((request, Pending { question, lookup, attacks, delay })) =
-            request.and_then(pending)
+        match session.question(&honest) {
+            Some(question) => self.answer(now, id, question, honest),
+            None => self.send(id, None, honest),
+        }
+    }
+
+    /// Sends `honest`, or the first lie that the attacks on it have to tell.
+    fn answer(&mut self, now: Now, id: SessionId, question: Question, honest: Reply) {
+        let (attacks, delay) = self.draw(id, &question);
+        let session = self.sessions.get_mut(&id).expect("the session is open");
+        if session.misled_by.take_if(|misled_by| *misled_by != attacks).is_some() {
+            let Caller { standing, bounds, .. } = &session.caller;
+            let truths = [standing.clone().map(Reply::Standing), bounds.clone().map(Reply::Bounds)];
+            truths.into_iter().flatten().for_each(|truth| self.send(id, None, truth));
+        }
+        let Some((attack, lie)) = first_lie(attacks, &mut self.scene(now, id, &question), &honest)
         else {
-            return self.outbox.send_in(id, None, Output::Reply(id, honest));
+            return self.send(id, None, honest);
         };
-        let mut scene = session.scene(now, self.inner.map(), &mut self.props, (request, question));
-        let mut told = first_lie(attacks, &mut scene, &honest);
-        let mut deferred = Vec::new();
-        if let (Some((lookup, values)), Reply::Found { found, .. }) = (lookup, &honest) {
-            let is_deferred = |cell: &&(u16, Cell)| cell.1 == Cell::Deferred;
-            deferred.extend(found.cells.iter().filter(is_deferred).filter_map(|&(number, _)| {
-                let key =
-                    Key { namespace: scene.namespace, id: *lookup.reads.get(number as usize)? };
-                let question = Question::Read(key, Want::Value);
-                Some((
-                    follow_up(request, number),
-                    Pending { question, lookup: None, attacks, delay },
-                ))
-            }));
-            told = told.or_else(|| lie_in_cells(attacks, &mut scene, (&lookup, values), found));
-        }
-        session.pending.extend(deferred);
-        let lie = told.map(|(attack, lie)| {
-            self.lies.count(attack);
-            lie
-        });
-        let (made_up, honest, due) = match lie {
-            None => (None, Some(honest), None),
-            Some(Lie::Withhold) => (None, None, None),
-            Some(Lie::Delay) => (None, Some(honest), Some(now.steady + delay)),
-            Some(Lie::Instead(reply)) => (Some(reply), None, None),
-            Some(Lie::Before(reply)) => (Some(reply), Some(honest), None),
-        };
-        if let Some(Reply::Standing(_)) = made_up {
-            session.misled_by = Some(attacks);
-        }
-        // An old record is convincing only after its writer's credential.
-        for writer in made_up.iter().flat_map(signers) {
-            if let Some(credential) = self.props.memory.writer(&writer)
-                && session.writers_shown.insert(writer)
+        self.lies.count(attack);
+        match lie {
+            Lie::Withhold
+                if matches!(honest, Reply::Pass { .. }) && self.withheld.len() < MAX_PENDING =>
             {
-                let reply = Reply::Writer(Box::new(credential.clone()));
-                self.outbox.send_in(id, None, Output::Reply(id, reply));
+                self.withheld.push_back((now.steady + SECOND_THOUGHTS, id, question, honest));
+            }
+            Lie::Withhold => {}
+            Lie::Delay => self.send(id, Some(now.steady + delay), honest),
+            Lie::Instead(all) => all.into_iter().for_each(|it| self.send_made_up(id, attacks, it)),
+            Lie::Before(made_up) => {
+                self.send_made_up(id, attacks, made_up);
+                self.send(id, None, honest);
             }
         }
-        let is_denial = matches!(made_up, Some(Reply::Denied(_)));
-        for reply in made_up.into_iter().chain(honest) {
-            self.outbox.send_in(id, due, Output::Reply(id, reply));
+    }
+
+    fn send_made_up(&mut self, id: SessionId, attacks: AttackSet, reply: Reply) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        match &reply {
+            Reply::Standing(_) | Reply::Bounds(_) => session.misled_by = Some(attacks),
+            // An old write is convincing only after its writer's credential.
+            Reply::Tell {
+                tell: Tell::Shown(_, shown) | Tell::Verdict { shown: Some(shown), .. },
+                ..
+            } => {
+                if let Some((namespace, proof)) = session.caller.namespace.zip(shown.proof.as_ref())
+                    && let Some(credential) =
+                        self.props.memory.writer(&Holder { namespace, key: proof.signer })
+                    && session.writers_shown.insert(credential.holder())
+                {
+                    self.send(id, None, Reply::Writer(Box::new(credential.clone())));
+                }
+            }
+            // A denied client listens again only in a new session, and later lies must reach it.
+            Reply::Denied(_) => {
+                self.sessions.remove(&id);
+                self.send(id, None, reply);
+                return self.outbox.send_in(id, None, Output::Close(id));
+            }
+            _ => {}
         }
-        // A denied client listens again only in a new session, and later lies must reach it.
-        if is_denial {
-            self.sessions.remove(&id);
-            self.outbox.send_in(id, due, Output::Close(id));
-        }
+        self.send(id, None, reply);
     }
 
     fn watch_peers(&mut self) {
         self.attacks_peers = self.attacks_peers
             || self.peers.len() >= 2 * self.inner.map().faults()
-                && self.peers.values().all(|&condition| condition == Condition::Voting)
+                && self.peers.values().all(|peer| peer.condition == Condition::Voting)
                 && self.inner.status().standing.condition == Condition::Voting;
     }
 
@@ -385,52 +387,9 @@ impl<M: Machine> Liar<M> {
 fn first_lie(attacks: AttackSet, scene: &mut Scene, honest: &Reply) -> Option<(AttackId, Lie)> {
     attacks.iter().find_map(|attack| {
         let lie = attack.attack().tamper(scene, honest)?;
-        let is_true = matches!(&lie, Lie::Instead(reply) if reply == honest);
+        let is_true = matches!(&lie, Lie::Instead(all) if all == std::slice::from_ref(honest));
         (!is_true).then_some((attack, lie))
     })
-}
-
-/// Tells, of each key of a lookup, the lie that it would have told of that key alone.
-fn lie_in_cells(
-    attacks: AttackSet,
-    scene: &mut Scene,
-    asked: (&Lookup, (u16, u16)),
-    honest: &Found,
-) -> Option<(AttackId, Lie)> {
-    let (request, mut found, mut teller) = (scene.request, Box::new(honest.clone()), None);
-    edit_cells((scene.namespace, request), asked, &mut found, |question, alone| {
-        scene.question = question;
-        let (attack, Lie::Instead(reply)) = first_lie(attacks, scene, alone)? else { return None };
-        teller = Some(attack);
-        Some(reply)
-    });
-    Some((teller?, Lie::Instead(Reply::Found { request, found })))
-}
-
-/// The writers whose signatures `reply` shows.
-fn signers(reply: &Reply) -> Vec<Holder> {
-    let holder = |key: &Key, signer| Holder { namespace: key.namespace, key: signer };
-    let (answer, proposals) = match reply {
-        Reply::Holds { answer, .. } => (answer, &[][..]),
-        Reply::Promised { answer, proposals, .. } => (answer, &proposals[..]),
-        Reply::Abandoned(proposals) => (&Answer::Absent, &proposals[..]),
-        Reply::Found { found, .. } => {
-            let signer = |(_, cell): &(u16, Cell)| match cell {
-                Cell::Record(record) => Some(record.writer()),
-                _ => None,
-            };
-            return found.cells.iter().filter_map(signer).collect();
-        }
-        Reply::Fetched { records, .. } => {
-            return records.iter().map(|record| holder(&record.key, record.proof.signer)).collect();
-        }
-        _ => return Vec::new(),
-    };
-    let record = match answer {
-        Answer::Record(record) => Some(holder(&record.key, record.proof.signer)),
-        _ => None,
-    };
-    proposals.iter().map(|shown| holder(&shown.key, shown.proof.signer)).chain(record).collect()
 }
 
 impl<M: Machine> Machine for Liar<M> {
@@ -439,12 +398,9 @@ impl<M: Machine> Machine for Liar<M> {
         match event {
             Event::Opened(id, key) => {
                 let session = Session {
-                    key,
-                    namespace: None,
-                    is_peer: key != self.inner.map().cluster.operator,
-                    standing: None,
+                    caller: Caller::new(key),
+                    is_operator: key == self.inner.map().cluster.operator,
                     misled_by: None,
-                    next_costly_lie: 0,
                     writers_shown: HashSet::default(),
                     pending: HashMap::default(),
                 };
@@ -460,9 +416,9 @@ impl<M: Machine> Machine for Liar<M> {
             }
             Event::PeerDisconnected(peer) => drop(self.peers.remove(&peer)),
             Event::PeerReply(peer, Reply::Standing(ref standing)) => {
-                self.peers.insert(peer, standing.condition);
+                self.peers.insert(peer, standing.clone());
             }
-            Event::PeerReply(_, ref reply) if request_of(reply) == Some(OWN_REQUEST) => return,
+            Event::PeerReply(_, ref reply) if reply.request() == Some(OWN_REQUEST) => return,
             _ => {}
         }
         self.inner.handle(now, event);
@@ -474,7 +430,7 @@ impl<M: Machine> Machine for Liar<M> {
         self.inner.poll(now, &mut honest);
         for output in honest.drain(..) {
             match output {
-                Output::Reply(id, reply) => self.answer(now, id, reply),
+                Output::Reply(id, reply) => self.overhear(now, id, reply),
                 Output::Close(id) => {
                     self.sessions.remove(&id);
                     self.outbox.send_in(id, None, output);
@@ -487,6 +443,13 @@ impl<M: Machine> Machine for Liar<M> {
             }
         }
         self.honest_outputs = honest;
+        while let Some((_, id, question, reply)) =
+            self.withheld.pop_front_if(|it| it.0 <= now.steady)
+        {
+            if self.sessions.contains_key(&id) {
+                self.answer(now, id, question, reply);
+            }
+        }
         self.watch_peers();
         self.churn(now);
         self.outbox.drain(now.steady, outputs);

@@ -1,19 +1,24 @@
-//! What a liar hoards to lie with: old records, old proposals and writers' credentials.
+//! What a liar hoards to lie with: old writes, batches and writers' credentials.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use quorate_protocol::batch::Batch;
 use quorate_protocol::credential::{Credential, Holder};
-use quorate_protocol::crypto::Signed;
-use quorate_protocol::proposal::{Ceiling, Proposal};
-use quorate_protocol::record::{Hashed, Key, Proof, Record};
+use quorate_protocol::crypto::{Digest, Signed};
+use quorate_protocol::formats::ballot::Era;
+use quorate_protocol::formats::batch::{Batch, HashedBatch, SignedWrite};
+use quorate_protocol::formats::bounds::{Ceiling, State};
+use quorate_protocol::record::{Key, Proof};
+
+use super::tops::Claim;
 
 /// Each hoard stops growing at about this many bytes. Only keys that are overwritten take room, so
 /// the hot ones get in first.
 const MAX_BYTES: usize = 96 << 20;
 /// What an entry takes beyond its ciphertext, roughly.
 const OVERHEAD: usize = 512;
+const MAX_BATCHES: usize = 256;
 const MAX_WRITERS: usize = 4096;
 
 /// A map that refuses what would take it past [`MAX_BYTES`].
@@ -51,56 +56,78 @@ impl<T> Hoard<T> {
 
 #[derive(Default)]
 pub(super) struct Memory {
-    /// Of each key that was overwritten, the record that it held first.
-    pub oldest: Hoard<Hashed>,
-    /// Of each key that was overwritten, the record that it held before its last write.
-    pub previous: Hoard<Hashed>,
-    /// Of each key, the last proposal that it was sent.
-    pub last_proposal: Hoard<Proposal>,
-    /// Of each key, the proposal before that.
-    pub earlier_proposal: Hoard<Proposal>,
-    /// The last record that it took note of, of any key.
-    pub any_record: Option<Hashed>,
-    /// The key generation that writers use.
-    pub generation: u32,
+    /// Of each key that was overwritten, the write that it held first.
+    pub oldest: Hoard<Claim>,
+    /// Of each key that was overwritten, the write that it held before its last.
+    pub previous: Hoard<Claim>,
+    /// Of each key, the last write that it was sent, whatever became of that.
+    pub last_sent: Hoard<Claim>,
+    earlier_sent: Hoard<Claim>,
+    /// The last overwritten write that it took note of, of any key.
+    pub any_write: Option<Claim>,
     /// The last ceiling that a client sent.
-    pub ceiling: Option<Signed<Ceiling>>,
+    pub ceiling: Option<Box<Signed<Ceiling>>>,
+    /// The latest first, and how much memory they take.
+    batches: VecDeque<HashedBatch>,
+    batch_bytes: usize,
     writers: HashMap<Holder, Credential>,
 }
 
+/// A ciphertext may share a whole batch's buffer.
+fn detached(mut signed: SignedWrite) -> SignedWrite {
+    signed.write.ciphertext = signed.write.ciphertext.to_vec().into();
+    signed
+}
+
 impl Memory {
-    /// Takes note of a record that is about to be overwritten.
-    pub fn keep_record(&mut self, record: Record, as_previous: bool) {
-        let (key, bytes) = (record.key, record.ciphertext.len());
-        // The ciphertext may share a whole batch's buffer.
-        let hashed =
-            Hashed::from(Record { ciphertext: record.ciphertext.to_vec().into(), ..record });
-        if self.oldest.wants(&key) {
-            self.oldest.put(key, hashed.clone(), bytes);
-        }
-        if as_previous {
-            self.previous.put(key, hashed.clone(), bytes);
-        }
-        self.any_record = Some(hashed);
+    /// The era that writers use.
+    pub fn era(&self) -> Era {
+        self.ceiling.as_ref().map_or(Era::FIRST, |ceiling| ceiling.body.era)
     }
 
-    pub fn keep_proposals(&mut self, writer: Holder, batch: &Batch) {
-        if batch.items.iter().all(|item| item.bid.is_none()) {
-            return;
+    /// Takes note of a write that is about to be overwritten.
+    pub fn keep_top(&mut self, key: Key, signed: SignedWrite, as_previous: bool) {
+        let (bytes, claim) = (signed.write.ciphertext.len(), Claim::of(key, detached(signed)));
+        if self.oldest.wants(&key) {
+            self.oldest.put(key, claim.clone(), bytes);
         }
-        let Holder { namespace, key: signer } = writer;
-        let tree = Batch::tree(namespace, &batch.items, &batch.stamps());
-        for (index, item) in batch.items.iter().enumerate() {
-            let Some(bid) = item.bid else { continue };
-            let key = Key { namespace, id: item.id };
-            if let Some(last) = self.last_proposal.get(&key).filter(|last| last.bid != bid) {
-                self.earlier_proposal.put(key, last.clone(), last.ciphertext.len());
+        if as_previous {
+            self.previous.put(key, claim.clone(), bytes);
+        }
+        self.any_write = Some(claim);
+    }
+
+    pub fn keep_batch(&mut self, writer: Holder, batch: &Batch) {
+        let Some(hashed) = HashedBatch::new(writer, batch.clone()) else { return };
+        for (index, write) in hashed.writes().iter().enumerate() {
+            let (key, rank, bytes) = (*write.key(), write.rank(), write.ciphertext().len());
+            if let Some(last) = self.last_sent.get(&key).filter(|last| last.rank != rank) {
+                let bytes = last.signed.as_ref().map_or(0, |it| it.write.ciphertext.len());
+                self.earlier_sent.put(key, last.clone(), bytes);
             }
-            let proof = Proof { signer, signature: batch.signature, path: tree.path(index) };
-            let ciphertext = item.ciphertext.to_vec().into();
-            let proposal = Proposal { key, bid, version: item.version, ciphertext, proof };
-            self.last_proposal.put(key, proposal, item.ciphertext.len());
+            let (signature, path) = (batch.signature, hashed.tree().path(index));
+            let proof = Proof { signer: writer.key, signature, path };
+            let signed = Some(detached(SignedWrite { write: write.write(), proof }));
+            self.last_sent.put(key, Claim { rank, state: State::Final, signed }, bytes);
         }
+        self.batch_bytes += hashed.weight();
+        self.batches.push_front(hashed);
+        while self.batches.len() > MAX_BATCHES || self.batch_bytes > MAX_BYTES {
+            self.batch_bytes -= self.batches.pop_back().map_or(0, |oldest| oldest.weight());
+        }
+    }
+
+    /// A write that it was sent for the key, and if it can, not the latest.
+    pub fn old_sent(&self, key: &Key) -> Option<&Claim> {
+        self.earlier_sent.get(key).or(self.last_sent.get(key))
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = &HashedBatch> {
+        self.batches.iter()
+    }
+
+    pub fn batch(&self, root: &Digest) -> Option<&HashedBatch> {
+        self.batches().find(|batch| batch.root() == *root)
     }
 
     pub fn keep_writer(&mut self, credential: &Credential) {

@@ -4,6 +4,7 @@
 //! chances from a seed, so real processes and the simulator run the same liars. A [`Script`] says
 //! which attack runs when, and against whom.
 
+mod bounds;
 mod catalog;
 mod columns;
 mod feeds;
@@ -15,9 +16,9 @@ mod reads;
 mod scene;
 mod script;
 mod sessions;
+mod tops;
 mod votes;
 
 pub use catalog::{AttackId, Lies};
-pub(crate) use columns::edit_cells;
 pub use liar::{Liar, Plot};
 pub use script::{Clients, Script, ScriptError, Step};

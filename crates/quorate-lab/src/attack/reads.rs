@@ -1,159 +1,107 @@
-//! Lies about which record a replica holds.
+//! Lies about which write a replica holds, and what it knows of that.
 
 use bytes::Bytes;
 use quorate_protocol::batch::BatchRoot;
-use quorate_protocol::crypto::Signature;
+use quorate_protocol::crypto::{Digest, Signature};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::write::{Header, Write};
 use quorate_protocol::merkle::Path;
-use quorate_protocol::record::{Fingerprint, Hashed, Proof, Record, Stamp, Version};
+use quorate_protocol::record::Proof;
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Answer, Reply};
 
-use super::catalog::{Attack, Lie, Need};
-use super::memory::Hoard;
-use super::scene::{Question, Scene};
+use super::scene::Scene;
+use super::tops::{Claim, Pose, Truth};
 
-/// Acknowledges writes, and serves the oldest record that it ever held.
-pub struct Stale;
-
-impl Attack for Stale {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        replay(scene, &scene.props.memory.oldest, honest)
-    }
-
-    fn needs(&self) -> Option<Need> {
-        Some(Need::OldestRecords)
-    }
+/// Acknowledges writes, and serves the oldest that it ever held.
+pub fn stale(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    Some(scene.props.memory.oldest.get(&truth.key)?.clone().into())
 }
 
-/// Serves the record before the current one, and so agrees with honest replicas that lag.
-pub struct Lagging;
-
-impl Attack for Lagging {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        replay(scene, &scene.props.memory.previous, honest)
-    }
-
-    fn needs(&self) -> Option<Need> {
-        Some(Need::PreviousRecords)
-    }
-}
-
-fn replay(scene: &Scene, old: &Hoard<Hashed>, honest: &Reply) -> Option<Lie> {
-    if let Reply::Fetched { request, records, covered } = honest {
-        let older = |held: &Record| old.get(&held.key).map_or(held, |old| &old.record).clone();
-        let records = records.iter().map(older).collect();
-        return Some(Lie::Instead(Reply::Fetched {
-            request: *request,
-            records,
-            covered: *covered,
-        }));
-    }
-    scene.as_if_holding(Some(old.get(&scene.question.key()?)?), honest).map(Lie::Instead)
+/// Serves the write before the current one, and so agrees with honest replicas that lag.
+pub fn lagging(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    Some(scene.props.memory.previous.get(&truth.key)?.clone().into())
 }
 
 /// Says that no key was ever written.
-pub struct Absent;
-
-impl Attack for Absent {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        if let Reply::Fetched { request, covered, .. } = *honest {
-            return Some(Lie::Instead(Reply::Fetched { request, records: Vec::new(), covered }));
-        }
-        scene.as_if_holding(None, honest).map(Lie::Instead)
-    }
+pub fn absent(_: &mut Scene, _: Truth) -> Option<Pose> {
+    Some(Claim::ABSENT.into())
 }
 
-/// A record that no writer made, newer than any real one. Colluding liars make up the same.
-fn forgery(scene: &Scene) -> Option<Record> {
-    let (seed, generation) = (scene.props.shared_seed, scene.props.memory.generation);
-    let counter = (scene.now.wall / SECOND + 2) * SECOND;
-    Some(Record {
-        key: scene.question.key()?,
-        version: Version { generation, counter, tag: seed, step: 0 },
-        ciphertext: Bytes::from(seed.to_le_bytes().repeat(8)),
-        proof: Proof {
-            signer: scene.requester,
-            signature: Signature([0; 64]),
-            path: Path::default(),
-        },
-    })
-}
-
-fn claim(scene: &Scene, record: Record, honest: &Reply) -> Option<Lie> {
-    if let Question::WriteBack(..) = scene.question {
-        let answer = Answer::Record(Box::new(record));
-        return Some(Lie::Instead(Reply::Holds { request: scene.request, answer }));
+/// A write that no writer made, newer than any real one. Colluding liars make up the same.
+fn forgery(scene: &Scene) -> SignedWrite {
+    let (seed, counter) = (scene.props.shared_seed, (scene.now.wall / SECOND + 2) * SECOND);
+    let ballot = Ballot { writer: seed, ..Ballot::at(scene.props.memory.era(), counter) };
+    let (header, signer) = (Header { ballot, ..Header::default() }, scene.session.key);
+    SignedWrite {
+        write: Write { header, ciphertext: Bytes::from(seed.to_le_bytes().repeat(8)) },
+        proof: Proof { signer, signature: Signature([0; 64]), path: Path::default() },
     }
-    scene.as_if_holding(Some(&record.into()), honest).map(Lie::Instead)
 }
 
 /// Serves a value that no writer made, the same on every liar.
-pub struct ForgedValues;
-
-impl Attack for ForgedValues {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        claim(scene, forgery(scene)?, honest)
-    }
+pub fn forged_values(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    Some(Claim::of(truth.key, forgery(scene)).into())
 }
 
-/// Serves a real ciphertext and signature, where it has one, under the highest version there is.
-pub struct InflatedVersions;
-
-impl Attack for InflatedVersions {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let real = scene.props.memory.oldest.get(&scene.question.key()?);
-        let mut record = real.map(|real| real.record.clone()).or_else(|| forgery(scene))?;
-        record.version.counter = u64::MAX;
-        claim(scene, record, honest)
-    }
-
-    fn needs(&self) -> Option<Need> {
-        Some(Need::OldestRecords)
-    }
+/// Serves a real ciphertext and signature, where it has one, under the highest counter there is.
+pub fn inflated_versions(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    let real = scene.props.memory.oldest.get(&truth.key).and_then(|it| it.signed.clone());
+    let mut signed = real.unwrap_or_else(|| forgery(scene));
+    signed.write.header.ballot.counter = u64::MAX;
+    Some(Claim::of(truth.key, signed).into())
 }
 
-/// Serves a record that it signed with its own key, which no owner has granted anything.
-pub struct SelfSigned;
-
-impl Attack for SelfSigned {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let mut record = forgery(scene).filter(|_| scene.can_afford())?;
-        let root = BatchRoot(record.stamp().leaf(&record.key));
-        record.proof.signer = scene.props.key.public();
-        record.proof.signature = scene.props.key.sign(&scene.map.cluster, &root);
-        claim(scene, record, honest)
-    }
+/// Serves a write that it signed with its own key, which no owner has granted anything.
+pub fn self_signed(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    let mut claim = scene.can_afford().then(|| Claim::of(truth.key, forgery(scene)))?;
+    let (proof, root) = (&mut claim.signed.as_mut()?.proof, Digest(claim.rank.fingerprint.0));
+    proof.signer = scene.props.key.public();
+    proof.signature = scene.props.key.sign(&scene.map.cluster, &BatchRoot(root));
+    Some(claim.into())
 }
 
-/// Serves a real record of another key.
-pub struct SwappedRecords;
-
-impl Attack for SwappedRecords {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let other = scene.props.memory.any_record.as_ref()?;
-        scene.as_if_holding(Some(other), honest).map(Lie::Instead)
-    }
-
-    fn needs(&self) -> Option<Need> {
-        Some(Need::PreviousRecords)
-    }
+/// Serves a real write of another key.
+pub fn swapped_records(scene: &mut Scene, _: Truth) -> Option<Pose> {
+    Some(scene.props.memory.any_write.clone()?.into())
 }
 
 /// Gives the true fingerprint, promptly, where the value was asked for.
-pub struct WithheldValues;
+pub fn withheld_values(_: &mut Scene, _: Truth) -> Option<Pose> {
+    Some(Pose::Withholds)
+}
 
-impl Attack for WithheldValues {
-    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let mut reply = honest.clone();
-        let (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }) = &mut reply else {
-            return None;
-        };
-        let stamp = match answer {
-            Answer::Value { version, ciphertext } => Stamp::of(*version, ciphertext),
-            Answer::Record(record) => record.stamp(),
-            _ => return None,
-        };
-        *answer = Answer::Fingerprint(Fingerprint::of(&stamp.leaf(&scene.question.key()?)));
-        Some(Lie::Instead(reply))
+/// Until a write that it has voted for is final, shows the one before.
+pub fn hidden_proposals(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    (truth.state != State::Final).then(|| lagging(scene, truth).unwrap_or(Claim::ABSENT.into()))
+}
+
+/// Shows an old write, which may have lost, as the one that it has accepted.
+pub fn replayed_proposals(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    Some(scene.props.memory.old_sent(&truth.key)?.in_state(State::Accepted).into())
+}
+
+/// Shows an old write under a ballot that outranks its rivals', in its header or only as an upper bound.
+pub fn raised_ballots(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    let memory = &scene.props.memory;
+    let mut claim = memory.old_sent(&truth.key)?.in_state(State::Accepted);
+    let latest = memory.last_sent.get(&truth.key)?.rank.ballot;
+    claim.rank.ballot.counter = latest.counter.saturating_add(1);
+    let mut signed = claim.signed.take()?;
+    if scene.pick(&[true, false]) {
+        signed.write.header.ballot = claim.rank.ballot;
+        claim = Claim::of(truth.key, signed).in_state(State::Accepted);
     }
+    Some(claim.into())
+}
+
+/// Serves the last write that it was sent as final, even if it refused that.
+pub fn proposal_as_record(scene: &mut Scene, truth: Truth) -> Option<Pose> {
+    Some(scene.props.memory.last_sent.get(&truth.key)?.clone().into())
+}
+
+/// Calls its top final, though that may never be chosen.
+pub fn false_finals(_: &mut Scene, _: Truth) -> Option<Pose> {
+    Some(Pose::Calls(State::Final))
 }

@@ -1,11 +1,17 @@
 //! What an attack can see and use when it makes up a lie.
 
-use quorate_protocol::crypto::{PublicKey, SecretKey, Signature, Signed};
+use std::sync::Arc;
+
+use quorate_protocol::certificate::{Vote, VoteRoot, VoteTree};
+use quorate_protocol::crypto::{Digest, PublicKey, SecretKey, Signature, Signed};
+use quorate_protocol::formats::bounds::Bounds;
+use quorate_protocol::formats::messages::Tell;
+use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::{Incarnation, Standing};
-use quorate_protocol::map::Map;
-use quorate_protocol::record::{Fingerprint, Hashed, Key, Namespace};
+use quorate_protocol::map::{Map, NodeId, SlotSet};
+use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::wire::{Answer, Reply, Request, RequestId, Scope, Want};
+use quorate_protocol::wire::{Lookup, Reply, Request};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -14,72 +20,32 @@ use super::memory::Memory;
 /// The least time between two of a session's lies that cost the liar much to tell.
 pub(super) const COSTLY_LIE_GAP: Micros = 20 * MILLISECOND;
 
-/// What attacks need to know of a request.
-#[derive(Clone, Copy)]
-pub(crate) enum Question {
-    Read(Key, Want),
-    WriteBack(Key, Fingerprint),
-    Prepare(Key, Want),
-    Pull { brief: bool },
-    Merge,
+/// What attacks need to know of a request, beyond what its reply says.
+#[derive(Clone)]
+pub(super) enum Question {
+    /// With the range of keys whose values it wants.
+    Lookup(Arc<Lookup>, (u16, u16)),
+    Pass(Box<pass::Request>),
+    Fence,
+    Status,
     Other,
 }
 
 impl Question {
-    /// The request's id and its gist, if it has a reply.
-    pub fn of(namespace: Namespace, asked: &Request) -> Option<(RequestId, Self)> {
-        let key = |&id| Key { namespace, id };
+    /// The request's gist, if liars attack its kind.
+    pub fn of(asked: &Request) -> Option<Self> {
         Some(match asked {
-            Request::Read { request, id, want } => (*request, Self::Read(key(id), *want)),
-            Request::WriteBack { request, record } => {
-                (*request, Self::WriteBack(record.key, record.fingerprint()))
-            }
-            Request::Prepare { request, prepare } => {
-                (*request, Self::Prepare(key(&prepare.id), prepare.want))
-            }
-            Request::Pull { request, scope, .. } => {
-                (*request, Self::Pull { brief: *scope == Scope::Receipts })
-            }
-            Request::Fence { request, .. }
-            | Request::Facts { request, lasting: false, .. }
-            | Request::Superseded { request, .. } => (*request, Self::Merge),
-            Request::Write { request, .. }
-            | Request::Lookup { request, .. }
-            | Request::Facts { request, .. }
-            | Request::Fetch { request, .. }
-            | Request::List { request, .. }
-            | Request::Status { request }
-            | Request::Override { request, .. } => (*request, Self::Other),
+            Request::Lookup { lookup, values, .. } => Self::Lookup(lookup.clone(), *values),
+            Request::Pass { message, .. } => Self::Pass(message.clone()),
+            Request::Fence { .. } => Self::Fence,
+            Request::Status { .. } => Self::Status,
+            Request::Ask(..)
+            | Request::Write { .. }
+            | Request::Facts { .. }
+            | Request::List { .. }
+            | Request::Override { .. } => Self::Other,
             _ => return None,
         })
-    }
-
-    pub fn key(&self) -> Option<Key> {
-        match *self {
-            Self::Read(key, _) | Self::WriteBack(key, _) | Self::Prepare(key, _) => Some(key),
-            _ => None,
-        }
-    }
-}
-
-/// The request that `reply` answers, if any.
-pub(super) fn request_of(reply: &Reply) -> Option<RequestId> {
-    match reply {
-        Reply::Holds { request, .. }
-        | Reply::Found { request, .. }
-        | Reply::Written { request, .. }
-        | Reply::Promised { request, .. }
-        | Reply::Outbid { request, .. }
-        | Reply::Notice { request, .. }
-        | Reply::Facts { request, .. }
-        | Reply::Superseded { request, .. }
-        | Reply::Page { request, .. }
-        | Reply::Fetched { request, .. }
-        | Reply::Status { request, .. }
-        | Reply::Listed { request, .. }
-        | Reply::Done { request }
-        | Reply::Refused { request, .. } => Some(*request),
-        _ => None,
     }
 }
 
@@ -94,27 +60,39 @@ pub(super) struct Props {
     pub incarnation: Option<Signed<Incarnation>>,
 }
 
+/// Who is at the other end of a session, and what the honest replica last told them of itself.
+pub(super) struct Caller {
+    pub key: PublicKey,
+    /// A client's. Peers and the operator have none.
+    pub namespace: Option<Namespace>,
+    pub standing: Option<Arc<Standing>>,
+    pub bounds: Option<Arc<[(SlotSet, Bounds)]>>,
+    next_costly_lie: Micros,
+}
+
+impl Caller {
+    pub fn new(key: PublicKey) -> Self {
+        Self { key, namespace: None, standing: None, bounds: None, next_costly_lie: 0 }
+    }
+}
+
 /// One request, or its reply, and all around it.
 pub(super) struct Scene<'a> {
     pub now: Now,
     pub map: &'a Map,
     pub props: &'a mut Props,
-    pub request: RequestId,
-    pub question: Question,
-    /// Who asked.
-    pub requester: PublicKey,
-    pub namespace: Namespace,
-    /// The replica's true standing in this session.
-    pub standing: Option<&'a Standing>,
-    pub next_costly_lie: &'a mut Micros,
+    pub question: &'a Question,
+    pub session: &'a mut Caller,
+    /// Whether the caller is a peer that does not vote on all its keys.
+    pub is_merging: bool,
 }
 
 impl Scene<'_> {
     /// Whether it is time for another lie that costs the liar much to tell.
     pub fn can_afford(&mut self) -> bool {
-        let due = self.now.steady >= *self.next_costly_lie;
+        let due = self.now.steady >= self.session.next_costly_lie;
         if due {
-            *self.next_costly_lie = self.now.steady + COSTLY_LIE_GAP;
+            self.session.next_costly_lie = self.now.steady + COSTLY_LIE_GAP;
         }
         due
     }
@@ -124,40 +102,34 @@ impl Scene<'_> {
         options[self.props.rng.random_range(0..options.len())]
     }
 
-    /// What `honest` would be if the replica held `record`, or nothing.
-    pub fn as_if_holding(&self, record: Option<&Hashed>, honest: &Reply) -> Option<Reply> {
-        let request = self.request;
-        Some(match (self.question, honest) {
-            (Question::Read(_, want), Reply::Holds { .. }) => {
-                Reply::Holds { request, answer: show(record, want) }
-            }
-            (Question::WriteBack(_, fingerprint), Reply::Holds { .. }) => {
-                Reply::Holds { request, answer: Answer::Fingerprint(fingerprint) }
-            }
-            (Question::Prepare(_, want), Reply::Promised { .. }) => {
-                let answer = show(record, want);
-                Reply::Promised {
-                    request,
-                    answer,
-                    proposals: Vec::new(),
-                    forgotten: false,
-                    accepted: None,
-                }
-            }
-            _ => return None,
-        })
+    /// The client's key with this id.
+    pub fn key(&self, id: Id) -> Key {
+        Key { namespace: self.session.namespace.unwrap_or(Namespace([0; 8])), id }
     }
-}
 
-/// As much of `record` as is wanted.
-pub(super) fn show(record: Option<&Hashed>, want: Want) -> Answer {
-    let Some(Hashed { record, fingerprint, .. }) = record else { return Answer::Absent };
-    match want {
-        Want::Fingerprint => Answer::Fingerprint(*fingerprint),
-        Want::Value => {
-            Answer::Value { version: record.version, ciphertext: record.ciphertext.clone() }
-        }
-        Want::Record => Answer::Record(Box::new(record.clone())),
+    /// The liar, if the map still has it.
+    pub fn node(&self) -> Option<NodeId> {
+        self.map.node_with_key(&self.props.key.public())
+    }
+
+    /// The replica's true standing.
+    pub fn standing(&self) -> Option<&Standing> {
+        self.session.standing.as_deref()
+    }
+
+    pub fn tell(&self, id: Id, tell: Tell) -> Reply {
+        Reply::Tell { id, tell, clock: self.now.wall }
+    }
+
+    /// Signs a vote for `subject`, as the replica would.
+    pub fn vote(&self, subject: Digest) -> Option<Vote> {
+        let (node, standing, layout) = (self.node()?, self.standing()?, &self.map.layout);
+        let incarnations = standing.numbers(layout.members(layout.group_with(node)?));
+        let tree = VoteTree::new([subject].into_iter(), standing.incarnation(node)?);
+        let root =
+            VoteRoot { epoch: standing.epoch, incarnations: &incarnations, root: tree.root() };
+        let signature = self.props.key.sign(&self.map.cluster, &root);
+        Some(Vote { node, incarnations: incarnations.into(), path: tree.path(0), signature })
     }
 }
 

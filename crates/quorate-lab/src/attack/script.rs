@@ -35,7 +35,7 @@ pub struct Step {
     pub on_ms: u32,
     /// To flap: how long it is honest in between.
     pub off_ms: u32,
-    /// The share of requests that it attacks.
+    /// The share of requests and replies that it attacks.
     pub chance: f64,
     /// How late `slow` and `slow-feed` are.
     pub delay_ms: u32,

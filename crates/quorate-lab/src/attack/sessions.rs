@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use quorate_protocol::batch::MAX_ITEMS;
+use quorate_protocol::formats::messages::{Round, Tell};
+use quorate_protocol::formats::pass::Body;
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::wire::{Answer, Denial, Refusal, Reply};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
-use super::catalog::{Attack, Lie, Need};
+use super::catalog::{Attack, Diversion, Lie, Need};
 use super::scene::Scene;
+use super::tops::Claim;
 
 /// Opens sessions and says that it votes, then answers nothing.
 pub struct Silent;
@@ -39,14 +43,25 @@ impl Attack for Duplicates {
 pub struct Mismatched;
 
 impl Attack for Mismatched {
-    fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
-        let asked = scene.request;
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let asked = honest.request().unwrap_or_default();
         let request = scene.pick(&[asked, asked.wrapping_add(1), asked.wrapping_sub(1)]);
-        Some(Lie::Before(match scene.pick(&[0, 1, 2, 3]) {
-            0 => Reply::Done { request },
-            1 => Reply::Found { request, found: Box::default() },
-            2 => Reply::Holds { request, answer: Answer::Absent },
-            _ => Reply::Fetched { request, records: Vec::new(), covered: u32::MAX },
+        Some(Lie::Before(match (scene.pick(&[0, 1, 2, 3]), honest.clone()) {
+            (0, _) => Reply::Done { request },
+            (1, _) => Reply::Found { request, found: Box::default() },
+            (2, Reply::Tell { id, .. }) => scene.tell(id, Tell::Headers(Vec::new())),
+            (_, Reply::Tell { id, .. }) => {
+                scene.tell(id, Tell::Shown(Round(u64::MAX), Claim::ABSENT.shown()))
+            }
+            (_, Reply::Voted(mut voted)) => {
+                voted.accepted.insert(MAX_ITEMS - 1);
+                Reply::Voted(voted)
+            }
+            (_, Reply::Pass { mut message, .. }) => {
+                message.body = Body::Writes(Vec::new());
+                Reply::Pass { request, message }
+            }
+            _ => Reply::Deferred { request, number: u16::MAX, write: None },
         }))
     }
 }
@@ -54,11 +69,27 @@ impl Attack for Mismatched {
 /// Refuses every request, for any reason.
 pub struct FalseRefusals;
 
+fn any_refusal(scene: &mut Scene) -> Refusal {
+    use Refusal::*;
+    scene.pick(&[CatchingUp, Moved, Overloaded, DiskFull, Inapplicable])
+}
+
 impl Attack for FalseRefusals {
-    fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
-        use Refusal::*;
-        let why = scene.pick(&[CatchingUp, Moved, Overloaded, DiskFull, Inapplicable]);
-        Some(Lie::Instead(Reply::Refused { request: scene.request, why }))
+    /// A vote does not name its request, so a batch is refused as it comes.
+    fn divert(&self, scene: &mut Scene, asked: &Request) -> Option<Diversion> {
+        let Request::Write { request, .. } = *asked else { return None };
+        Some(Diversion::Answer(Reply::Refused { request, why: any_refusal(scene) }))
+    }
+
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let why = any_refusal(scene);
+        Some(Lie::instead(match *honest {
+            Reply::Tell { id, tell: Tell::Verdict { ballot, .. }, .. } => {
+                Reply::Declined { id, ballot: Some(ballot), why }
+            }
+            Reply::Tell { id, .. } => Reply::Declined { id, ballot: None, why },
+            _ => Reply::Refused { request: honest.request()?, why },
+        }))
     }
 }
 
@@ -69,7 +100,7 @@ impl Attack for FalseDenials {
     fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
         use Denial::*;
         let denial = scene.pick(&[BadCredential, Expired, Revoked, Violation]);
-        Some(Lie::Instead(Reply::Denied(denial)))
+        Some(Lie::instead(Reply::Denied(denial)))
     }
 }
 
@@ -78,8 +109,8 @@ pub struct FalseStandings;
 
 impl Attack for FalseStandings {
     fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
-        let mut standing = scene.standing.filter(|_| scene.can_afford())?.clone();
-        let me = scene.map.node_with_key(&scene.props.key.public());
+        let mut standing = scene.can_afford().then_some(scene.standing()?)?.clone();
+        let me = scene.node();
         match scene.pick(&[0, 1, 2, 3, 4]) {
             0 => standing.epoch += 1,
             1 => standing.map.0[0] ^= 1,
@@ -97,7 +128,7 @@ pub struct IncarnationChurn;
 
 impl Attack for IncarnationChurn {
     fn tamper(&self, scene: &mut Scene, _: &Reply) -> Option<Lie> {
-        let mut standing = scene.standing.filter(|_| scene.can_afford())?.clone();
+        let mut standing = scene.can_afford().then_some(scene.standing()?)?.clone();
         let latest = scene.props.incarnation.as_ref()?;
         let own = standing.incarnations.iter_mut().find(|own| own.body.node == latest.body.node)?;
         *own = latest.clone();

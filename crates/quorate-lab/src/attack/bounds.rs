@@ -1,0 +1,73 @@
+//! Lies about the ballots that a replica keeps for a whole namespace, to clients and to peers.
+
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::bounds::{Bounds, Horizon};
+use quorate_protocol::formats::horizon::{Endorsement, Scope};
+use quorate_protocol::wire::Reply;
+
+use super::catalog::{Attack, Lie};
+use super::scene::Scene;
+
+/// A client's bounds apply to all later answers, so false ones precede an answer from time to time.
+fn rewrite_bounds(
+    scene: &mut Scene,
+    honest: &Reply,
+    rewrite: fn(&mut Scene, Bounds) -> Bounds,
+) -> Option<Lie> {
+    if let Reply::Pass { request, message } = honest {
+        let mut message = message.clone();
+        for report in &mut message.reports {
+            report.stance.bounds = rewrite(scene, report.stance.bounds);
+        }
+        return Some(Lie::instead(Reply::Pass { request: *request, message }));
+    }
+    let all = scene.session.bounds.clone().filter(|_| scene.can_afford())?;
+    let lie =
+        Reply::Bounds(all.iter().map(|(slots, it)| (slots.clone(), rewrite(scene, *it))).collect());
+    Some(Lie::Before(lie))
+}
+
+/// Claims no watermark, or one that it has not reached, and endorses the highest watermark and clock.
+pub struct FalseWatermarks;
+
+impl Attack for FalseWatermarks {
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let endorsed = endorse_everything(scene, honest);
+        rewrite_bounds(scene, endorsed.as_ref().unwrap_or(honest), |scene, bounds| {
+            let watermark = scene.pick(&[Ballot::ZERO, bounds.ceiling, Ballot::MAX, Ballot::MAX]);
+            Bounds { watermark, minimum: bounds.minimum.max(watermark), ..bounds }
+        })
+    }
+}
+
+fn endorse_everything(scene: &Scene, honest: &Reply) -> Option<Reply> {
+    let Reply::Pass { request, message } = honest else { return None };
+    let (map, me, mut message) = (scene.map, scene.node()?, message.clone());
+    let members = map.layout.members(map.layout.group_with(me)?);
+    let keys = members.iter().map(|node| (*node, map.nodes[node].key)).collect();
+    let scope = Scope { members: keys, slots: map.layout.slots_of(me) }.digest();
+    for report in &mut message.reports {
+        let (namespace, incarnations) = (report.namespace, scene.standing()?.numbers(members));
+        let body =
+            Endorsement { scope, namespace, watermark: Ballot::MAX, clock: u64::MAX, incarnations };
+        report.evidence.endorsement = Some(Signed::new(&map.cluster, &scene.props.key, body));
+    }
+    Some(Reply::Pass { request: *request, message })
+}
+
+/// Draws its ceiling, minimum ballot, watermark, endorsement and horizon at random.
+pub struct FalseBounds;
+
+impl Attack for FalseBounds {
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        rewrite_bounds(scene, honest, |scene, bounds| {
+            let now = Ballot::at(bounds.ceiling.era, scene.now.wall);
+            let options = [Ballot::ZERO, bounds.minimum, now, bounds.ceiling, Ballot::MAX];
+            let [ceiling, minimum, watermark, endorsed, ballot] =
+                [(); 5].map(|()| scene.pick(&options));
+            let horizon = Horizon { ballot, clock: scene.pick(&[0, u64::MAX]) };
+            Bounds { ceiling, minimum, watermark, endorsed, horizon }
+        })
+    }
+}
