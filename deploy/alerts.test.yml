@@ -211,3 +211,21 @@ tests:
         eval_time: 12m
         exp_samples:
           - {labels: '{alertname="QuorateCredentialExpires"}', value: 1}
+  - name: two replicas wait for a member whose key needs a writer, and a liar blames another
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_faults{job="quorate-replica", instance="a", group="0"}', values: '1x70'}
+      - {series: 'quorate_replica_watermark_stuck_seconds{job="quorate-replica", instance="c", group="0", cause="undecided"}', values: '0+60x70'}
+      - {series: 'quorate_replica_watermark_stuck_seconds{job="quorate-replica", instance="c", group="0", cause="disk_full"}', values: '0x70'}
+      - {series: 'quorate_replica_peer_holds_watermark_seconds{job="quorate-replica", instance="a", group="0", peer="c"}', values: '0+60x70'}
+      - {series: 'quorate_replica_peer_holds_watermark_seconds{job="quorate-replica", instance="b", group="0", peer="c"}', values: '0+60x70'}
+      - {series: 'quorate_replica_peer_holds_watermark_seconds{job="quorate-replica", instance="d", group="0", peer="a"}', values: '0+60x70'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 59m
+        exp_samples: []
+      - expr: count by (alertname, cause, peer) (ALERTS{alertstate="firing"})
+        eval_time: 62m
+        exp_samples:
+          - {labels: '{alertname="QuorateWatermarkStuck", cause="undecided"}', value: 1}
+          - {labels: '{alertname="QuoratePeerHoldsWatermark", peer="c"}', value: 1}

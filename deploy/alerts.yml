@@ -42,6 +42,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is not catching up"
+      - alert: QuorateWatermarkStuck
+        expr: max by (group, cause) (quorate_replica_watermark_stuck_seconds) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A watermark of group {{ $labels.group }} is stuck, with the cause `{{ $labels.cause }}`; `quorate cluster status` shows more"
+      - alert: QuoratePeerHoldsWatermark
+        # Fewer than f+1 replicas that say so may be the liars themselves.
+        expr: >-
+          count by (group, peer) (quorate_replica_peer_holds_watermark_seconds > 3600)
+          > on (group) group_left quantile by (group) (0.5, quorate_replica_faults)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas have waited for {{ $labels.peer }} to reach a watermark for an hour"
       - alert: QuorateDiskFull
         expr: quorate_replica_disk_full == 1
         labels: {severity: critical}

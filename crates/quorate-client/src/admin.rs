@@ -75,7 +75,7 @@ pub type Answers<T> = BTreeMap<NodeId, Result<T, Problem>>;
 /// How far a fact is known to have got. Either way, a revocation is on the replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// The replica lists it among its lasting facts. Only the operator may ask for that list.
+    /// The replica lists it among its facts. Only the operator may ask for that list.
     Confirmed,
     /// The replica has read it, and answered a later request.
     Received,
@@ -192,7 +192,7 @@ impl Admin {
         Ok(answers)
     }
 
-    /// Delivers a lasting fact, such as a revocation, to every server.
+    /// Delivers a fact, such as a revocation, to every server.
     pub fn deliver(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
         self.in_newest_map(|admin| admin.deliver_once(fact, timeout))
     }

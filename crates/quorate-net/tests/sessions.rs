@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::credential::{Caller, Holder};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
+use quorate_protocol::formats::pass;
+use quorate_protocol::formats::write::{Header, Write};
 use quorate_protocol::map::{Node, NodeId};
-use quorate_protocol::record::{Id, Key, Namespace, Version};
+use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::replica::SessionId;
-use quorate_protocol::wire::{Answer, Denial, MAX_FRAME, Reply, Request};
+use quorate_protocol::wire::{Denial, MAX_FRAME, Reply, Request};
 
 const NODE: NodeId = NodeId(7);
 const HELLO: Request = Request::Hello { credential: None, epoch: 1 };
@@ -33,14 +35,17 @@ fn client(namespace: u8, credential: u8) -> Caller {
 }
 
 fn value(request: u64, length: usize) -> Reply {
-    let version: Version = borsh::BorshDeserialize::deserialize(&mut &[0u8; 64][..]).unwrap();
-    let ciphertext = vec![request as u8; length].into();
-    Reply::Holds { request, answer: Answer::Value { version, ciphertext } }
+    let write = Write { header: Header::default(), ciphertext: vec![request as u8; length].into() };
+    Reply::Deferred { request, number: 0, write: Some(Box::new(write)) }
 }
 
 fn long_request(length: usize) -> Request {
-    let key: Key = borsh::BorshDeserialize::deserialize(&mut &[0u8; 64][..]).unwrap();
-    Request::Fetch { request: 0, keys: vec![(key, None); length / size_of::<Id>()] }
+    let ids = vec![Id([0; 16]); length / size_of::<Id>()];
+    Request::Pass {
+        request: 0,
+        slot: 0,
+        message: Box::new(pass::Request::Fetch(Namespace([0; 8]), ids)),
+    }
 }
 
 struct Side {

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
+use quorate_protocol::formats::write::{Header, Write};
 use quorate_protocol::map::{Node, NodeId};
-use quorate_protocol::record::Version;
-use quorate_protocol::wire::{Answer, Reply, Request};
+use quorate_protocol::wire::{Reply, Request};
 
 const NODE: NodeId = NodeId(7);
 const SILENCE: Duration = Duration::from_millis(30);
@@ -140,8 +140,9 @@ fn a_slow_request_and_a_slow_reply_keep_their_session() {
     rig.ask(1024);
     rig.until(|rig| !rig.served.is_empty());
     let [Event::Request(session, _)] = rig.served[..] else { panic!("{:?}", rig.served) };
-    let answer = Answer::Value { version: Version::ABSENT, ciphertext: vec![0; 32 << 10].into() };
-    rig.server.reply(session, &Reply::Holds { request: 1, answer });
+    let write = Write { header: Header::default(), ciphertext: vec![0; 32 << 10].into() };
+    rig.server
+        .reply(session, &Reply::Deferred { request: 1, number: 0, write: Some(Box::new(write)) });
     rig.until(|rig| matches!(rig.heard.last(), Some(Event::Reply(..))));
     rig.heard.pop();
     assert!(rig.heard.iter().all(|event| matches!(event, Event::Receiving(NODE))));

@@ -1,5 +1,7 @@
 //! What a replica reports about itself. It is the replica's word, and decides no answer.
 
+mod causes;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::incarnation::{Condition, Standing};

@@ -15,7 +15,7 @@ use quorate_net::http::Probe;
 use quorate_net::{Endpoint, Traffic};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
-use quorate_protocol::status::{FeedStatus, Status};
+use quorate_protocol::status::{Cause, FeedStatus, Status};
 use quorate_protocol::time::SECOND;
 use quorate_store::{Reader, Stats};
 
@@ -170,9 +170,9 @@ impl Collector for Scrape {
         }
         for (name, help, value) in [
             ("lookups", "Reads and prepares answered.", counters.lookups),
-            ("writes", "Records and proposals received from clients.", counters.writes),
+            ("writes", "Writes received from clients.", counters.writes),
             ("commits", "Commits made durable.", counters.commits),
-            ("repaired", "Records fetched from peers.", counters.repaired),
+            ("repaired", "Writes fetched from peers.", counters.repaired),
             ("cold_reads", "Requests that waited for the disk to read.", counters.cold_reads),
             ("refused", "Requests refused.", counters.refused),
             ("sent_bytes", "Bytes written to sockets.", traffic.bytes_sent),
@@ -184,7 +184,18 @@ impl Collector for Scrape {
             ConstCounter::new(value).encode(metric)?;
         }
 
-        let mut by_peer = |name, help, kind: MetricType, value: fn(&FeedStatus) -> u64| {
+        let longest_stuck = |has_cause: &dyn Fn(&Cause) -> bool| {
+            let stuck = status.stuck.iter().filter(|stuck| has_cause(&stuck.cause));
+            stuck.map(|stuck| stuck.age / SECOND).max().unwrap_or(0)
+        };
+        let (name, help) = ("watermark_stuck_seconds", "How long this cause has held a watermark.");
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for label in Cause::LABELS {
+            let seconds = longest_stuck(&|cause| cause.label() == label);
+            ConstGauge::new(seconds).encode(family.encode_family(&[("cause", label)])?)?;
+        }
+
+        let mut by_peer = |name, help, kind: MetricType, value: &dyn Fn(&FeedStatus) -> u64| {
             let mut family = encoder.encode_descriptor(name, help, None, kind)?;
             status.feeds.iter().try_for_each(|feed| {
                 let labels = [("peer", crate::log::name(map, feed.peer))];
@@ -196,8 +207,15 @@ impl Collector for Scrape {
             })
         };
         let (gauge, counter) = (MetricType::Gauge, MetricType::Counter);
-        by_peer("peer_connected", "Whether they have a session.", gauge, |f| f.connected.into())?;
-        by_peer("peer_lag", "The length of the peer's feed left to follow.", gauge, |f| f.lag)?;
-        by_peer("peer_lies", "Invalid things that the peer has sent.", counter, |f| f.lies)
+        by_peer("peer_connected", "Whether they have a session.", gauge, &|f| f.connected.into())?;
+        by_peer("peer_lag", "The peer's keys left to list or look up.", gauge, &|f| f.lag)?;
+        let holds = |feed: &FeedStatus| longest_stuck(&|cause| cause.names(feed.peer));
+        by_peer(
+            "peer_holds_watermark_seconds",
+            "How long a watermark has waited for it.",
+            gauge,
+            &holds,
+        )?;
+        by_peer("peer_lies", "Invalid things that the peer has sent.", counter, &|f| f.lies)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use quorate_net::Traffic;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, Map, NodeId};
-use quorate_protocol::status::{Status, Wait};
+use quorate_protocol::status::{Status, Stuck, Wait};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::VERSION;
 use tracing::{error, info, warn};
@@ -21,6 +21,8 @@ pub(crate) struct ChangeLog {
     wait_due: Option<Micros>,
     disk_full: bool,
     damaged: u64,
+    /// The kind of cause that has held a watermark back for longest.
+    stuck: Option<&'static str>,
     is_mending: bool,
     /// When the commit that is known to be stalled began.
     stalled_since: Option<Micros>,
@@ -119,6 +121,16 @@ impl ChangeLog {
                 info!(seconds = (now.steady - since) / SECOND, "the disk has finished the commit");
             }
             _ => {}
+        }
+
+        let longest = status.stuck.first();
+        let label = longest.map(|stuck| stuck.cause.label());
+        match (std::mem::replace(&mut self.stuck, label) != label, longest) {
+            (true, Some(Stuck { namespace, cause, .. })) => {
+                warn!(%namespace, because = ?cause.describe(map), "a watermark is stuck");
+            }
+            (true, None) => info!("no watermark is stuck"),
+            (false, _) => {}
         }
 
         for feed in &status.feeds {

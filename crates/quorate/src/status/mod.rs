@@ -4,6 +4,7 @@
 pub(crate) mod can_stop;
 mod render;
 mod report;
+mod watermarks;
 
 use std::io::{self, IsTerminal};
 use std::time::Duration;
@@ -65,7 +66,10 @@ impl Args {
         let clear = if self.watch && io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
         loop {
             let mut report = examine(&mut admin)?;
-            report.namespaces = operator.as_mut().map(quotas::usage);
+            if let Some(operator) = &mut operator {
+                report.namespaces = Some(quotas::usage(operator));
+                report.stuck_watermarks = every_stuck_watermark(operator, &report);
+            }
             say(if global.json {
                 serde_json::to_string(&report)?
             } else {
@@ -81,6 +85,15 @@ impl Args {
             std::thread::sleep(WATCH_PAUSE);
         }
     }
+}
+
+/// Only the operator is told of every namespace. It does not wait again for a server that was silent.
+fn every_stuck_watermark(operator: &mut Admin, report: &Report) -> Vec<watermarks::StuckWatermark> {
+    let mut nodes = operator.map().nodes.clone();
+    nodes
+        .retain(|_, node| report.nodes.iter().any(|it| it.name == node.name && it.epoch.is_some()));
+    let statuses = operator.statuses_of(nodes, PATIENCE);
+    watermarks::collect(operator.map(), &statuses)
 }
 
 fn client_admin(global: &Global) -> anyhow::Result<Admin> {

@@ -7,6 +7,7 @@ use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
 use super::report::{Group, Replica, Report, State};
+use super::watermarks;
 use crate::operator::quotas;
 use crate::output::{count, table};
 
@@ -54,6 +55,7 @@ pub(super) fn text(report: &Report) -> String {
         .into_iter()
         .chain(namespaces(report))
         .chain(full_disks(report))
+        .chain(watermarks::text(&report.stuck_watermarks))
         .chain(report.groups.iter().filter_map(|group| advice(report, group)))
         .collect::<Vec<_>>()
         .join("\n\n")

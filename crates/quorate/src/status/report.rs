@@ -9,6 +9,7 @@ use quorate_protocol::status::Status;
 use quorate_protocol::time::MILLISECOND;
 use serde::Serialize;
 
+use super::watermarks::{self, StuckWatermark};
 use super::{describe_wait, names};
 use crate::operator::{overrides, quotas};
 
@@ -32,6 +33,7 @@ pub(super) struct Report {
     pub keys_checked: usize,
     pub groups: Vec<Group>,
     pub nodes: Vec<Replica>,
+    pub stuck_watermarks: Vec<StuckWatermark>,
     /// Largest first. Only the operator may ask for them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub namespaces: Option<Vec<quotas::Summary>>,
@@ -81,6 +83,8 @@ pub(super) struct Replica {
     pub address: String,
     pub state: State,
     pub epoch: Option<Epoch>,
+    /// How many keys of the caller's namespace are in its index, dead ones included.
+    pub records: Option<u64>,
     pub lag: Option<u64>,
     pub seconds_left: Option<u64>,
     pub sessions: Option<u64>,
@@ -139,6 +143,7 @@ impl Report {
             keys_checked: checkup.keys,
             groups,
             nodes,
+            stuck_watermarks: watermarks::collect(map, answers),
             namespaces: None,
         }
     }
@@ -216,6 +221,7 @@ impl Replica {
                 Err(_) => State::Unreachable,
             },
             epoch: status.map(|status| status.standing.epoch),
+            records: status.and_then(|status| status.records),
             lag: status.map(|status| lag(map, status)),
             seconds_left: status.and_then(|status| status.seconds_left),
             sessions: status.map(|status| status.sessions),
@@ -278,7 +284,8 @@ mod tests {
     use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey};
     use quorate_protocol::map::Node;
     use quorate_protocol::placement::first_map;
-    use quorate_protocol::status::{FeedStatus, Wait};
+    use quorate_protocol::record::{Id, Namespace};
+    use quorate_protocol::status::{Cause, FeedStatus, Stuck, Wait};
 
     use super::*;
 
@@ -351,6 +358,23 @@ mod tests {
         let unsound =
             report.nodes.iter().filter_map(|node| super::super::render::why_unsound(node, false));
         assert_eq!(Vec::from_iter(unsound), ["s0 is behind"]);
+    }
+
+    #[test]
+    fn a_stuck_watermark_names_its_member_or_key_and_each_reporter_once() {
+        let stuck =
+            |cause| Stuck { namespace: Namespace([1; 8]), age: 120_000 * MILLISECOND, cause };
+        let report = report(|statuses| {
+            statuses[0].stuck = vec![stuck(Cause::Undecided(Id([2; 16]))); 1000];
+            for status in &mut statuses[1..3] {
+                status.stuck = vec![stuck(Cause::Unclaimed(vec![NodeId(0), NodeId(9)]))];
+            }
+        });
+        let text = super::super::render::text(&report);
+        let lines = Vec::from_iter(text.lines().filter(|line| line.contains("stuck for 2m")));
+        let [member, key] = lines[..] else { panic!("{text}") };
+        assert!(member.ends_with("reached by s0 (by the word of s1, s2)."), "{text}");
+        assert!(key.contains(&Id([2; 16]).to_string()) && key.ends_with("word of s0)."), "{text}");
     }
 
     #[test]

@@ -1,0 +1,54 @@
+//! What `status`, the log and the metrics call the cause of a stuck watermark.
+
+use super::Cause;
+use crate::map::{Map, NodeId};
+
+impl Cause {
+    /// Every [label](Cause::label).
+    pub const LABELS: [&str; 7] =
+        ["undecided", "disk_full", "comparing", "following", "lost", "unclaimed", "suspended"];
+
+    /// Its name in metrics and JSON.
+    pub fn label(&self) -> &'static str {
+        let [undecided, full, comparing, following, lost, unclaimed, suspended] = Self::LABELS;
+        match self {
+            Self::Undecided(_) => undecided,
+            Self::Full => full,
+            Self::Comparing => comparing,
+            Self::Following(_) => following,
+            Self::Lost(_) => lost,
+            Self::Unclaimed(_) => unclaimed,
+            Self::Suspended => suspended,
+        }
+    }
+
+    /// Whether it names this member.
+    pub fn names(&self, node: NodeId) -> bool {
+        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) if all.contains(&node))
+    }
+
+    /// What `map` calls the members that it names.
+    pub fn servers(&self, map: &Map) -> Vec<String> {
+        let named = map.nodes.iter().filter(|(id, _)| self.names(**id));
+        named.map(|(_, node)| node.name.clone()).collect()
+    }
+
+    /// A clause that can follow "because".
+    pub fn describe(&self, map: &Map) -> String {
+        let servers = self.servers(map).join(", ");
+        match self {
+            Self::Undecided(id) => {
+                format!(
+                    "key {id} has an unfinished write, which needs a client with a writer's credential"
+                )
+            }
+            Self::Full => "the disk is full".into(),
+            Self::Comparing => "every key is being compared with the peers'".into(),
+            Self::Following(_) if servers.is_empty() => "missed writes are being fetched".into(),
+            Self::Following(_) => format!("repair waits for {servers}"),
+            Self::Lost(_) => format!("too many disks are lost: {servers}"),
+            Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
+            Self::Suspended => "an override, a salvage or a change of servers has not ended".into(),
+        }
+    }
+}
