@@ -53,16 +53,19 @@ fn assert_behind(cluster: &TestCluster, access: &Access, cause: Excuse) {
 }
 
 #[test]
-fn an_honest_server_that_lacks_an_old_record_is_behind_during_a_rotation() {
+fn an_honest_server_that_lacks_an_old_write_catches_up_during_a_rotation() {
     let (mut cluster, writer) = with_a_laggard();
     let options = Options { timeout: PATIENCE, ..Options::default() };
     let mut rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
-    let decree = cluster.owner.begin_rotation(None, &[writer.key.public()]).unwrap();
-    rotator.agree(None, &decree).unwrap();
-    rotator.deliver(&decree).unwrap();
+    rotator.begin(&[writer.key.public()]).unwrap();
     drop(rotator);
     cluster.servers[0].start(|replica| replica);
-    assert_behind(&cluster, &writer, Excuse::Rotation);
+    let is_sound = |_| match verdict(&cluster, &writer, None) {
+        None => true,
+        Some(Fault::Behind { .. }) => false,
+        other => panic!("an honest server is found to be {other:?}"),
+    };
+    assert!((0..10).any(is_sound), "it never catches up");
 }
 
 /// A disk that takes no record.
@@ -71,7 +74,7 @@ struct Full;
 impl Meddler for Full {
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         replica.poll(now, outputs);
-        let adds = |it: &mut Output| matches!(it, Output::Commit(it, _) if !it.records.is_empty());
+        let adds = |it: &mut Output| matches!(it, Output::Commit(it, _) if it.updates.iter().any(|(_, update)| !update.keys.is_empty()));
         for _ in outputs.extract_if(.., adds) {
             replica.handle(now, Event::Committed(Err(DiskFull)));
         }
@@ -92,7 +95,7 @@ struct FullLater(BTreeMap<SessionId, usize>);
 
 impl Meddler for FullLater {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
-        if let Event::Request(session, Request::Read { .. }) = &event {
+        if let Event::Request(session, Request::Ask(..)) = &event {
             *self.0.entry(*session).or_default() += 1;
         }
         replica.handle(now, event);

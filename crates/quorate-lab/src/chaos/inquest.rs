@@ -1,5 +1,6 @@
 //! What is checked in the files that a run leaves, once every process has ended.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -33,9 +34,13 @@ pub(super) fn verify_certificates(clients: &Path, cluster: &Path) -> anyhow::Res
             let map = maps.iter().find(|map| map.epoch() == certificate.epoch);
             let map = map.context("a certificate has no map")?;
             certificate.verify(map)?;
-            let mut votes = certificate.votes[..2 * map.faults() + 1].to_vec();
-            votes[0] = votes[1].clone();
-            let short = Certificate { votes: votes.into(), ..certificate.clone() };
+            let voters = BTreeSet::from_iter(certificate.all_votes().map(|vote| vote.node));
+            let first_omitted = voters.into_iter().nth(2 * map.faults());
+            let mut short = certificate.clone();
+            for set in &mut short.votes {
+                let kept = set.votes.iter().filter(|vote| Some(vote.node) < first_omitted);
+                set.votes = kept.clone().chain(kept).cloned().collect();
+            }
             ensure!(short.verify(map).is_err(), "2f voters pass as a certificate");
             Ok(())
         };

@@ -9,14 +9,11 @@ use std::{env, fs, io};
 use quorate::dev::NodeEntry;
 use quorate_client::{Change, Client, MAX_VALUE};
 use quorate_lab::cluster::relay::Cut;
-use quorate_protocol::limits::Limits;
 
 use crate::fixture::{Fixture, PATIENCE, PROGRAMS, name};
 
-/// How many of the largest proposals fill a namespace's room.
-fn capacity() -> usize {
-    Limits::default().open_proposal_bytes / MAX_VALUE
-}
+/// How many writes of the largest value are abandoned.
+const ABANDONED: usize = 32;
 
 /// How many writers send their proposals at once. A session whose bytes nobody reads for five
 /// seconds is dropped, and can't be dialled again while replies are cut. So the relays must never
@@ -28,10 +25,10 @@ const WAVE: usize = 4;
 #[ignore = "the tests below run it, and kill it"]
 fn doomed_writers() {
     let Some(config) = env::var_os("DOOMED_CONFIG") else { return };
-    let prepared = Arc::new(Barrier::new(capacity() + 1));
+    let prepared = Arc::new(Barrier::new(ABANDONED + 1));
     // A client would wait for the answers to its first few proposals before it sent more.
     let open = |_| Client::open(&config).unwrap().with_timeout(10 * PATIENCE);
-    let clients: Vec<Client> = (0..capacity()).map(open).collect();
+    let clients: Vec<Client> = (0..ABANDONED).map(open).collect();
     let puts: Vec<_> = clients.iter().map(|client| client.put("sessions are open", "")).collect();
     puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
     // Three sessions are enough for a put, and the fourth could not be opened behind the cut.
@@ -87,8 +84,8 @@ fn jammed(gateways: u16) -> Fixture {
         cluster.nodes().iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(cut)).unwrap());
     };
     cut(&cluster, Cut { outbound: 1.0, ..Cut::default() });
-    assert!(capacity().is_multiple_of(WAVE));
-    for sent in (WAVE..=capacity()).step_by(WAVE) {
+    assert!(ABANDONED.is_multiple_of(WAVE));
+    for sent in (WAVE..=ABANDONED).step_by(WAVE) {
         write!(writers.stdin.as_ref().unwrap(), "{}", "\n".repeat(WAVE)).unwrap();
         cluster.eventually("more than f replicas have accepted them all", |cluster| {
             let has_all = |node: &&NodeEntry| logged_bytes(node) >= sent * MAX_VALUE;
@@ -107,7 +104,7 @@ fn the_library_updates_again_and_finishes_what_was_abandoned() {
     let client = cluster.client();
     assert!(client.create("fresh", "value").wait().unwrap().wrote());
     // A get never looks at proposals, so only an adopter can have stored these.
-    for key in 0..capacity() as u32 {
+    for key in 0..ABANDONED as u32 {
         let stored = || client.get(name(key)).wait().unwrap();
         cluster.eventually("the proposal is stored", |_| stored().is_some());
         assert!(stored() == Some(vec![7; MAX_VALUE]));

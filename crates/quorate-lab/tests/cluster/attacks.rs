@@ -14,10 +14,11 @@ const KEYS: u32 = 32;
 const INCREMENTS: u32 = 24;
 
 /// Attacks that a peer meets only when it has something to catch up on.
-const ON_REPAIR: [&str; 6] = [
+const ON_REPAIR: [&str; 7] = [
     "endless-feed",
     "false-feed",
     "omitting-feed",
+    "hiding",
     "slow-feed",
     "stonewall-fetches",
     "forged-fetches",
@@ -84,7 +85,9 @@ fn one_liar_of_four_misleads_no_client() {
 
 #[test]
 fn three_colluding_liars_of_ten_mislead_no_client() {
-    for attack in ["stale", "silent", "slow", "forged-values", "amnesiac"] {
+    for attack in
+        ["stale", "silent", "slow", "forged-values", "amnesiac", "hoarded-accepts", "false-bounds"]
+    {
         withstand(3, attack, 1);
     }
     withstand(3, "mixed", 12);

@@ -7,10 +7,17 @@ use std::thread;
 use std::time::Duration;
 
 use quorate_lab::chaos::disks;
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::record::Key;
 use quorate_protocol::status::Status;
 use quorate_protocol::storage::Storage;
 
 use crate::fixture::{Fixture, PATIENCE, expect_all, name, names, put_all, value};
+
+fn top(store: &impl Storage, key: Key) -> Option<Rank> {
+    store.write(&key).unwrap().map(|held| HashedWrite::new(key, held.write).rank())
+}
 
 /// Kills every replica in the midst of writes, and finds each saved one afterwards.
 fn survive_killing_everything(reboot: bool) {
@@ -89,8 +96,7 @@ fn a_replica_that_was_away_converges_with_no_reads() {
     cluster.kill(&[&away.name]).unwrap();
     let store = quorate_store::open(&away.data_dir, Default::default()).unwrap();
     for certificate in missed {
-        let held = store.reader.record(&certificate.key).unwrap();
-        assert_eq!(held.map(|record| record.stamp()), Some(certificate.stamp));
+        assert_eq!(top(&store.reader, certificate.key), Some(certificate.rank()));
     }
 }
 

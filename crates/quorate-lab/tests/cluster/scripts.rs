@@ -228,12 +228,17 @@ fn a_script_that_only_reads_disturbs_no_watch() {
 
 #[test]
 fn a_pipelines_scripts_on_one_key_share_their_writes_and_not_their_failures() {
-    let (cluster, address) = patient();
+    let (mut cluster, address) = patient();
     let mut connection = connect(address).unwrap();
     let source = "local n = redis.call('INCR', KEYS[1]) for i = 2, #KEYS do redis.call('INCR', KEYS[i]) end \
                   if ARGV[1] == '1' then loadstring() end return n";
     eval(source, &["first"]).exec(&mut connection).unwrap();
+    let mut received = || {
+        let statuses = cluster.statuses(PATIENCE).into_values();
+        statuses.map(|(_, status)| status.counters.writes).max().unwrap()
+    };
     for (hot, width) in [("alone", 1), ("merchant", 2)] {
+        let before = received();
         let mut all = pipe();
         for number in 0..400 {
             let keys = [hot, &format!("payer{}", number % 7)];
@@ -242,9 +247,8 @@ fn a_pipelines_scripts_on_one_key_share_their_writes_and_not_their_failures() {
         let mut replies: Vec<Value> = all.ignore_errors().query(&mut connection).unwrap();
         assert!(matches!(replies.remove(200), Value::ServerError(it) if it.code() == "NOTAPPLIED"));
         assert_eq!(replies, Vec::from_iter((1..400).map(Value::Int)));
-        let certificate = cluster.client().put(hot, "").wait().unwrap();
-        let writes = certificate.stamp.version.step;
-        assert!(writes < 200, "{hot} was written {writes} times");
+        let writes = received() - before;
+        assert!(writes < 200 * width as u64, "the scripts on {hot} made {writes} writes");
     }
 }
 

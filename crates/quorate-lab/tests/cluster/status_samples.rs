@@ -55,11 +55,8 @@ fn a_liar_is_found_before_a_rotation_has_carried_any_key() {
     let kept = quorate_client::keys::Access::load(&credential.credential_file).unwrap();
     let options = Options { timeout: PATIENCE, ..Options::default() };
     let mut rotator = Rotator::open(&owner, client.map(), options, None).unwrap();
-    let decree = owner.begin_rotation(None, &[kept.key.public()]).unwrap();
-    rotator.agree(None, &decree).unwrap();
-    rotator.deliver(&decree).unwrap();
-    // An honest server that missed those writes would look the same.
-    is_found(&mut cluster, &liar, "behind", "a rotation of the data key is unfinished");
+    rotator.begin(&[kept.key.public()]).unwrap();
+    is_found(&mut cluster, &liar, "stale", "gives no cause");
     let (code, report) = run(&cluster, &["status", "--strict"]);
     assert_eq!((code, &report["groups"][0]["margin"]), (1, &0.into()), "{report}");
 }
