@@ -21,7 +21,9 @@ mod forks;
 mod lock;
 mod ordinary;
 mod quorums;
+mod recovery;
 mod sampler;
+mod surveys;
 mod tap;
 mod tops;
 
@@ -44,6 +46,8 @@ use crate::error::OpenError;
 use crate::keys::Access;
 pub use checkup::Checkup;
 pub use findings::{Excuse, Fault, Finding};
+pub use recovery::Inventory;
+pub(crate) use surveys::Surveys;
 pub(crate) use tap::Tap;
 
 /// The pause before asking a replica again.
@@ -71,7 +75,7 @@ pub type Answers<T> = BTreeMap<NodeId, Result<T, Problem>>;
 /// How far a fact is known to have got. Either way, a revocation is on the replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// The replica lists it among its lasting facts. Only the operator may ask for that list.
+    /// The replica lists it among its facts. Only the operator may ask for that list.
     Confirmed,
     /// The replica has read it, and answered a later request.
     Received,
@@ -188,7 +192,7 @@ impl Admin {
         Ok(answers)
     }
 
-    /// Delivers a lasting fact, such as a revocation, to every server.
+    /// Delivers a fact, such as a revocation, to every server.
     pub fn deliver(&mut self, fact: &Fact, timeout: Duration) -> Answers<Delivery> {
         self.in_newest_map(|admin| admin.deliver_once(fact, timeout))
     }
@@ -201,13 +205,13 @@ impl Admin {
                 status_in(reply, request).map_or(Step::Ignore, |_| Step::Finish(Delivery::Received))
             });
         }
-        let list = |after| Request::Facts { request, after, lasting: true, since: None };
+        let list = |after| Request::Facts { request, after, since: None };
         self.ask(nodes, &[learn, list(None)], timeout, |reply| match reply {
             Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
                 Step::Finish(Delivery::Confirmed)
             }
             // At the list's end it starts again.
-            Reply::Facts { request: answered, facts, more } if answered == request => {
+            Reply::Facts { request: answered, facts, more, .. } if answered == request => {
                 Step::Ask(list(facts.last().filter(|_| more).map(Fact::topic)))
             }
             _ => Step::Ignore,
