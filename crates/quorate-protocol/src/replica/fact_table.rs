@@ -119,7 +119,7 @@ impl FactTable {
         let since = since.filter(|since| since.issuer == self.latest.issuer);
         let seen = since.map_or(0, |since| since.position);
         let rest = self.entries.range((after.map_or(Unbounded, Excluded), Unbounded));
-        rest.enumerate().filter_map(move |(index, (topic, (position, fact)))| {
+        rest.enumerate().filter_map(move |(index, (_, (position, fact)))| {
             let ends_page = index % MAX_SKIPPED == MAX_SKIPPED - 1;
             (*position > seen || ends_page).then_some(Listed { fact, ends_page })
         })

@@ -41,9 +41,8 @@ pub use state::{format, stored_ledgers};
 
 use crate::crypto::{SecretKey, Signed};
 use crate::formats::ballot::Ballot;
-use crate::formats::bounds::Bounds;
 use crate::map::{Draft, Map};
-use crate::record::{Id, Key, Namespace};
+use crate::record::{Id, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Storage};
 use crate::time::{Micros, Now, SECOND};

@@ -200,14 +200,6 @@ impl State {
             || self.me.is_none_or(|me| self.map.layout.group_with(me).is_some())
     }
 
-    /// Whether it merges to vote again while the map is copying. It votes on no slot that it is gaining
-    /// before the switch, which has a merge of its own.
-    pub(crate) fn is_recovering_in_copy(&self) -> bool {
-        matches!(self.map.phase, Phase::Copying { .. })
-            && !self.is_voting()
-            && self.may_have_voted()
-    }
-
     /// Whether the map has given it slots that it has still to merge from their old owners.
     pub(crate) fn is_adopting(&self) -> bool {
         matches!(self.map.phase, Phase::Switching { .. })
@@ -281,7 +273,8 @@ impl Notes {
         }
         let mut gather = |slots: SlotSet| {
             let own = ledgers.extract_if(.., |(set, _), _| Some(*set) == slots.first());
-            let paired = own.map(|(name, it)| (name.1, (it, horizons.remove(&name).unwrap_or_default())));
+            let paired =
+                own.map(|(name, it)| (name.1, (it, horizons.remove(&name).unwrap_or_default())));
             StoredSet { ledgers: paired.collect(), slots }
         };
         notes.sets = sets.map(|sets| sets.into_iter().map(&mut gather).collect());

@@ -254,7 +254,8 @@ impl Passes {
 
     /// About how many of a peer's keys it has yet to list or look up. It is zero only if there are none.
     pub fn lag(&self, peer: NodeId) -> u64 {
-        let lag = |member| Some(self.follower.lag(peer)?.saturating_add(self.namespaces.lag(member)));
+        let lag =
+            |member| Some(self.follower.lag(peer)?.saturating_add(self.namespaces.lag(member)));
         self.view.member(peer).map_or(0, |member| lag(member).unwrap_or(1))
     }
 

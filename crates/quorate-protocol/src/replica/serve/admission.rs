@@ -62,12 +62,14 @@ impl<S: Storage> Replica<S> {
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
-        let (used, least) = (self.gauge().used(&namespace), self.tuning.limits.quota_overdraft_bytes);
+        let (used, least) =
+            (self.gauge().used(&namespace), self.tuning.limits.quota_overdraft_bytes);
         self.serving.overdrafts.give_back(namespace, used, occupancy.room);
         for (write, verdict) in batch.writes().iter().zip(verdicts).filter(|(_, it)| it.is_ok()) {
             let bytes = size(write.ciphertext().len());
             let change = Change::of(self.store.size(write.key()), bytes);
-            let source = write.header().inherited_origin.map_or(Source::Caller, |_| Source::Identity);
+            let source =
+                write.header().inherited_origin.map_or(Source::Caller, |_| Source::Identity);
             match self.serving.overdrafts.draw(&occupancy, (change, source, bytes), least) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),

@@ -73,7 +73,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn answer_columns(&mut self, asked: &Asked) -> Outcome {
         let Asked { session, request, holder, .. } = *asked;
         let (namespace, prepare) = (holder.namespace, asked.lookup.prepare);
-        self.check_client(session)?;
+        self.check_client(&holder)?;
         if !self.state.is_voting() {
             return Err(Refusal::CatchingUp.into());
         }
@@ -105,8 +105,10 @@ impl<S: Storage> Replica<S> {
                 self.decline(session, key.id, Some(ballot), Err(why.into()));
             }
         }
-        let query = |number| {
-            Query { session, key: asked.key(number), wanted: Wanted::Deferred { request, number } }
+        let query = |number| Query {
+            session,
+            key: asked.key(number),
+            wanted: Wanted::Deferred { request, number },
         };
         cold.into_iter().for_each(|number| self.set_aside(query(number)));
         self.serving.queries.extend(late.into_iter().map(query));
@@ -150,7 +152,9 @@ impl<S: Storage> Replica<S> {
     /// The set that answers for `key`, unless none votes on it, or the column's prepare gets no promise.
     fn promise_in_column(&mut self, asked: &Asked, key: &Key, draft: &mut Draft) -> Option<SetId> {
         let set = self.sets.voter(key).inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
-        let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else { return Some(set) };
+        let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else {
+            return Some(set);
+        };
         let said = self.acceptor_mut(set, key).prepare(now, asked.session, key.id, prepare);
         if said.0 != Verdict::Promised {
             draft.verdicts.push(((set, *key), said));

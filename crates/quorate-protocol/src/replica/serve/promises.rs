@@ -34,7 +34,8 @@ impl<S: Storage> Replica<S> {
         writer: Holder,
         signed: Signed<Ceiling>,
     ) -> Outcome {
-        let (Ceiling { namespace, signer, clock, .. }, ballot) = (signed.body.clone(), signed.body.ballot());
+        let (Ceiling { namespace, signer, clock, .. }, ballot) =
+            (signed.body.clone(), signed.body.ballot());
         if (Holder { namespace, key: signer }) != writer {
             return Err(Denial::Violation.into());
         }
@@ -105,7 +106,9 @@ impl<S: Storage> Replica<S> {
                 self.counters.lookups += 1;
                 self.tell_verdict(session, (set, key), prepare.ballot, said);
             }
-            Ask::HandBack(recall) => self.acceptor_mut(set, &key).hand_back(now, session, id, recall),
+            Ask::HandBack(recall) => {
+                self.acceptor_mut(set, &key).hand_back(now, session, id, recall)
+            }
             Ask::Leave(ballot) => self.acceptor_mut(set, &key).leave(now, session, id, ballot),
             Ask::Watch(least) => {
                 self.serving.meter.check(account, 1)?;

@@ -100,7 +100,8 @@ impl<S: Storage> Replica<S> {
     fn try_answer(&mut self, query: Query, load: Load, shares: usize) -> Outcome<Poll<()>> {
         let (Query { session, key, wanted }, account) = (query, query.account());
         self.serving.meter.check(account, shares)?;
-        self.check_client(session)?;
+        let grant = self.sessions.get(session).and_then(|open| open.grant.as_ref());
+        grant.map(|grant| grant.holder()).map_or(Ok(()), |holder| self.check_client(&holder))?;
         let set = self.sets.voter(&key)?;
         match wanted {
             Wanted::Deferred { request, number } => {
@@ -155,7 +156,9 @@ impl<S: Storage> Replica<S> {
 
     fn conclude_query(&mut self, Query { session, key, wanted }: Query, outcome: Outcome) {
         self.conclude_with(session, outcome, |why| match wanted {
-            Wanted::Deferred { request, number } => Reply::Deferred { request, number, write: None },
+            Wanted::Deferred { request, number } => {
+                Reply::Deferred { request, number, write: None }
+            }
             Wanted::Top { .. } => Reply::Declined { id: key.id, ballot: None, why },
         });
     }

@@ -8,9 +8,9 @@ use std::task::Poll;
 
 use super::cold::Stall;
 use super::reads::Load;
-use crate::formats::ballot::Rank;
 use crate::audit::{Challenge, Testimony};
 use crate::crypto::Signed;
+use crate::formats::ballot::Rank;
 use crate::record::{Key, Namespace};
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};

@@ -89,7 +89,8 @@ impl ValueCache {
     }
 
     pub(crate) fn insert(&mut self, fingerprint: &Fingerprint, write: &Write) {
-        let (entry, capacity) = ((fingerprint, &write.header, &write.ciphertext[..]), self.capacity);
+        let (entry, capacity) =
+            ((fingerprint, &write.header, &write.ciphertext[..]), self.capacity);
         let length = borsh::object_length(&entry).expect("counting can't fail");
         // It starts afresh before its positions run out, after 2^47 bytes.
         if self.buckets.is_empty() || self.end >> (63 - TAG_BITS) > 0 {

@@ -122,7 +122,8 @@ impl<S: Storage> Replica<S> {
                 && let Some(acceptor) = self.sets[set].acceptor_mut(&namespace)
             {
                 let accepted = acceptor.accept(now, Some(session), &batch, wanted);
-                stored += accepted.iter().map(|at| size(writes[at].ciphertext().len())).sum::<u64>();
+                stored +=
+                    accepted.iter().map(|at| size(writes[at].ciphertext().len())).sum::<u64>();
                 self.sets[set].note_clients(now, wanted.len() as u64);
             }
         }
@@ -153,7 +154,8 @@ impl<S: Storage> Replica<S> {
         };
         for owed in owed.chunks(VoteTree::MAX_BATCHES) {
             let tree = VoteTree::new(owed.iter().map(subject), &own);
-            let signed = VoteRoot { epoch: map.epoch(), incarnations: &incarnations, root: tree.root() };
+            let signed =
+                VoteRoot { epoch: map.epoch(), incarnations: &incarnations, root: tree.root() };
             let signature = self.key.sign(&map.cluster, &signed);
             for (index, Acceptance { session, batch, accepted, tails }) in owed.iter().enumerate() {
                 let tails = tails.iter().map(|&(index, tail)| (index as u16, tail)).collect();

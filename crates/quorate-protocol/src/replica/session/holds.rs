@@ -102,7 +102,13 @@ impl<S: Storage> Replica<S> {
         let due = self.serving.inbound.holds.active.extract_if(.., |_, hold| hold.until <= now);
         for (namespace, hold) in Vec::from_iter(due) {
             let rest = REST * (hold.until - hold.began);
-            self.serving.inbound.holds.resting.entry(namespace).or_default().insert(hold.key, now + rest);
+            self.serving
+                .inbound
+                .holds
+                .resting
+                .entry(namespace)
+                .or_default()
+                .insert(hold.key, now + rest);
             for (session, request) in hold.writes {
                 self.receive(session, request);
             }

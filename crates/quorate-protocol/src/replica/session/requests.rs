@@ -258,7 +258,8 @@ impl<S: Storage> Replica<S> {
     }
 
     fn report(&mut self, session: SessionId, request: u64) -> Outcome {
-        let status = Box::new(self.own_status(self.sessions.account(session).map(|it| it.namespace)));
+        let status =
+            Box::new(self.own_status(self.sessions.account(session).map(|it| it.namespace)));
         self.sessions.reply(session, Reply::Status { request, status });
         Ok(())
     }

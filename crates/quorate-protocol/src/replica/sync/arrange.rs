@@ -77,7 +77,9 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Damaged> {
         let (now, has_changed) = (self.now.steady, !old.is_empty() || !new.is_empty());
         let mut open = OpenTops::new();
-        for (key, rank, state) in if new.is_empty() { Vec::new() } else { self.store.open_tops()? } {
+        for (key, rank, state) in
+            if new.is_empty() { Vec::new() } else { self.store.open_tops()? }
+        {
             open.entry(key.namespace).or_default().push((key.id, Top { rank, state }));
         }
         for set in old.iter().filter(|set| new.iter().all(|duty| *duty.slots() != set.slots)) {

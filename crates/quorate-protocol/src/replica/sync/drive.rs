@@ -82,7 +82,8 @@ impl<S: Storage> Replica<S> {
                 let owed = set.followers.get_mut(&follower);
                 if let Some((session, request)) = owed.and_then(|it| Some((it.0, it.1.take()?))) {
                     self.tell_evictions(session);
-                    self.sessions.reply(session, Reply::Pass { request, message: Box::new(message) });
+                    self.sessions
+                        .reply(session, Reply::Pass { request, message: Box::new(message) });
                 }
             }
             pass::Output::Check(check) => {
@@ -161,7 +162,8 @@ impl<S: Storage> Replica<S> {
 
     /// Tells the passes that their commit has landed. Returns the votes that are due.
     pub(crate) fn passes_landed(&mut self) -> Vec<Acceptance> {
-        let (mut votes, mut repaired) = (Vec::new(), std::mem::take(&mut self.peers.report.unlanded));
+        let (mut votes, mut repaired) =
+            (Vec::new(), std::mem::take(&mut self.peers.report.unlanded));
         self.for_each_set(|replica, set| {
             let accepted = set.passes.landed(replica.now.steady, replica);
             let from_peers = accepted.iter().filter(|it| it.session.is_none());

@@ -84,7 +84,12 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
         let (layout, id) = if role == Role::Owner { (&map.layout, to) } else { (old, from) };
         let before = scope(map, old, from, SlotSet::from_fn(|slot| old.slots[slot] == from));
         let (epoch, scope) = (map.epoch(), scope(map, layout, id, slots));
-        Duty { node, role, id, group: pass::Group { epoch, scope, other_scopes: vec![before], phase } }
+        Duty {
+            node,
+            role,
+            id,
+            group: pass::Group { epoch, scope, other_scopes: vec![before], phase },
+        }
     };
     routes.into_iter().map(duty).chain(donor(state, node)).collect()
 }

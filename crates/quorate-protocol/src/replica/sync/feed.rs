@@ -101,7 +101,8 @@ impl<S: Storage> Replica<S> {
         };
         let set = set.filter(|_| may_follow).ok_or(Refusal::Moved)?;
         // A follower that has given up a request, or a session, has missed a reply.
-        if let Some((earlier, unanswered)) = set.followers.insert(follower, (session, Some(request)))
+        if let Some((earlier, unanswered)) =
+            set.followers.insert(follower, (session, Some(request)))
             && (earlier != session || unanswered.is_some())
         {
             set.passes.follower_left(follower);

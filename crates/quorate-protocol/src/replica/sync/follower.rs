@@ -22,7 +22,11 @@ const BARREN_GAP: Micros = 2 * MILLISECOND;
 
 impl<S: Storage> Replica<S> {
     /// Runs `act` with the follower of `peer` taken out of the table. Its passes then follow it if they may.
-    pub(super) fn with_follower(&mut self, peer: NodeId, act: impl FnOnce(&mut Self, &mut Follower)) {
+    pub(super) fn with_follower(
+        &mut self,
+        peer: NodeId,
+        act: impl FnOnce(&mut Self, &mut Follower),
+    ) {
         let Some(mut follower) = self.peers.each.get_mut(&peer).and_then(Option::take) else {
             return;
         };
@@ -153,7 +157,8 @@ impl<S: Storage> Replica<S> {
 
     fn hear_answer(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
         let (now, peer, request) = (self.now.steady, follower.peer, reply.request());
-        if let Some(set) = self.sets.each.iter_mut().find(|it| it.followed.get(&peer) == Some(&request))
+        if let Some(set) =
+            self.sets.each.iter_mut().find(|it| it.followed.get(&peer) == Some(&request))
         {
             set.followed.insert(peer, None);
             match reply {
@@ -175,7 +180,8 @@ impl<S: Storage> Replica<S> {
                 follower.abandon(if is_taken { 0 } else { now + RETRY });
             }
             (Some(listing), Reply::Facts { facts, more, latest, .. }) => {
-                self.hear_page(follower, listing, facts, more, latest).ok_or(Offence::UnfitReply)?;
+                self.hear_page(follower, listing, facts, more, latest)
+                    .ok_or(Offence::UnfitReply)?;
             }
             _ => return Err(Offence::UnfitReply),
         }

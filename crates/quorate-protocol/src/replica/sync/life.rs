@@ -39,7 +39,10 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Takes in an incarnation if it is news.
-    pub(crate) fn learn_incarnation(&mut self, signed: Signed<Incarnation>) -> Result<(), Unlearned> {
+    pub(crate) fn learn_incarnation(
+        &mut self,
+        signed: Signed<Incarnation>,
+    ) -> Result<(), Unlearned> {
         let (claimed, fact) = (signed.body, Fact::Incarnation(signed));
         let is_own = Some(claimed.node) == self.next.me;
         let is_news = match self.incarnation_of(claimed.node) {

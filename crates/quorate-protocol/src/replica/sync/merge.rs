@@ -94,7 +94,8 @@ impl<S: Storage> Replica<S> {
             match listed.and_then(|(it, listing)| Some((unneeded.or(it.fenced)?, listing.began))) {
                 _ if is_own || is_declared => {}
                 Some((fenced, began)) => {
-                    (last_fence, first_listing) = (last_fence.max(fenced), first_listing.min(began));
+                    (last_fence, first_listing) =
+                        (last_fence.max(fenced), first_listing.min(began));
                 }
                 None => tally.has_everyone = false,
             }
@@ -134,7 +135,9 @@ impl<S: Storage> Replica<S> {
     /// How the merge of a new set's facts stands, unless that is over.
     fn uninformed(&self, set: &Set) -> Option<Tally> {
         let is_open = !self.peers.merge.informed.contains(&set.serial);
-        is_open.then(|| self.tally(set.duty.members())).filter(|it| it.needed > 0 && !it.has_everyone)
+        is_open
+            .then(|| self.tally(set.duty.members()))
+            .filter(|it| it.needed > 0 && !it.has_everyone)
     }
 
     /// Lets each merge end that may, and stages what follows from those that have.
@@ -178,7 +181,8 @@ impl<S: Storage> Replica<S> {
         let owned = matches!(self.state.map.phase, Phase::Switching { .. });
         let is_ready = |set: &Set| set.duty.role == Role::Newcomer && !set.passes.is_merging();
         let is_informed = |set: &Set| self.peers.merge.informed.contains(&set.serial);
-        let ready = self.sets.each.iter_mut().find(|set| owned && is_informed(set) && is_ready(set));
+        let ready =
+            self.sets.each.iter_mut().find(|set| owned && is_informed(set) && is_ready(set));
         let Some(set) = ready else { return false };
         let identity = &mut self.next.identity;
         identity.merged = identity.merged.union(set.duty.slots());
@@ -236,7 +240,12 @@ impl<S: Storage> Replica<S> {
         };
         let own = (self.state.identity.condition == Condition::Lost).then_some(duty.node);
         let lost = BTreeSet::from_iter(lost.into_iter().chain(own)).into_iter().collect();
-        Some(Tally { needed: missing.len().saturating_sub(spare), missing, lost, has_everyone: false })
+        Some(Tally {
+            needed: missing.len().saturating_sub(spare),
+            missing,
+            lost,
+            has_everyone: false,
+        })
     }
 
     /// What it waits for, if it is merging.
@@ -248,8 +257,11 @@ impl<S: Storage> Replica<S> {
         }
         let mut open = self.unrecovered();
         if open.is_empty() {
-            let facts = |set: &Set| self.uninformed(set).filter(|_| set.duty.role == Role::Newcomer);
-            open.extend(self.needed_sets().filter_map(|it| facts(it).or_else(|| self.unmerged(it))));
+            let facts =
+                |set: &Set| self.uninformed(set).filter(|_| set.duty.role == Role::Newcomer);
+            open.extend(
+                self.needed_sets().filter_map(|it| facts(it).or_else(|| self.unmerged(it))),
+            );
         }
         let union = |list: fn(&Tally) -> &Vec<NodeId>| {
             open.iter().flat_map(list).copied().collect::<BTreeSet<_>>().into_iter().collect()

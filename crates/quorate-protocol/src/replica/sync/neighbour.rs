@@ -25,8 +25,7 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it has voted before, and started so lately that another group may not have reached it yet.
     pub(super) fn awaits_newer_map(&self) -> bool {
-        self.state.identity.merged.count() > 0
-            && self.now.steady < self.peers.started + OFFER_TIME
+        self.state.identity.merged.count() > 0 && self.now.steady < self.peers.started + OFFER_TIME
     }
 
     /// Chooses whom to follow, and its neighbour. A follower passes maps on by itself, so a peer that it

@@ -102,7 +102,8 @@ impl<S: Storage> Replica<S> {
         for (set, &namespace) in sets().flat_map(|set| due.iter().map(move |it| (set, it))) {
             let Some(progress) = set.passes.progress(now, self, &namespace) else { continue };
             let Progress { watermark, cause, lowest_claim, .. } = progress;
-            let own = cause.filter(|it| !matches!(it, Cause::Unclaimed(_))).map(|it| (watermark, it));
+            let own =
+                cause.filter(|it| !matches!(it, Cause::Unclaimed(_))).map(|it| (watermark, it));
             let claim = lowest_claim.map(|(ballot, members)| (ballot, Cause::Unclaimed(members)));
             for (is_claim, found) in [(false, own), (true, claim)] {
                 let name = (namespace, set.serial, is_claim);
@@ -118,19 +119,27 @@ impl<S: Storage> Replica<S> {
 
     fn stuck(&self, caller: Option<Namespace>) -> Vec<Stuck> {
         let least = STUCK_LAGS * self.tuning.passes.acceptor.minimum_lag;
-        let holdups = self.peers.report.holdups.iter().map(|(&(namespace, ..), it)| {
-            (namespace, self.now.steady - it.since, &it.cause)
-        });
+        let holdups = self
+            .peers
+            .report
+            .holdups
+            .iter()
+            .map(|(&(namespace, ..), it)| (namespace, self.now.steady - it.since, &it.cause));
         let is_shown = |it: &(_, Micros, _)| it.1 >= least && caller.is_none_or(|own| own == it.0);
         let mut stuck = Vec::from_iter(holdups.filter(is_shown));
         stuck.dedup_by_key(|(namespace, ..)| *namespace);
         stuck.sort_by_key(|(_, age, _)| Reverse(*age));
-        let named = |(namespace, age, cause): (_, _, &Cause)| Stuck { namespace, age, cause: cause.clone() };
+        let named = |(namespace, age, cause): (_, _, &Cause)| Stuck {
+            namespace,
+            age,
+            cause: cause.clone(),
+        };
         stuck.into_iter().take(MAX_STUCK).map(named).collect()
     }
 
     fn seconds_left(&self) -> Option<u64> {
-        let (lag, (since, peak)) = (self.lag(&[Role::Owner, Role::Newcomer]), self.peers.report.peak);
+        let (lag, (since, peak)) =
+            (self.lag(&[Role::Owner, Role::Newcomer]), self.peers.report.peak);
         let done = u128::from(peak.saturating_sub(lag));
         let micros = (u128::from(lag) * u128::from(self.now.steady - since)).checked_div(done)?;
         u64::try_from(micros / u128::from(SECOND)).ok().filter(|_| lag > 1)

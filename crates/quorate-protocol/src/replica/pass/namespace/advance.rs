@@ -248,7 +248,8 @@ impl Pass {
 
     /// Whether its merge has done what it can, and has long been left with keys that only a writer can decide.
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
-        let listed = || self.covers(view).into_iter().filter(|it| it.condition == Condition::Voting);
+        let listed =
+            || self.covers(view).into_iter().filter(|it| it.condition == Condition::Voting);
         self.agenda.offered().is_some()
             && !self.agenda.has_fresh()
             && self.moved_at + view.settings.hurried_wait <= now

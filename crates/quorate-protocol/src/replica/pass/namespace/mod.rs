@@ -181,7 +181,8 @@ impl Pass {
     /// Whether a member that says this of itself can count. One that has dropped keys does only once the
     /// replica has its horizon, or the replica would show them as absent under none.
     pub(super) fn can_count(&self, stance: &Stance) -> bool {
-        self.shares_history(stance) && stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
+        self.shares_history(stance)
+            && stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
     }
 
     /// Whether no restore lies between the member and the replica. One that the member's horizon has passed
