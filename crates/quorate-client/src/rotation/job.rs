@@ -74,16 +74,22 @@ impl Rotator {
         Ok(keys)
     }
 
+    /// The scan that [`finish`](Self::finish) runs. It gives an empty entry for each key.
+    #[doc(hidden)]
+    pub fn reencryption(&self, start: &ScanPosition) -> Scan {
+        // A restore may have erased the charter for a while, so that writers used an older key in its era.
+        let (data_key, latest) = (self.charter().keyring.current, self.charter().era);
+        let before = if self.eras.last_recovery() >= Some(data_key) { latest } else { data_key };
+        Scan::new(&self.client, start, Purpose::Reencrypt(before))
+    }
+
     fn reencrypt(
         &self,
         start: &ScanPosition,
         mut keys: u64,
         mut report: impl FnMut(u64, ScanPosition),
     ) -> Result<u64, Error> {
-        // A restore may have erased the charter for a while, so that writers used an older key in its era.
-        let (data_key, latest) = (self.charter().keyring.current, self.charter().era);
-        let before = if self.eras.last_recovery() >= Some(data_key) { latest } else { data_key };
-        let mut scan = Scan::new(&self.client, start, Purpose::Reencrypt(before));
+        let mut scan = self.reencryption(start);
         let (mut reported, mut errors, mut full_since) = (Instant::now(), 0, None);
         while let Some(next) = scan.wait_next() {
             match next {

@@ -301,21 +301,18 @@ fn small_limits_on_what_is_in_flight_only_slow_bulk_work() {
     let cluster = TestCluster::start(3);
     let names: Vec<String> = (0..60).map(|n| format!("{n:0500}")).collect();
     let (owner, map) = (&cluster.owner, || cluster.map.clone());
-    let mut decree = None;
+    let mut saved = 0;
     for (operations, bytes) in [(1, 0), (2, 0), (13, 0), (0, 1), (0, 5000)] {
         let [max_in_flight, max_bytes_in_flight] = [operations, bytes].map(NonZeroUsize::new);
         let tuning = Tuning { max_in_flight, max_bytes_in_flight, ..Tuning::default() };
         let options = || Options { timeout: PATIENCE, tuning, ..Options::default() };
         let access = owner.issue(Role::Writer, None);
 
-        let begun = owner.begin_rotation(decree.as_ref(), &[access.key.public()]).unwrap();
-        let rotator = Rotator::open(owner, map(), options(), Some(&begun)).unwrap();
-        rotator.sync().unwrap();
-        let mut carry = rotator.carry(Default::default());
-        let carried = std::iter::from_fn(|| carry.wait_next()).map(Result::unwrap).count();
-        assert_eq!(carried, if decree.is_some() { names.len() } else { 0 });
-        decree = Some(owner.complete_rotation(&begun).unwrap());
-        Rotator::open(owner, map(), options(), decree.as_ref()).unwrap().sync().unwrap();
+        let mut rotator = Rotator::open(owner, map(), options(), None).unwrap();
+        rotator.latest().unwrap();
+        rotator.begin(&[access.key.public()]).unwrap();
+        assert_eq!(rotator.finish(None, |_, _| {}).unwrap(), saved);
+        saved = names.len() as u64;
 
         let client = Client::new(map(), &access, options()).unwrap();
         let (mut loader, value) = (Loader::new(&client), format!("{tuning:?}").into_bytes());
@@ -361,17 +358,15 @@ fn a_swap_on_a_version_notices_a_value_that_came_back() -> Result<(), Error> {
 }
 
 #[test]
-fn an_absent_key_has_another_version_after_a_rotation() -> Result<(), Error> {
+fn swaps_on_versions_work_during_a_rotation() -> Result<(), Error> {
     let cluster = TestCluster::start(1);
     let access = cluster.owner.issue(Role::Writer, None);
     let client = cluster.client_with(&access);
     client.put("old", "value").wait()?;
     let absent = client.get_versioned("k").wait()?.version;
-    let begun = cluster.owner.begin_rotation(None, &[access.key.public()]).unwrap();
-    let rotator =
-        Rotator::open(&cluster.owner, cluster.map.clone(), Options::default(), Some(&begun));
-    rotator.unwrap().sync()?;
-    assert!(!client.swap_if_version("k", absent, Some(b"new")).wait()?.wrote());
+    let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), Options::default(), None);
+    rotator.unwrap().begin(&[access.key.public()]).unwrap();
+    assert!(client.swap_if_version("k", absent, Some(b"new")).wait()?.wrote());
     for name in ["k", "old"] {
         client.update(name, |_| Change::Keep).wait()?;
         let version = client.get_versioned(name).wait()?.version;

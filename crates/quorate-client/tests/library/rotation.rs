@@ -1,55 +1,36 @@
 //! Neither a stolen writer nor a full disk may stop the rotation that locks that writer out.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_client::Options;
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
-use quorate_client::rotation::{Decree, Rotator};
+use quorate_client::rotation::{Era, Rotator};
 use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
 
-use crate::support::rubbish::plant_rubbish;
+use crate::support::rubbish::plant;
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 const LARGE: usize = 100_000;
 
-/// Takes the steps of `quorate namespace rotate`.
-struct Rotation<'a> {
-    cluster: &'a TestCluster,
-    rotator: Rotator,
-    decree: Option<Decree>,
+fn open(cluster: &TestCluster) -> Rotator {
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap()
 }
 
-impl<'a> Rotation<'a> {
-    fn open(cluster: &'a TestCluster) -> Self {
-        let options = Options { timeout: PATIENCE, ..Options::default() };
-        let mut rotator =
-            Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
-        let decree = rotator.latest().unwrap();
-        Self { cluster, rotator, decree }
-    }
-
-    fn publish(&mut self, next: &Decree) {
-        self.rotator.agree(self.decree.as_ref(), next).unwrap();
-        self.decree = Some(self.rotator.deliver(next).unwrap());
-    }
-
-    fn begin(&mut self, keep: &[PublicKey]) {
-        self.publish(&self.cluster.owner.begin_rotation(self.decree.as_ref(), keep).unwrap());
-    }
-
-    fn finish(&mut self) {
-        let begun = self.decree.clone().unwrap();
-        self.rotator.carry_all(&begun, |_| {}).unwrap();
-        self.publish(&self.cluster.owner.complete_rotation(&begun).unwrap());
-    }
+/// Stores rubbish everywhere, at a ballot that no other write of its era can exceed.
+fn block(cluster: &TestCluster, thief: &Access, id: Id, era: Era) {
+    plant(cluster, thief, (id, Ballot::at(era, u64::MAX - 1)), cluster.servers.len());
 }
 
 /// Saves some keys, lets `theft` rotate with a thief at work, and checks who can do what afterwards.
@@ -65,16 +46,16 @@ fn survive(theft: impl FnOnce(&TestCluster, &Access, PublicKey)) {
     assert!(cluster.client_with(&thief).put("a", "stolen").wait().is_err());
 }
 
-/// A rotation reads the first id of one slot in each group, to learn the latest decree.
+/// A rotation reads the first id of one slot in each group, to open its sessions.
 #[test]
 fn rubbish_at_the_ids_that_a_rotation_reads_does_not_stop_it() {
     survive(|cluster, thief, kept| {
         let mut last_slot = Id([0; 16]);
         last_slot.0[..2].copy_from_slice(&[0xff, 0xf0]);
-        [Id([0; 16]), last_slot].into_iter().for_each(|id| plant_rubbish(cluster, thief, id, 1));
-        let mut rotation = Rotation::open(cluster);
-        rotation.begin(&[kept]);
-        rotation.finish();
+        [Id([0; 16]), last_slot].into_iter().for_each(|id| block(cluster, thief, id, Era::FIRST));
+        let mut rotation = open(cluster);
+        rotation.begin(&[kept]).unwrap();
+        rotation.finish(None, |_, _| {}).unwrap();
     });
 }
 
@@ -82,12 +63,12 @@ fn rubbish_at_the_ids_that_a_rotation_reads_does_not_stop_it() {
 #[test]
 fn a_credential_stolen_during_a_rotation_does_not_keep_it_from_ending() {
     survive(|cluster, thief, kept| {
-        let mut rotation = Rotation::open(cluster);
-        rotation.begin(&[kept, thief.key.public()]);
-        plant_rubbish(cluster, thief, Id([1; 16]), rotation.decree.as_ref().unwrap().generation);
-        rotation.finish();
-        rotation.begin(&[kept]);
-        rotation.finish();
+        let mut rotation = open(cluster);
+        rotation.begin(&[kept, thief.key.public()]).unwrap();
+        block(cluster, thief, Id([1; 16]), rotation.charter().era);
+        rotation.finish(None, |_, _| {}).unwrap();
+        rotation.begin(&[kept]).unwrap();
+        rotation.finish(None, |_, _| {}).unwrap();
     });
 }
 
@@ -95,20 +76,119 @@ fn a_credential_stolen_during_a_rotation_does_not_keep_it_from_ending() {
 fn sharing_the_data_key_does_not_restart_a_snapshot() {
     let cluster = TestCluster::start(1);
     let kept = cluster.owner.issue(Role::Writer, None);
-    let mut rotation = Rotation::open(&cluster);
-    rotation.begin(&[kept.key.public()]);
-    rotation.finish();
+    let mut rotation = open(&cluster);
+    rotation.begin(&[kept.key.public()]).unwrap();
+    rotation.finish(None, |_, _| {}).unwrap();
     let client = cluster.client_with(&kept);
     client.put("k", "v").wait().unwrap();
 
     let cut = Cut::take(&client, &Settings::new(std::env::temp_dir()), |_, _| {
         let new = cluster.owner.issue(Role::Writer, None);
-        let last = rotation.decree.as_ref().unwrap();
-        rotation.publish(&cluster.owner.share(last, &[new.key.public()]).unwrap());
-        // The client hears of the decree with this answer.
+        rotation.share(&[new.key.public()]).unwrap();
+        // The client hears of the charter with this answer.
         client.get("k").wait().unwrap();
     });
     assert_eq!(cut.unwrap().unwrap().count(), 1);
+}
+
+#[test]
+fn a_revocation_frees_the_ballots_that_its_thief_used_up() {
+    survive(|cluster, thief, _| {
+        block(cluster, thief, cluster.client().id("blocked"), Era::FIRST);
+        open(cluster).revoke(&[thief.key.public()]).unwrap();
+        cluster.client().put("blocked", "free").wait().unwrap();
+    });
+}
+
+/// Holds back all that a replica hears, except from the thief, while it is cut off.
+struct CutOff {
+    is_on: Arc<AtomicBool>,
+    thief: PublicKey,
+    session: Option<SessionId>,
+    held: Vec<Event>,
+}
+
+impl Meddler for CutOff {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match event {
+            Event::Opened(session, key) if key == self.thief => self.session = Some(session),
+            Event::Request(session, _) if Some(session) == self.session => {}
+            Event::Committed(_) | Event::Checked(_) => {}
+            _ => return self.held.push(event),
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        if !self.is_on.load(Relaxed) {
+            self.held.drain(..).for_each(|event| replica.handle(now, event));
+        }
+        replica.poll(now, outputs);
+    }
+}
+
+/// Whether a write appears that the thief gave, after `revoke`, to a replica that was cut off.
+fn is_planted(revoke: impl FnOnce(&TestCluster, PublicKey)) -> bool {
+    let mut cluster = TestCluster::start(1);
+    let (stolen, is_on) =
+        (cluster.owner.issue(Role::Writer, None), Arc::new(AtomicBool::new(false)));
+    let (thief, flag) = (stolen.key.public(), is_on.clone());
+    cluster.servers[0].start(move |replica| {
+        Meddled(replica, CutOff { is_on: flag.clone(), thief, session: None, held: Vec::new() })
+    });
+    let plant = |cluster: &TestCluster, name| {
+        plant(
+            cluster,
+            &stolen,
+            (cluster.client().id(name), Ballot::at(Era::FIRST, Now::read().wall)),
+            1,
+        );
+    };
+    plant(&cluster, "earlier");
+    is_on.store(true, Relaxed);
+    revoke(&cluster, thief);
+    plant(&cluster, "planted");
+    is_on.store(false, Relaxed);
+    // Every quorum now includes the replica that took it.
+    cluster.servers[1].stop();
+    match cluster.client().get("planted").wait() {
+        Ok(None) => false,
+        Err(error) if error.reason().is_unreadable_record() => true,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn end_sessions(cluster: &TestCluster, thief: PublicKey) {
+    let (mut admin, revocation) = (cluster.admin(), cluster.owner.revoke(thief));
+    while admin.deliver(&revocation, Duration::from_secs(1)).values().flatten().count() < 3 {}
+}
+
+#[test]
+fn a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off() {
+    assert!(is_planted(end_sessions), "ending its sessions is not enough");
+    assert!(!is_planted(|cluster, thief| open(cluster).revoke(&[thief]).unwrap()));
+}
+
+#[test]
+fn any_revocation_also_voids_those_of_earlier_releases() {
+    assert!(!is_planted(|cluster, thief| {
+        end_sessions(cluster, thief);
+        open(cluster).revoke(&[cluster.owner.issue(Role::Reader, None).key.public()]).unwrap();
+    }));
+}
+
+#[test]
+fn a_rotation_keeps_versions_and_deadlines() {
+    let cluster = TestCluster::start(1);
+    let kept = cluster.owner.issue(Role::Writer, None);
+    let client = cluster.client_with(&kept);
+    client.put_with_ttl("k", "v", Duration::from_secs(3600)).wait().unwrap();
+    let look =
+        || (client.get_versioned("k").wait().unwrap(), client.scan().wait_next().unwrap().unwrap());
+    let before = look();
+    open(&cluster).rotate(&[kept.key.public()]).unwrap();
+    assert!(look() == before && before.1.deadline.is_some());
+    assert!(client.swap_if_version("k", before.0.version, None).wait().unwrap().wrote());
 }
 
 /// Refuses each write of [`LARGE`] values as a full disk does, if a test says so of their keys.
@@ -121,8 +201,8 @@ impl<F: FnMut(Vec<Id>) -> bool> Meddler for FullDisk<F> {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         match event {
             Event::Request(session, Request::Write { request, batch })
-                if batch.items.iter().any(|item| item.ciphertext.len() >= LARGE)
-                    && (self.lacks_room)(batch.items.iter().map(|item| item.id).collect()) =>
+                if batch.writes.iter().any(|(_, write)| write.ciphertext.len() >= LARGE)
+                    && (self.lacks_room)(batch.writes.iter().map(|(id, _)| *id).collect()) =>
             {
                 let refusal = Reply::Refused { request, why: Refusal::DiskFull };
                 self.refusals.push(Output::Reply(session, refusal));
@@ -158,9 +238,9 @@ fn full(keys: u8, lacks_room: impl FnMut(Vec<Id>) -> bool + Clone + Send + 'stat
 fn a_rotation_waits_while_full_disks_make_room() {
     let mut first = None;
     let cluster = full(1, move |_| first.get_or_insert_with(Instant::now).elapsed().as_secs() < 8);
-    let (kept, mut rotation) = (cluster.owner.issue(Role::Writer, None), Rotation::open(&cluster));
-    rotation.begin(&[kept.key.public()]);
-    rotation.finish();
+    let (kept, mut rotation) = (cluster.owner.issue(Role::Writer, None), open(&cluster));
+    rotation.begin(&[kept.key.public()]).unwrap();
+    rotation.finish(None, |_, _| {}).unwrap();
     assert_eq!(cluster.client_with(&kept).get([0]).wait().unwrap().unwrap(), [0; LARGE]);
 }
 
@@ -168,9 +248,9 @@ fn a_rotation_waits_while_full_disks_make_room() {
 fn a_rotation_carries_one_large_value_at_a_time_once_full_disks_have_refused_some() {
     let (sender, refused) = channel();
     let cluster = full(8, move |ids| sender.send(ids).is_ok());
-    let mut rotation = Rotation::open(&cluster);
-    rotation.begin(&[]);
-    let mut carry = rotation.rotator.carry(Default::default());
+    let mut rotation = open(&cluster);
+    rotation.begin(&[]).unwrap();
+    let mut carry = rotation.reencryption(&Default::default());
     // The carries of one try may reach into the next.
     let mut tries = (0..8).map(|_| {
         carry.wait_next().unwrap().unwrap_err();

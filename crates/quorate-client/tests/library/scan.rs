@@ -190,10 +190,11 @@ fn a_rotation_runs_ahead_of_a_busy_key_but_its_position_does_not() {
     }
     cluster.wait_until_voting();
 
-    let decree = cluster.owner.begin_rotation(None, &[]).unwrap();
     let options = Options { timeout: 2 * PATIENCE, ..Options::default() };
-    let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, Some(&decree));
-    let (mut scan, started) = (rotator.unwrap().carry(ScanPosition::default()), Instant::now());
+    let mut rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
+    rotator.begin(&[]).unwrap();
+    others.lock().unwrap().clear();
+    let (mut scan, started) = (rotator.reencryption(&ScanPosition::default()), Instant::now());
     while others.lock().unwrap().len() < KEYS - 1 {
         assert!(scan.next().now_or_never().is_none(), "it passed the busy key");
         assert!(started.elapsed() < PATIENCE, "it waits for the busy key");
@@ -209,22 +210,24 @@ fn a_rotation_of_several_groups_resumes_and_loses_nothing() {
     let cluster = TestCluster::start(5);
     let contents = fill(&cluster.client(), 3000);
     let reader = cluster.owner.issue(Role::Reader, None);
-    let open = |decree| {
+    let open = || {
         let options = Options { timeout: PATIENCE, ..Options::default() };
-        let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, Some(decree));
-        rotator.inspect(|rotator| _ = rotator.sync().unwrap()).unwrap()
+        let mut rotator =
+            Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
+        rotator.latest().unwrap();
+        rotator
     };
-    let begun = cluster.owner.begin_rotation(None, &[reader.key.public()]).unwrap();
-    let mut carry = open(&begun).carry(ScanPosition::default());
+    open().begin(&[reader.key.public()]).unwrap();
+    let mut carry = open().reencryption(&ScanPosition::default());
     (0..1000).for_each(|_| carry.wait_next().unwrap().unwrap());
     let position = carry.position();
     drop(carry);
     assert!((0.2..0.5).contains(&position.progress()), "{}", position.progress());
 
-    let mut carry = open(&begun).carry(position);
+    let mut carry = open().reencryption(&position);
     let carried = std::iter::from_fn(|| carry.wait_next()).map(Result::unwrap).count();
     assert!((2000..2100).contains(&carried) && carry.position().progress() == 1.0, "{carried}");
-    open(&cluster.owner.complete_rotation(&begun).unwrap());
+    open().finish(None, |_, _| {}).unwrap();
     assert!(all(cluster.client_with(&reader).scan()) == contents);
 }
 

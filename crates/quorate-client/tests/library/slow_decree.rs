@@ -1,4 +1,4 @@
-//! A replica refuses a namespace's requests for the moment in which it saves a decree.
+//! A replica that is catching up refuses the owner's questions.
 
 use quorate_client::Options;
 use quorate_client::rotation::Rotator;
@@ -36,13 +36,13 @@ impl Meddler for Saving {
 }
 
 #[test]
-fn the_owner_waits_for_replicas_that_are_saving_a_decree() {
+fn the_owner_waits_for_replicas_that_are_catching_up() {
     let mut cluster = TestCluster::start(1);
     for server in &mut cluster.servers {
         server.start(|replica| Meddled(replica, Saving::default()));
     }
     cluster.wait_until_voting();
     let options = Options { timeout: PATIENCE, ..Options::default() };
-    let rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
+    let mut rotator = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
     rotator.check_unrevoked(&[]).unwrap();
 }

@@ -5,37 +5,56 @@ use std::time::Instant;
 
 use quorate_client::keys::Access;
 use quorate_net::{Endpoint, Event};
-use quorate_protocol::batch::{Batch, Item};
-use quorate_protocol::record::{Id, Version};
+use quorate_protocol::crypto::Signed;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::write::{HashedWrite, Header, Write};
+use quorate_protocol::record::{Id, Key};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{PATIENCE, TestCluster};
 
-/// Has every server store a record that does not decrypt, and that no put can replace.
-pub fn plant_rubbish(cluster: &TestCluster, thief: &Access, id: Id, generation: u32) {
-    let version = Version { generation, counter: u64::MAX, tag: 0, step: 0 };
-    let item = Item { id, version, bid: None, ciphertext: vec![7; 64].into() };
-    let namespace = cluster.owner.namespace();
-    let batch = Arc::new(Batch::sign(&thief.cluster, &thief.key, namespace, vec![item]).0);
+/// Has every server store a write that does not decrypt.
+pub fn plant_rubbish(cluster: &TestCluster, thief: &Access, id: Id, era: u32) {
+    plant(cluster, thief, (id, Ballot::at(Era(era), Now::read().wall)), cluster.servers.len());
+}
+
+/// The same at any ballot, on the first few `servers`.
+pub fn plant(cluster: &TestCluster, thief: &Access, (id, ballot): (Id, Ballot), servers: usize) {
+    let (namespace, signer) = (cluster.owner.namespace(), thief.key.public());
+    let ceiling =
+        Ceiling { namespace, signer, era: ballot.era, counter: ballot.counter + 1, clock: 0 };
+    let ceiling = Request::Ceiling(Box::new(Signed::new(&thief.cluster, &thief.key, ceiling)));
+    let rubbish =
+        Write { header: Header { ballot, ..Header::default() }, ciphertext: vec![7; 64].into() };
+    let writes = vec![HashedWrite::new(Key { namespace, id }, rubbish)];
+    let batch = Arc::new(HashedBatch::sign(&thief.cluster, &thief.key, writes).batch());
     let write = Request::Write { request: 1, batch };
     let credential = Some(Box::new(thief.credential.clone()));
     let hello = Request::Hello { credential, epoch: cluster.map.epoch() };
 
     let mut endpoint = Endpoint::new(&thief.key).unwrap();
-    cluster.map.nodes.iter().for_each(|(&id, node)| endpoint.connect(id, node));
+    for server in &cluster.servers[..servers] {
+        endpoint.connect(cluster.map.node_with_key(&server.node.key).unwrap(), &server.node);
+    }
     let (mut stored, mut events, started) = (0, Vec::new(), Instant::now());
-    while stored < cluster.servers.len() {
-        assert!(started.elapsed() < PATIENCE, "only {stored} servers took the record");
+    while stored < servers {
+        assert!(started.elapsed() < PATIENCE, "only {stored} servers took the write");
         endpoint.flush();
         endpoint.poll(Some(PATIENCE), |event| events.push(event)).unwrap();
         for event in events.drain(..) {
             match event {
                 Event::Connected(node) => {
                     endpoint.send(node, &hello);
+                    endpoint.send(node, &ceiling);
                     endpoint.send(node, &write);
                 }
-                Event::Reply(node, Reply::Refused { .. }) => endpoint.send(node, &write),
-                Event::Reply(_, Reply::Written { .. }) => stored += 1,
+                Event::Reply(node, Reply::Refused { .. } | Reply::Declined { .. }) => {
+                    endpoint.send(node, &write)
+                }
+                Event::Reply(_, Reply::Voted(_)) => stored += 1,
                 _ => {}
             }
         }

@@ -13,7 +13,7 @@ use quorate_protocol::formats::era::{
     Charter, CharterError, EraCertificate, MAX_LISTED, Recovery, Remedy,
 };
 use quorate_protocol::record::{Namespace, Version};
-use quorate_protocol::rotation::{Decree, Extension, Member, Rotation};
+use quorate_protocol::rotation::{Decree, Member, Rotation};
 use quorate_protocol::rules::eras::{Eras, is_complete};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::SECOND;
@@ -108,7 +108,7 @@ fn a_later_salvage_leaves_a_groups_restore_known() {
 }
 
 #[test]
-fn a_rotation_keeps_only_its_members_and_picks_keys_by_origin() {
+fn a_rotation_keeps_only_its_members_and_retires_older_keys() {
     let revoked = Charter::first(NAMESPACE).revoke(Era(3), &[THIEF]).unwrap();
     assert_eq!(revoked.clone().rotate(Era(5), shares(&[THIEF])), Err(CharterError::Revoked(THIEF)));
     let rotating = revoked.rotate(Era(5), shares(&[KEPT])).unwrap();
@@ -128,12 +128,11 @@ fn a_rotation_keeps_only_its_members_and_picks_keys_by_origin() {
         [allowed(&again, 7), allowed(&again, 8)],
         [[false, true, true], [false, false, true]]
     );
-    let eras = eras([signed_by(&owner(), again)]);
+    let third = again.finish_rotation().rotate(Era(9), shares(&[KEPT])).unwrap();
     assert_eq!(
-        [4, 5, 7, 8].map(|era| eras.data_key(first(era))),
-        [None, Some(Era(5)), Some(Era(5)), Some(Era(8))]
+        (third.keyring.previous, Vec::from_iter(third.retired.into_keys())),
+        (Era(8), vec![Era(5)])
     );
-    assert_eq!(eras.data_key(record(2)), Some(Era(2)));
 }
 
 #[test]
@@ -154,18 +153,20 @@ fn an_earlier_releases_decree_allows_what_it_did() {
     for (previous, complete) in [(1, false), (1, true), (4, false), (4, true)] {
         let member =
             |key, generation| Member { key, generation, share: Bytes::from_static(b"share") };
-        let members = vec![member(THIEF, previous), member(KEPT, 9)];
-        let mut rotation =
+        let mut extension = [0; 32];
+        extension[25] = 9;
+        let members =
+            vec![member(PublicKey(extension), previous), member(THIEF, previous), member(KEPT, 9)];
+        let rotation =
             Rotation { namespace: NAMESPACE, generation: 9, complete, serial: u32::MAX, members };
-        rotation.set_extension(Extension { previous, ..Extension::implied(9) });
         let decree = Decree(Arc::new((admission(), Signed::new(&cluster(), &owner(), rotation))));
         let mut eras = eras([EraCertificate::Decree(decree.clone())]);
         for (signer, generation) in
             [THIEF, KEPT, STRANGER].into_iter().flat_map(|it| [1, previous, 9].map(|at| (it, at)))
         {
-            let version = record(generation).record_version().unwrap();
-            let was_allowed = generation == 1 || decree.permits(&signer, generation);
-            let expected = was_allowed && !decree.generations().is_void(&version);
+            let is_member = signer == KEPT || (signer == THIEF && generation <= previous);
+            let expected =
+                (generation == 1 || is_member) && generation >= if complete { 9 } else { previous };
             assert_eq!(
                 eras.may_sign(&signer, record(generation)),
                 expected,

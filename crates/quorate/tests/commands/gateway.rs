@@ -7,6 +7,7 @@ mod idle;
 mod pauses;
 mod remedies;
 mod renewal;
+mod restores;
 mod stalls;
 mod stopping;
 mod watches;

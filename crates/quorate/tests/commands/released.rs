@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use quorate_client::Client;
-use quorate_client::rotation::Decree;
+use quorate_client::rotation::EraCertificate;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
@@ -214,9 +214,10 @@ impl Site {
         let keep = "--keep writer.credential reader.credential";
         let rotated = self.run(&format!("namespace rotate {OWNER} {keep}")).ok();
         let record = self.path("shop.owner.rotation");
-        let decree: Decree = quorate_files::read_public(&record, "rotation").unwrap();
-        assert!(rotated.contains(&format!("generation {};", decree.generation)), "{rotated}");
-        assert_eq!(decree.previous(), generation);
+        let record: EraCertificate = quorate_files::read_public(&record, "charter").unwrap();
+        let keyring = record.charter().unwrap().keyring;
+        assert!(rotated.contains(&format!("generation {};", keyring.current.0)), "{rotated}");
+        assert_eq!(keyring.previous.0, generation);
         self.put("after-rotation");
 
         self.restart(true);

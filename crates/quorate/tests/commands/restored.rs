@@ -252,7 +252,7 @@ fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
     let later = put_as_a_new_writer(&dev);
     dev.stop();
     let open = |node: &NodeEntry| quorate_store::open(&node.data_dir, Default::default()).unwrap();
-    let held = |node: &NodeEntry| open(node).reader.record(&saved.key).unwrap().map(|r| r.stamp());
+    let held = |node: &NodeEntry| open(node).reader.entry(&saved.key).map(|it| it.fingerprint);
     let mut nodes = dev.manifest().nodes;
     let damaged = nodes.remove(nodes.iter().position(|it| held(it) == Some(later.stamp)).unwrap());
     nodes.iter().for_each(restore_disk);
@@ -275,7 +275,7 @@ fn update_all(dev: &Dev, value: &'static str) {
 }
 
 /// One server comes back with the disk that it had before the restore, as a liar could at any time.
-fn update_after_a_restore(is_rotated: bool) {
+fn update_after_a_restore(is_ended: bool, update: Option<&'static str>) {
     let mut dev = Dev::start("--gateways 0");
     put_all(&dev, "copied");
     copy_disks(&mut dev);
@@ -287,12 +287,13 @@ fn update_after_a_restore(is_rotated: bool) {
     nodes.iter().for_each(restore_disk);
 
     dev.resume("");
-    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
-    if is_rotated {
-        dev.run(&format!("namespace rotate {files} --disks-restored")).ok();
+    if is_ended {
+        dev.run("cluster restore --group 0").ok();
     }
     assert_eq!(count(&dev, "copied"), KEYS);
-    update_all(&dev, "saved");
+    if let Some(value) = update {
+        update_all(&dev, value);
+    }
     dev.stop();
 
     empty(&nodes[0].data_dir);
@@ -301,18 +302,22 @@ fn update_after_a_restore(is_rotated: bool) {
     dev.resume("");
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     kill(dev.manifest().nodes[1].pid);
-    assert_eq!(count(&dev, "saved"), KEYS, "erased records have outranked updates");
+    assert_eq!(count(&dev, update.unwrap_or("copied")), KEYS, "erased records have returned");
 }
 
 #[test]
 fn after_the_manuals_procedure_no_record_that_the_restore_erased_outranks_an_update() {
-    update_after_a_restore(true);
+    update_after_a_restore(true, Some("saved"));
 }
 
 #[test]
-#[should_panic(expected = "erased records have outranked updates")]
-fn known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation() {
-    update_after_a_restore(false);
+fn after_the_manuals_procedure_no_record_that_the_restore_erased_returns() {
+    update_after_a_restore(true, None);
+}
+
+#[test]
+fn no_erased_record_outranks_an_update_that_precedes_the_restores_command() {
+    update_after_a_restore(false, Some("saved"));
 }
 
 /// The put is on three servers. One of them is silent, and the other two come back with older disks.

@@ -5,7 +5,7 @@ mod endings;
 mod forgotten;
 mod lockout;
 mod owners;
-mod restores;
+pub(crate) mod restores;
 mod returns;
 
 use std::fs;
@@ -14,9 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use quorate_client::keys::Owner;
-use quorate_client::rotation::Rotator;
+use quorate_client::rotation::{Charter, Rotator};
 use quorate_client::{Cause, Change, Client, Error, Options, Reason};
-use quorate_protocol::rotation::FIRST_DATED_GENERATION;
 
 use crate::harness::{Background, Dev, Ran, eventually};
 
@@ -41,7 +40,8 @@ fn rotator(dev: &Dev) -> (Owner, Rotator) {
     let owner = Owner::load(&dev.path("cluster/client/dev.owner")).unwrap();
     let map = Client::open(dev.manifest().client_config).unwrap().map();
     let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
-    let rotator = Rotator::open(&owner, map, options, None).unwrap();
+    let mut rotator = Rotator::open(&owner, map, options, None).unwrap();
+    rotator.latest().unwrap();
     (owner, rotator)
 }
 
@@ -49,9 +49,18 @@ fn number(value: Option<&[u8]>) -> u64 {
     value.map_or(0, |value| u64::from_le_bytes(value.try_into().unwrap()))
 }
 
-/// The generation of the latest decree that the servers have.
+fn latest(dev: &Dev) -> Charter {
+    rotator(dev).1.charter().clone()
+}
+
+/// Begins a rotation that keeps `key`, and encrypts nothing again.
+fn begin_rotation(dev: &Dev, key: &str) {
+    rotator(dev).1.begin(&[key.parse().unwrap()]).unwrap();
+}
+
+/// The generation of the current data key.
 fn generation(dev: &Dev) -> u32 {
-    rotator(dev).1.sync().unwrap().unwrap().generation
+    latest(dev).keyring.current.0
 }
 
 fn left_behind(dev: &Dev) -> Error {
@@ -61,11 +70,11 @@ fn left_behind(dev: &Dev) -> Error {
 /// Checks that a command began one generation after `last`, and named it. Returns that generation.
 #[track_caller]
 fn follows(dev: &Dev, ran: Ran, last: u32) -> u32 {
-    let (said, decree) = (ran.ok(), rotator(dev).1.sync().unwrap().unwrap());
-    assert!(said.starts_with(&format!("rotated to generation {};", decree.generation)), "{said}");
-    assert_eq!(decree.previous(), last);
-    assert!(decree.generation > last.max(FIRST_DATED_GENERATION));
-    decree.generation
+    let (said, keyring) = (ran.ok(), latest(dev).keyring);
+    assert!(said.starts_with(&format!("rotated to generation {};", keyring.current.0)), "{said}");
+    assert_eq!(keyring.previous.0, last);
+    assert!(keyring.current.0 > last.max(1 << 30), "its number is a time");
+    keyring.current.0
 }
 
 /// Increments a shared counter and overwrites a key of its own until told to stop. Returns how many
@@ -80,7 +89,7 @@ fn work(client: &Client, own: &str, stop: &AtomicBool) -> (u64, u64) {
         assert_eq!(number(client.get(own).wait().unwrap().as_deref()), applied);
         match update.wait() {
             Ok(_) => applied += 1,
-            Err(Error::OutcomeUnknown(Reason::Protocol(Cause::Rotated))) => unknown += 1,
+            Err(Error::OutcomeUnknown(Reason::Protocol(Cause::Forgotten))) => unknown += 1,
             Err(error) => panic!("{error}"),
         }
     }

@@ -4,15 +4,13 @@ use std::fs;
 use std::process::Command;
 
 use quorate::dev::NodeEntry;
-use quorate_client::keys::Access;
-use quorate_client::{Change, Client};
+use quorate_client::Client;
 use rustix::process::Signal;
 
-use super::{OWNER, issue, open, rotator};
+use super::{OWNER, issue, open};
 use crate::harness::{Background, Dev, empty, eventually, kill, signal};
 
 const KEEP: &str = "--keep kept cluster/client/dev.credential";
-const CAUSE: &str = "restored from before";
 
 fn fill(client: &Client, count: usize) -> Vec<String> {
     let names: Vec<String> = (0..count).map(|index| format!("key{index}")).collect();
@@ -21,24 +19,15 @@ fn fill(client: &Client, count: usize) -> Vec<String> {
     names
 }
 
-/// How many of the keys fail for the restore. Every other one must have its value.
 #[track_caller]
-fn unreadable(client: &Client, names: &[String]) -> usize {
-    let fails = |(name, read): &(&String, Result<Option<Vec<u8>>, _>)| match read {
-        Ok(value) => {
-            assert_eq!(value.as_deref(), Some(name.as_bytes()));
-            false
-        }
-        Err(error) => {
-            assert!(quorate_client::Error::to_string(error).contains(CAUSE), "{error}");
-            true
-        }
-    };
-    names.iter().zip(client.multi_get(names).wait()).filter(fails).count()
+fn check(client: &Client, names: &[String]) {
+    for (name, read) in names.iter().zip(client.multi_get(names).wait()) {
+        assert_eq!(read.unwrap().as_deref(), Some(name.as_bytes()));
+    }
 }
 
 /// Stops the cluster, does something to each server's disk, and starts it as after a reboot.
-pub(super) fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
+pub(crate) fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
     dev.stop();
     for node in dev.manifest().nodes {
         act(&node);
@@ -47,19 +36,29 @@ pub(super) fn with_each_disk(dev: &mut Dev, act: impl Fn(&NodeEntry)) {
     dev.resume("");
 }
 
-pub(super) fn copy(node: &NodeEntry) {
+pub(crate) fn copy(node: &NodeEntry) {
     let copy = node.data_dir.with_added_extension("copy");
     assert!(Command::new("cp").arg("-a").arg(&node.data_dir).arg(copy).status().unwrap().success());
 }
 
-pub(super) fn restore(node: &NodeEntry) {
+pub(crate) fn restore(node: &NodeEntry) {
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.data_dir.with_added_extension("copy"), &node.data_dir).unwrap();
 }
 
+pub(crate) fn end_restore(dev: &Dev, group: u16) {
+    dev.run(&format!("cluster restore --group {group}")).ok();
+}
+
+/// Restores the only group, as the manual says.
+pub(crate) fn restore_all(dev: &mut Dev) {
+    with_each_disk(dev, restore);
+    end_restore(dev, 0);
+}
+
 /// Runs a write that the first three servers store, and takes it back by restoring every disk. The
 /// disks that have it are set aside.
-pub(super) fn take_back(dev: &mut Dev, write: &str) {
+fn take_back(dev: &mut Dev, write: &str) {
     with_each_disk(dev, copy);
     kill(dev.manifest().nodes[3].pid);
     dev.run(write).ok();
@@ -83,7 +82,7 @@ fn reboot(dev: &Dev, node: &NodeEntry, change: impl FnOnce()) -> Background {
 }
 
 /// Starts a server on the disk that [`take_back`] set aside.
-pub(super) fn bring_back(dev: &Dev, node: &NodeEntry) -> Background {
+fn bring_back(dev: &Dev, node: &NodeEntry) -> Background {
     reboot(dev, node, || {
         fs::remove_dir_all(&node.data_dir).unwrap();
         fs::rename(node.data_dir.with_added_extension("later"), &node.data_dir).unwrap();
@@ -102,20 +101,17 @@ fn disks_from_before_a_rotation_lose_no_key() {
     for _ in 0..2 {
         dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
     }
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
     drop(gateway);
 
-    with_each_disk(&mut dev, restore);
+    restore_all(&mut dev);
     dev.run("--config kept.toml put since saved").ok();
     dev.run(&format!("namespace share kept {OWNER}")).ok();
     let client = Client::open(dev.path("kept.toml")).unwrap();
-    assert_eq!(unreadable(&client, &names), names.len());
-    let update = client.update("key0", |_| Change::Set("from nothing".into())).wait();
-    assert!(update.unwrap_err().to_string().contains(CAUSE));
-    dev.run("--config kept.toml get since").fails(2, CAUSE);
-    dev.run("--config kept.toml export all.jsonl").fails(2, CAUSE);
-    dev.run("backup-key key").ok();
-    dev.run("--config kept.toml backup copy --recipient key.pub --skip-unreadable").fails(2, CAUSE);
+    // The keys are under a data key that is older than either of the keyring's.
+    check(&client, &names);
+    dev.run("--config old.toml get since").fails(2, "was not given it");
+    dev.run("--config kept.toml export all.jsonl").ok();
     assert_eq!(client.get("never written").wait(), Ok(None));
     client.put("later", "saved too").wait().unwrap();
 
@@ -123,12 +119,9 @@ fn disks_from_before_a_rotation_lose_no_key() {
     for node in dev.manifest().nodes.iter().take(3) {
         dev.run(&format!("dev replace {} --dir cluster", node.name)).ok();
     }
-    let rotate = |answer: &str| dev.run(&format!("namespace rotate {OWNER} {KEEP} {answer}"));
-    rotate("").fails(2, "--disks-restored");
-    rotate("--disks-restored --disks-not-restored").fails(2, "cannot be used with");
-    assert_eq!(unreadable(&client, &names), names.len());
-    rotate("--disks-restored").ok();
-    assert_eq!(unreadable(&client, &names), 0);
+    check(&client, &names);
+    dev.run(&format!("namespace rotate {OWNER} {KEEP} --disks-restored")).ok();
+    check(&client, &names);
     assert_eq!(dev.run("--config kept.toml get since").ok(), "saved");
     assert_eq!(dev.run("--config kept.toml get later").ok(), "saved too");
 }
@@ -140,20 +133,23 @@ fn a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move() {
     let names = fill(&gateway, 100);
     with_each_disk(&mut dev, copy);
     dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
 
     with_each_disk(&mut dev, |node| {
         if node.group == 0 {
             restore(node);
         }
     });
-    let affected = unreadable(&gateway, &names);
-    assert!((20..80).contains(&affected), "{affected}");
+    end_restore(&dev, 0);
+    check(&gateway, &names);
     dev.run("dev grow --dir cluster").ok();
-    assert_eq!(unreadable(&gateway, &names), affected);
+    check(&gateway, &names);
+    // The new group has slots that were restored, and slots that were not.
+    let newcomer = dev.manifest().nodes.into_iter().find(|node| node.group == 2).unwrap();
+    dev.run(&format!("dev replace {} --dir cluster", newcomer.name)).ok();
 
     dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
 }
 
 #[test]
@@ -171,12 +167,12 @@ fn a_rotation_does_not_resume_past_what_a_restore_undid() {
 
     // The command lives through the outage, and is run again if it gives up.
     signal(running.0.id(), Signal::STOP);
-    with_each_disk(&mut dev, restore);
+    restore_all(&mut dev);
     signal(running.0.id(), Signal::CONT);
     if !running.0.wait().unwrap().success() {
         dev.run(&line).ok();
     }
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
 }
 
 #[test]
@@ -208,22 +204,25 @@ fn a_rotation_that_outlives_a_restore_overwrites_no_later_write() {
     assert_eq!(values.filter(|value| value.as_deref() != Some(b"later")).count(), 0);
 }
 
-/// Each server in turn gets a checkpoint from peers that never had the key.
+/// The disks that come back never saw the rotation, and alone have the key.
 #[test]
-fn the_owner_repairs_a_restore_that_the_checkpoints_deny() {
+fn disks_of_another_history_are_restored_together() {
     let mut dev = Dev::start("");
     issue(&dev, "kept", "writer");
     take_back(&mut dev, "--config kept.toml put key saved");
     dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
-    let nodes = dev.manifest().nodes;
-    let _servers = Vec::from_iter(nodes.iter().map(|node| bring_back(&dev, node)));
+    with_each_disk(&mut dev, |node| {
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(node.data_dir.with_added_extension("later"), &node.data_dir).unwrap();
+    });
+    end_restore(&dev, 0);
 
     dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 
 #[test]
-fn the_owners_word_discards_no_record_that_a_quorum_holds() {
+fn a_restore_that_the_operator_never_ends_loses_no_key() {
     let mut dev = Dev::start("");
     let (_, gateway) = issue(&dev, "kept", "writer");
     let names = fill(&gateway, 10);
@@ -231,33 +230,48 @@ fn the_owners_word_discards_no_record_that_a_quorum_holds() {
     dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
     with_each_disk(&mut dev, restore);
 
-    dev.run(&format!("namespace rotate {OWNER} --disks-not-restored")).fails(2, "last copy");
     dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
 }
 
-/// No server has the checkpoint, and two have a record that was never saved.
 #[test]
-fn the_owner_can_say_that_no_disks_were_restored() {
+fn a_write_that_was_erased_before_a_rotation_does_not_return_with_its_disk() {
     let mut dev = Dev::start("");
-    let [(key, _), _] = ["kept", "old"].map(|name| issue(&dev, name, "writer"));
+    ["kept", "old"].into_iter().for_each(|name| drop(issue(&dev, name, "writer")));
     take_back(&mut dev, "--config old.toml put stolen stolen");
-    let (owner, mut rotator) = rotator(&dev);
-    let monitor = Access::load(&dev.path("cluster/client/dev.credential")).unwrap().key.public();
-    let begun = owner.begin_rotation(None, &[key.parse().unwrap(), monitor]).unwrap();
-    rotator.deliver(&owner.complete_rotation(&begun).unwrap()).unwrap();
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
     let nodes = dev.manifest().nodes;
-    // A server takes a closed generation's records only while it merges.
     let _holders = [bring_back(&dev, &nodes[0]), reboot(&dev, &nodes[1], || {})];
 
     let gateway = open(&dev, "kept");
-    dev.run(&format!("namespace rotate {OWNER}")).fails(2, "--disks-not-restored");
-    assert_eq!(unreadable(&gateway, &["stolen".into()]), 1);
     let names = fill(&gateway, 10);
-    assert!(
-        dev.run(&format!("namespace rotate {OWNER} --disks-not-restored")).ok().contains("stands")
-    );
     assert_eq!(gateway.get("stolen").wait(), Ok(None));
-    assert_eq!(unreadable(&gateway, &names), 0);
+    check(&gateway, &names);
     dev.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
+}
+
+#[test]
+fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
+    let mut dev = Dev::start("--gateways 0");
+    issue(&dev, "thief", "writer");
+    dev.run("--config thief.toml put key before").ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+    restore_all(&mut dev);
+    dev.run("--config thief.toml put key between").ok();
+    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    dev.run("--config thief.toml put key after").fails(2, "revoked");
+}
+
+#[test]
+fn a_restore_needs_consent_while_a_member_is_silent() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("put key value").ok();
+    let silent = dev.manifest().nodes.remove(0);
+    kill(silent.pid);
+    dev.run("cluster restore --group 7").fails(2, "no group 7");
+    dev.run("cluster restore --group 0").fails(2, &format!("{} did not answer", silent.name));
+    let report = dev.run("--json cluster restore --group 0 --accept-deleted-keys").json();
+    assert_eq!(report["namespaces"], 1);
+    assert_eq!(dev.run("get key").ok(), "value");
 }

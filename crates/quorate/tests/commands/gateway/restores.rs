@@ -1,0 +1,69 @@
+//! Gateways that run on while their group's disks are restored. Nobody runs `cluster restore`, since they
+//! may get there first.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use rustix::process::Signal;
+
+use super::{Gateway, Peer};
+use crate::harness::{Dev, eventually, signal};
+use crate::rotation::restores::{copy, restore, with_each_disk};
+
+/// Repeats a command that is harmless to apply twice, until it succeeds.
+fn insist(peer: &mut Peer, command: &str) -> String {
+    let mut reply = String::new();
+    eventually(command, || {
+        reply = peer.ask(command);
+        !reply.starts_with('-')
+    });
+    reply
+}
+
+#[test]
+fn a_watch_notices_a_write_that_follows_a_restore() {
+    let mut dev = Dev::start("--gateways 0");
+    let gateways = ["first.log", "second.log"].map(|log| Gateway::with(&dev, log, ""));
+    let [mut watcher, mut other] = gateways.each_ref().map(|it| Peer::connect(it.address));
+    insist(&mut other, "SET balance 100");
+    with_each_disk(&mut dev, copy);
+    insist(&mut other, "SET balance 1000");
+    insist(&mut watcher, "GET balance");
+    assert_eq!([watcher.ask("WATCH balance"), watcher.ask("GET balance")], ["+OK", "1000"]);
+
+    with_each_disk(&mut dev, restore);
+    assert_eq!(insist(&mut other, "GET balance"), "100");
+    insist(&mut other, "SET balance 0");
+    insist(&mut Peer::connect(gateways[0].address), "SET another 0");
+    assert_eq!([watcher.ask("MULTI"), watcher.ask("SET balance 999")], ["+OK", "+QUEUED"]);
+    assert_eq!(watcher.ask("EXEC"), "*-1");
+}
+
+#[test]
+fn an_update_that_was_in_flight_at_a_restore_replaces_no_later_write() {
+    const MILLION: u64 = 1_000_000;
+    let mut dev = Dev::start("--gateways 0");
+    let [first, second] = ["first.log", "second.log"].map(|log| Gateway::with(&dev, log, ""));
+    let (mut peer, keys, stop) = (Peer::connect(second.address), 0..48, AtomicBool::new(false));
+    let value = |peer: &mut Peer, key| insist(peer, &format!("GET {key}")).parse().unwrap_or(0);
+    with_each_disk(&mut dev, copy);
+    thread::scope(|scope| {
+        for key in keys.clone() {
+            let (mut counter, stop) = (Peer::connect(first.address), &stop);
+            scope.spawn(move || {
+                let increments = (0..MILLION / 10).take_while(|_| !stop.load(Relaxed));
+                increments.for_each(|_| drop(counter.ask(&format!("INCR {key}"))));
+            });
+        }
+        eventually("the counters leave the copy behind", || value(&mut peer, 0) > 20);
+        first.freeze();
+        stop.store(true, Relaxed);
+        with_each_disk(&mut dev, restore);
+        for key in keys.clone() {
+            insist(&mut peer, &format!("SETTLE {key}"));
+            insist(&mut peer, &format!("SET {key} {MILLION}"));
+        }
+        signal(first.process.0.id(), Signal::CONT);
+    });
+    assert_eq!(keys.filter(|key| value(&mut peer, *key) < MILLION).count(), 0);
+}
