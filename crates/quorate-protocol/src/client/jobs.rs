@@ -1,13 +1,12 @@
 //! Who waits for each round, and until when.
 
-use super::ops::prepare::{Preemption, Prepared};
+use super::ops::lookup::Leaver;
 use super::{Cause, Failure, Output, Success, Token};
-use crate::batch::Hint;
-use crate::certificate::Certificate;
-use crate::crypto::Digest;
-use crate::map::{GroupId, NodeId};
-use crate::proposal::Reserve;
-use crate::record::{Id, Version};
+use crate::formats::ballot::Ballot;
+use crate::formats::certificate::VoteSet;
+use crate::map::GroupId;
+use crate::record::{Fingerprint, Id};
+use crate::register::Read;
 use crate::table::SerialTable;
 use crate::time::Micros;
 
@@ -23,57 +22,68 @@ pub(crate) struct Patience {
 }
 
 pub(crate) enum Job {
-    /// A caller's operation.
+    /// An operation.
     Operation {
-        token: Token,
+        /// Absent if no caller has asked for it.
+        token: Option<Token>,
         id: Id,
         deadline: Micros,
         patience: Patience,
         /// Whether something has been signed that could make it take effect.
         may_apply: bool,
+        /// Whether it is a read that takes an undecided write.
+        is_peek: bool,
         /// The bytes that a write adds to a group's load, once it has begun.
         load: Option<(GroupId, usize)>,
     },
-    /// One step of a key's updates, or of an adoption.
-    Step {
-        id: Id,
-        /// How often to double its wait for the last members.
-        doublings: u32,
-        /// Present in an adoption: whose offer it is.
-        reserve: Option<Reserve>,
-        /// What replicas are told about its item.
-        hint: Option<Hint>,
-        /// Present if its item may go only to links whose era is no later.
-        last_era: Option<u64>,
-    },
+    /// The call that makes one write for a key's operations.
+    Call(Id),
 }
 
-/// How a round ended.
-pub(crate) enum Completion {
-    Read(Option<Vec<u8>>, Version),
-    /// A step's read found a record that must be carried over first.
-    Uncarried,
-    Saved(Certificate),
-    Prepared(Prepared),
-    /// With the digest of the proposal's ciphertext.
-    Chosen(Digest),
-    Outbid(Preemption),
+impl Job {
+    /// An operation of the client's own.
+    pub(crate) fn unasked(id: Id, deadline: Micros) -> Self {
+        let patience = Patience { timeout: 0, latest: deadline };
+        Self::Operation {
+            token: None,
+            id,
+            deadline,
+            patience,
+            may_apply: false,
+            is_peek: false,
+            load: None,
+        }
+    }
+}
+
+/// What a round tells a key's call.
+pub(crate) enum News {
+    /// 2f+1 members of its column have promised, and hold this top.
+    Agreed(Fingerprint, Read),
+    /// It has left its column.
+    Left(Box<Leaver>),
+    /// A member says that it has accepted the write at `ballot`.
+    Voted {
+        place: usize,
+        ballot: Ballot,
+        tail: Option<Ballot>,
+    },
+    /// These checked votes have chosen one of its writes.
+    Chosen(Fingerprint, Vec<VoteSet>),
+    /// The clocks have been read, or differ too much.
+    Clocks(Result<(), Cause>),
     Failed(Cause),
 }
 
 pub(crate) struct Jobs {
     open: SerialTable<Job>,
     last: JobId,
-    /// How many of the open jobs are operations.
+    /// How many of the open jobs are callers' operations.
     operations: usize,
     /// No operation's deadline is earlier.
     pub(crate) next_deadline: Micros,
-    /// Ended steps, for the updates to act on.
-    pub(crate) completions: Vec<(Id, Completion)>,
-    /// Ended steps of adoptions, each with the member that made the offer.
-    pub(crate) adoption_completions: Vec<(NodeId, Id, Completion)>,
-    /// Keys whose updates are advancing in a line.
-    pub(crate) advancing: Vec<Id>,
+    /// For the keys' calls to act on, in order.
+    pub(crate) news: std::collections::VecDeque<(Id, JobId, News)>,
     /// The places of the keys whose updates have ended.
     pub(crate) released: Vec<GroupId>,
     /// The loads of writes that have ended.
@@ -83,15 +93,13 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub(crate) fn new() -> Self {
-        let (completions, adoption_completions, advancing, done) = Default::default();
+        let (news, done) = Default::default();
         Self {
             open: SerialTable::default(),
             last: 0,
             operations: 0,
             next_deadline: Micros::MAX,
-            completions,
-            adoption_completions,
-            advancing,
+            news,
             released: Vec::new(),
             unloaded: Vec::new(),
             done,
@@ -107,8 +115,8 @@ impl Jobs {
     }
 
     pub(crate) fn open(&mut self, job: Job) -> JobId {
-        if let Job::Operation { deadline, .. } = job {
-            self.operations += 1;
+        if let Job::Operation { deadline, token, .. } = job {
+            self.operations += usize::from(token.is_some());
             self.next_deadline = self.next_deadline.min(deadline);
         }
         self.last += 1;
@@ -118,10 +126,6 @@ impl Jobs {
 
     pub(crate) fn is_open(&self, job: JobId) -> bool {
         self.open.contains_key(&job)
-    }
-
-    pub(crate) fn is_operation(&self, job: JobId) -> bool {
-        matches!(self.open.get(&job), Some(Job::Operation { .. }))
     }
 
     /// Whether it is an open operation whose deadline is still ahead.
@@ -137,42 +141,11 @@ impl Jobs {
         }
     }
 
-    /// How long a step waits for the last members, where `grace` is the usual.
-    pub(crate) fn stretch(&self, job: JobId, grace: Micros) -> Micros {
-        match self.open.get(&job) {
-            Some(Job::Step { doublings, .. }) => grace << doublings,
-            _ => grace,
-        }
-    }
-
-    /// The hint for a step's item. An adoption's names its reserve.
-    pub(crate) fn hint(&self, job: JobId) -> Option<Hint> {
-        match self.open.get(&job)? {
-            Job::Step { reserve, hint, .. } => reserve.map(Hint::Adopted).or(*hint),
-            _ => None,
-        }
-    }
-
-    /// Keeps a step's item from the sessions that began after `era`.
-    pub(super) fn confine(&mut self, job: JobId, era: u64) {
-        if let Some(Job::Step { last_era, .. }) = self.open.get_mut(&job) {
-            *last_era = Some(era);
-        }
-    }
-
-    /// The era that [`Jobs::confine`] was given.
-    pub(super) fn last_era(&self, job: JobId) -> Option<u64> {
-        match self.open.get(&job)? {
-            Job::Step { last_era, .. } => *last_era,
-            _ => None,
-        }
-    }
-
     fn close(&mut self, job: JobId) -> Option<Job> {
         let closed = self.open.remove(&job);
-        if let Some(Job::Operation { load, .. }) = closed {
+        if let Some(Job::Operation { load, token, .. }) = closed {
             self.unloaded.extend(load);
-            self.operations -= 1;
+            self.operations -= usize::from(token.is_some());
         }
         closed
     }
@@ -199,33 +172,37 @@ impl Jobs {
     /// Gives an operation its timeout anew, as far as its caller allows.
     pub(crate) fn renew(&mut self, job: JobId, now: Micros) {
         if let Some(Job::Operation { deadline, patience, .. }) = self.open.get_mut(&job) {
-            *deadline = now.saturating_add(patience.timeout).min(patience.latest);
+            *deadline = now.saturating_add(patience.timeout).min(patience.latest).max(*deadline);
         }
     }
 
     pub(crate) fn succeed(&mut self, job: JobId, success: Success) {
-        if let Some(Job::Operation { token, .. }) = self.close(job) {
+        if let Some(Job::Operation { token: Some(token), .. }) = self.close(job) {
             self.done.push(Output::Done(token, Ok(success)));
         }
     }
 
-    pub(crate) fn report(&mut self, job: JobId, completion: Completion) {
-        let (token, outcome_unknown) = match self.close(job) {
-            Some(Job::Operation { token, may_apply, .. }) => (token, may_apply),
-            Some(Job::Step { id, reserve: Some(Reserve { member, .. }), .. }) => {
-                return self.adoption_completions.push((member, id, completion));
-            }
-            Some(Job::Step { id, .. }) => return self.completions.push((id, completion)),
-            None => return,
-        };
-        let result = match completion {
-            Completion::Read(found, version) => {
-                Ok(Success { found, version: Some(version), ..Success::default() })
-            }
-            Completion::Failed(cause) => Err(Failure { outcome_unknown, cause }),
-            _ => unreachable!("only steps write"),
-        };
-        self.done.push(Output::Done(token, result));
+    pub(crate) fn fail(&mut self, job: JobId, cause: Cause) {
+        if let Some(Job::Call(_)) = self.open.get(&job) {
+            self.tell(job, News::Failed(cause));
+        } else if let Some(Job::Operation { token: Some(token), may_apply, .. }) = self.close(job) {
+            self.done.push(Output::Done(token, Err(Failure { outcome_unknown: may_apply, cause })));
+        }
+    }
+
+    /// Passes news to a call, unless that has ended.
+    pub(crate) fn tell(&mut self, job: JobId, news: News) {
+        if let Some(Job::Call(id)) = self.open.get(&job) {
+            self.news.push_back((*id, job, news));
+        }
+    }
+
+    pub(crate) fn is_peek(&self, job: JobId) -> bool {
+        matches!(self.open.get(&job), Some(Job::Operation { is_peek: true, .. }))
+    }
+
+    pub(crate) fn is_call(&self, job: JobId) -> bool {
+        matches!(self.open.get(&job), Some(Job::Call(_)))
     }
 
     /// The operations whose deadlines have passed.

@@ -13,12 +13,14 @@ use super::policy::ranking::Ranking;
 use super::policy::score::PeerScore;
 use super::{Obstacle, Output, Reputation, Tuning};
 use crate::allowance::Allowance;
-use crate::credential::Holder;
+use crate::crypto::Signed;
 use crate::fact::Fact;
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::{Bounds, Ceiling};
 use crate::incarnation::{Incarnations, Standing};
-use crate::map::{GroupId, Map, NodeId, Phase};
+use crate::map::{GroupId, Map, NodeId, Phase, SlotSet, slot};
 use crate::offence::Offence;
-use crate::rotation::Checkpoint;
+use crate::record::Id;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
@@ -41,24 +43,37 @@ pub(crate) struct Link {
     pub(crate) retained: usize,
 }
 
+/// A replica's bounds, in each set of slots that it votes on.
+#[derive(Clone, Default)]
+pub(crate) struct ShownBounds(pub(crate) Arc<[(SlotSet, Bounds)]>);
+
+impl ShownBounds {
+    pub(crate) fn of(&self, id: &Id) -> Option<&Bounds> {
+        self.0.iter().find(|(slots, _)| slots.contains(slot(id))).map(|(_, bounds)| bounds)
+    }
+
+    pub(crate) fn lowest_watermark(&self) -> Ballot {
+        self.0.iter().map(|(_, bounds)| bounds.watermark).min().unwrap_or_default()
+    }
+}
+
 /// What has passed in one session.
 #[derive(Default)]
 pub(crate) struct Session {
     pub(crate) standing: Option<Arc<Standing>>,
     /// The incarnation numbers that its votes sign.
     pub(crate) numbers: Arc<[u32]>,
-    pub(crate) introduced: BTreeSet<Holder>,
-    pub(crate) ceiling: Micros,
+    pub(crate) bounds: ShownBounds,
+    /// The client's own highest ceiling that the session has carried.
+    pub(crate) ceiling: Ballot,
+    /// The last that the replica has shown, until it is checked.
+    pub(crate) shown_ceiling: Option<Box<Signed<Ceiling>>>,
     /// Why the replica last said that the namespace's records can't grow.
     pub(crate) shortage: Option<Refusal>,
-    /// The generation since whose start the replica has taken no older record.
-    pub(crate) frozen_for: Option<u32>,
-    /// How far it says that the namespace's rotations have got.
-    pub(crate) checkpoint: Option<Checkpoint>,
-    /// When that last changed.
-    pub(crate) checkpoint_at: Micros,
-    /// When the latest lookup that it has answered began, and its clock in that answer.
-    pub(crate) clock: Option<(Micros, Micros)>,
+    /// The times up to which its offers have spent their gets, and their writes.
+    pub(crate) offered_until: Micros,
+    pub(crate) forced_until: Micros,
+    pub(crate) clock: Option<super::ops::clock::Reading>,
     /// When it last gave a read a value or a record.
     pub(crate) served_at: Option<Micros>,
     pub(crate) allowance: Allowance,
@@ -194,9 +209,18 @@ impl Links {
         group
     }
 
-    /// No link's era is later than this yet.
-    pub(super) fn era(&self) -> u64 {
-        self.serial
+    /// The links to a group that has been dialled.
+    pub(crate) fn of(&self, group: GroupId) -> &[Link] {
+        self.groups.get(&group).map_or(&[], |group| &group.links)
+    }
+
+    /// Learns the incarnations anew from the present standings, since a restore sets their numbers back.
+    pub(crate) fn forget_incarnations(&mut self) {
+        self.incarnations = Incarnations::default();
+        self.connected().into_iter().for_each(|node| self.take_in(node));
+        Vec::from_iter(self.groups.keys().copied())
+            .into_iter()
+            .for_each(|group| self.review(group));
     }
 
     /// Dials every other group, since its members may know a map in which the dead ones are gone.

@@ -167,8 +167,8 @@ pub struct Turn<'a> {
     pub origin: Ballot,
     /// Whether `found` is the result of an earlier operation of the same write, and not the parent's.
     pub is_merged: bool,
-    /// The earlier time is from before the key was read, and the later from after. They are absent if the
-    /// members' clocks have not been read since the operation began, or leave room for doubt.
+    /// The present times. They are absent if the members' clocks have not been read since the operation
+    /// began, or leave room for doubt.
     pub times: Option<Times>,
     /// Whether the key's group has said that the namespace is full.
     pub is_full: bool,
@@ -253,7 +253,8 @@ pub struct Success {
     pub found: Option<Vec<u8>>,
     /// Present for a get or a peek.
     pub source: Option<Source>,
-    /// The result of [`Operation::Clock`]. A get has them on the terms of [`Turn::times`].
+    /// The result of [`Operation::Clock`]. A get has an earlier time from before its read and a later one from
+    /// after it, unless the clocks leave room for doubt.
     pub times: Option<Times>,
     /// The ballot of the write that its function made or repeated, unless that was absorbed. It is also the
     /// result of [`Operation::NextBallot`].

@@ -48,6 +48,7 @@ pub struct Get {
     answered: BTreeSet<usize>,
     /// The write whose value it has asked for.
     fetching: Option<Fingerprint>,
+    takes_undecided: bool,
 }
 
 impl Get {
@@ -63,7 +64,25 @@ impl Get {
             rounds: 1,
             answered: BTreeSet::new(),
             fetching: None,
+            takes_undecided: false,
         }
+    }
+
+    /// The same, but it ends with any candidate that is current and authentic.
+    #[must_use]
+    pub fn taking_undecided(self) -> Self {
+        Self { takes_undecided: true, ..self }
+    }
+
+    /// Whether 2f+1 members have answered, and it has found no candidate to end with.
+    pub fn is_undecided(&self) -> bool {
+        self.fetching.is_none() && self.tally.has_quorum(|_| true)
+    }
+
+    /// The members that have answered, and never with this top.
+    pub fn dissenters(&self, top: Fingerprint) -> BTreeSet<usize> {
+        let holders = holders(&self.tally, top);
+        self.tally.members(|answer| !holders.contains(&answer.member)).collect()
     }
 
     /// How many rounds it has begun, not counting requests for one value.
@@ -85,13 +104,16 @@ impl Get {
 
     /// Drops a member's answers.
     pub fn forget(&mut self, member: usize) {
+        self.known.forget(member);
         self.tally.forget(member);
         self.answered.remove(&member);
     }
 
     /// Takes the next steps, if what it has heard allows any.
     pub fn act(&mut self, cx: &mut impl Context, out: &mut Vec<GetStep>) {
-        let Some(found) = self.known.decided(cx, &self.tally, |_| true) else {
+        let decided = self.known.decided(cx, &self.tally, |_| true);
+        let undecided = || self.known.highest(cx, &self.tally, |_| self.takes_undecided);
+        let Some(found) = decided.or_else(undecided) else {
             if self.rounds < EAGER_ROUNDS && cx.faults().is_quorum(self.answered.iter().copied()) {
                 self.ask(cx, false, out);
             }

@@ -76,6 +76,11 @@ impl Known {
         &self.key
     }
 
+    /// Frees what a member has shown.
+    pub(super) fn forget(&mut self, member: usize) {
+        self.entries.retain(|entry| entry.member != member);
+    }
+
     fn keep(&mut self, entry: Entry) {
         let is_alike = |old: &Entry| {
             let is_certified = |it: &Entry| !matches!(it.certificate, Evidence::Lacking);
@@ -167,7 +172,7 @@ impl Known {
         of: Fingerprint,
     ) -> Option<Certificate> {
         let mut shown = self.entries.iter_mut().filter(|entry| entry.rank.fingerprint == of);
-        shown.find_map(|entry| entry.certificate.check(|it| cx.is_valid(it)).cloned())
+        shown.find_map(|entry| entry.certificate.check(|it| cx.is_valid(entry.member, it)).cloned())
     }
 
     /// The writes for which somebody has shown a certificate that is not known to be false, lowest first.
@@ -181,7 +186,9 @@ impl Known {
 
     fn is_signed(&mut self, cx: &mut impl Context, rank: Rank) -> bool {
         let mut shown = self.entries.iter_mut().filter(|entry| entry.rank == rank);
-        shown.any(|entry| entry.proof.check(|proof| cx.is_signed(&self.key, rank, proof)).is_some())
+        shown.any(|entry| {
+            entry.proof.check(|proof| cx.is_signed(entry.member, &self.key, rank, proof)).is_some()
+        })
     }
 
     /// The writes that `tally` makes current, whoever signed them, highest first.

@@ -40,11 +40,11 @@ pub trait Context: Mask {
     /// A round that is above all that the client has used.
     fn next_round(&mut self) -> Round;
 
-    /// Whether a writer whose signature counts in that era signed the write of this rank.
-    fn is_signed(&mut self, key: &Key, rank: Rank, proof: &Proof) -> bool;
+    /// Whether a writer whose signature counts in that era signed the write of this rank, which `member` showed.
+    fn is_signed(&mut self, member: usize, key: &Key, rank: Rank, proof: &Proof) -> bool;
 
-    /// Whether a certificate verifies, and no restore or salvage can have erased its votes.
-    fn is_valid(&mut self, certificate: &Certificate) -> bool;
+    /// Whether a certificate that `member` showed verifies, and no restore or salvage can have erased its votes.
+    fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool;
 
     /// Whether an override or a salvage is in force, so that one member may hold a write's last copy.
     fn is_overridden(&self) -> bool;

@@ -51,6 +51,11 @@ impl VoteCount {
         self.accepted.remove(&member);
     }
 
+    /// The writes that a member has voted for.
+    pub fn accepted_by(&self, member: usize) -> Bitmap {
+        self.accepted.get(&member).copied().unwrap_or_default()
+    }
+
     /// The writes that have reached 2f+1 votes since the last call, each with its votes.
     pub fn take_chosen(&mut self, batch: &HashedBatch) -> Vec<(usize, Vec<VoteSet>)> {
         let chosen = self.faults.accepted_by_quorum(self.accepted.values().copied());

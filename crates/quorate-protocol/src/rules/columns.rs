@@ -1,13 +1,12 @@
 //! The rules that settle a key from the columns of a lookup.
 //!
-//! If 2f+1 members give the same fingerprint, that record meets all three conditions of a
-//! [read](super::read). So it may be returned, once anybody has shown contents that hash to it.
-//!
-//! In a column of prepares, those members have also promised the ballot and hold no open proposal. So
-//! the record is an update's [base](super::proposer::Base) too, with nothing to finish first.
+//! If 2f+1 members hold the same top as accepted or final, it is [current and decided](super::tally). So
+//! it may be returned, once anybody has shown contents that hash to it. In a column of prepares, those
+//! members have also promised the ballot, so it is a parent too.
 
 use super::quorum::Faults;
-use crate::record::{Fingerprint, Key, MAX_CIPHERTEXT, Stamp, Version};
+use crate::formats::write::{HashedWrite, Write};
+use crate::record::{Fingerprint, Key};
 
 /// What the members' fingerprints of one key come to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,20 +33,17 @@ pub(crate) fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number:
     Tally::Short(least)
 }
 
-/// The stamp of these contents, if they are the record of `key` that has the `agreed` fingerprint.
-pub(crate) fn matches(
-    key: &Key,
-    version: Version,
-    ciphertext: &[u8],
-    agreed: Fingerprint,
-) -> Option<Stamp> {
-    let stamp = (ciphertext.len() <= MAX_CIPHERTEXT).then(|| Stamp::of(version, ciphertext))?;
-    (Fingerprint::of(&stamp.leaf(key)) == agreed).then_some(stamp)
+/// Hashes a write, if it is the one of `key` that has the `agreed` fingerprint.
+pub(crate) fn matches(key: Key, write: &Write, agreed: Fingerprint) -> Option<HashedWrite> {
+    let write = write.is_well_formed().then(|| HashedWrite::new(key, write.clone()))?;
+    (write.rank().fingerprint == agreed).then_some(write)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::formats::ballot::{Ballot, Era};
+    use crate::formats::write::Header;
     use crate::record::{Id, Namespace};
 
     #[test]
@@ -78,13 +74,16 @@ mod tests {
     }
 
     #[test]
-    fn a_value_matches_only_with_its_own_key_version_and_bytes() {
+    fn a_value_matches_only_with_its_own_key_ballot_and_bytes() {
         let key = Key { namespace: Namespace([1; 8]), id: Id([2; 16]) };
-        let version = Version { generation: 1, counter: 2, tag: 3, step: 4 };
-        let agreed = Fingerprint::of(&Stamp::of(version, b"value").leaf(&key));
-        assert!(matches(&key, version, b"value", agreed).is_some());
-        assert!(matches(&key, version, b"other", agreed).is_none());
-        assert!(matches(&key, Version { step: 5, ..version }, b"value", agreed).is_none());
-        assert!(matches(&Key { id: Id([3; 16]), ..key }, version, b"value", agreed).is_none());
+        let write = |counter, text: &'static str| Write {
+            header: Header { ballot: Ballot::at(Era::FIRST, counter), ..Header::default() },
+            ciphertext: text.into(),
+        };
+        let agreed = HashedWrite::new(key, write(2, "value")).rank().fingerprint;
+        assert!(matches(key, &write(2, "value"), agreed).is_some());
+        assert!(matches(key, &write(2, "other"), agreed).is_none());
+        assert!(matches(key, &write(3, "value"), agreed).is_none());
+        assert!(matches(Key { id: Id([3; 16]), ..key }, &write(2, "value"), agreed).is_none());
     }
 }

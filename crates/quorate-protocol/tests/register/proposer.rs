@@ -37,11 +37,11 @@ impl Context for Doubter {
         self.round
     }
 
-    fn is_signed(&mut self, _: &Key, _: Rank, _: &Proof) -> bool {
+    fn is_signed(&mut self, _: usize, _: &Key, _: Rank, _: &Proof) -> bool {
         self.believes_writers
     }
 
-    fn is_valid(&mut self, _: &Certificate) -> bool {
+    fn is_valid(&mut self, _: usize, _: &Certificate) -> bool {
         false
     }
 

@@ -1,16 +1,23 @@
-//! Gives the [rules](crate::rules) what a client knows of a group, and notes whom they catch lying.
+//! Gives the [register](crate::register) what a client knows of a group, and notes whom it catches lying.
 
+use smallvec::SmallVec;
+
+use crate::certificate::Certificate;
+use crate::client::Cipher;
 use crate::client::context::Context;
-use crate::client::{Cause, Cipher};
+use crate::credential::Holder;
+use crate::crypto::Digest;
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::{Bounds, Horizon};
+use crate::formats::messages::{Round, Tell};
+use crate::formats::write::Mask;
 use crate::map::GroupId;
 use crate::offence::Offence;
-use crate::proposal::Proposal;
-use crate::record::{Id, Key, Proof, Stamp, Version};
+use crate::record::{Id, Key, Proof};
+use crate::register;
 use crate::rules::quorum::Faults;
-use crate::rules::{Evidence, void};
-use crate::time::Micros;
 
-struct OfGroup<'a, C> {
+pub(crate) struct OfGroup<'a, C> {
     cx: &'a mut Context<C>,
     group: GroupId,
 }
@@ -20,65 +27,128 @@ impl<C: Cipher> Context<C> {
         Faults(self.faults())
     }
 
-    pub(crate) fn evidence(&mut self, group: GroupId) -> impl Evidence {
+    pub(crate) fn evidence(&mut self, group: GroupId) -> OfGroup<'_, C> {
         OfGroup { cx: self, group }
     }
 
-    /// The plaintext of an authentic record, or of none if its stamp is an absent key's.
-    pub(crate) fn open_stamped(
+    pub(crate) fn next_round(&mut self) -> Round {
+        self.round.0 += 1;
+        self.round
+    }
+
+    /// The latest bounds that each member whose answers count has shown for `id`.
+    fn shown_bounds(&mut self, id: &Id) -> SmallVec<[(usize, Bounds); 10]> {
+        let links = self.group(self.group_of(id)).links.iter().enumerate();
+        let counted = links.filter(|(_, link)| link.counts());
+        counted
+            .filter_map(|(place, link)| Some((place, *link.session.as_ref()?.bounds.of(id)?)))
+            .collect()
+    }
+
+    /// The watermark that 2f+1 members have shown for `id`.
+    pub(crate) fn shown_watermark(&mut self, id: &Id) -> Ballot {
+        let watermarks = self.shown_bounds(id).into_iter().map(|(place, it)| (place, it.watermark));
+        self.threshold().reached_by_quorum(watermarks).unwrap_or_default()
+    }
+
+    /// Whether to count a member's "absent" under this horizon, which it does once f+1 have shown as much.
+    ///
+    /// A call that ends on 2f+1 answers takes the highest of their horizons. A liar's would otherwise fail
+    /// every watch of an absent key. A true horizon soon reaches all honest members.
+    pub(crate) fn is_backed(&mut self, id: &Id, horizon: Horizon) -> bool {
+        let backs = |(_, other): &(usize, Bounds)| other.horizon.join(horizon) == other.horizon;
+        horizon == Horizon::default()
+            || (self.threshold())
+                .include_honest(self.shown_bounds(id).into_iter().filter(backs).map(|it| it.0))
+    }
+
+    /// Takes out of what a member says anything that is not worth a check, and adds its bounds.
+    pub(crate) fn screen(
         &mut self,
-        key: &Key,
-        stamp: &Stamp,
-        ciphertext: &[u8],
-    ) -> Result<Option<Vec<u8>>, Cause> {
-        self.open(key, (*stamp != Stamp::ABSENT).then_some((stamp.version, ciphertext)))
+        place: usize,
+        id: &Id,
+        mut tell: Tell,
+    ) -> Option<(Bounds, Tell)> {
+        let now = self.now.steady;
+        let session = self.link(self.group_of(id), place).session.as_ref()?;
+        let (bounds, is_forging) = (*session.bounds.of(id)?, session.allowance.is_forging(now));
+        match &mut tell {
+            Tell::Certified(_) if is_forging => return None,
+            Tell::Shown(_, shown) | Tell::Verdict { shown: Some(shown), .. } => {
+                shown.proof.take_if(|_| is_forging);
+                if shown.top.is_absent() && !self.is_backed(id, bounds.horizon) {
+                    let Tell::Verdict { ballot, verdict, tail, .. } = tell else { return None };
+                    tell = Tell::Verdict { ballot, verdict, tail, shown: None };
+                }
+            }
+            _ => {}
+        }
+        Some((bounds, tell))
+    }
+}
+
+impl<C: Cipher> Mask for Context<C> {
+    fn pad(&self, digest: &Digest) -> u8 {
+        self.cipher.keyed_hash(digest.0.first_chunk().expect("a digest is longer than a block"))
+            as u8
+    }
+}
+
+impl<C: Cipher> Mask for OfGroup<'_, C> {
+    fn pad(&self, digest: &Digest) -> u8 {
+        self.cx.pad(digest)
     }
 }
 
 impl<C: Cipher> OfGroup<'_, C> {
-    /// An honest member may hold something whose signer this client does not admit.
-    fn blame(
-        &mut self,
-        member: usize,
-        offence: Offence,
-        (key, proof, version): (&Key, &Proof, &Version),
-    ) {
-        if self.cx.verifier.admits(key, proof.signer, version) {
-            self.cx.link(self.group, member).score.lied(offence);
-        }
+    fn blame(&mut self, member: usize, offence: Offence) {
+        let node = self.cx.link(self.group, member).node;
+        self.cx.caught_lying(node, offence);
     }
 }
 
-impl<C: Cipher> Evidence for OfGroup<'_, C> {
+impl<C: Cipher> register::Context for OfGroup<'_, C> {
     fn faults(&self) -> Faults {
         self.cx.threshold()
     }
 
-    fn is_signed(&mut self, member: usize, key: &Key, stamp: &Stamp, proof: &Proof) -> bool {
-        let is_valid = self.cx.verifier.record(key, stamp, proof);
+    fn next_round(&mut self) -> Round {
+        self.cx.next_round()
+    }
+
+    fn is_signed(&mut self, member: usize, key: &Key, rank: Rank, proof: &Proof) -> bool {
+        let Context { verifier, eras, .. } = &mut *self.cx;
+        let signer = Holder { namespace: key.namespace, key: proof.signer };
+        // An honest member may hold a write whose signer this client does not admit.
+        if verifier.writer(&signer).is_none() || !eras.may_sign(&proof.signer, rank.ballot) {
+            return false;
+        }
+        let is_valid = verifier.signed(key.namespace, Digest(rank.fingerprint.0), proof);
         if !is_valid {
-            self.blame(member, Offence::ForgedRecord, (key, proof, &stamp.version));
+            self.blame(member, Offence::ForgedRecord);
         }
         is_valid
     }
 
-    fn is_proposed(&mut self, member: usize, proposal: &Proposal) -> bool {
-        let is_valid = self.cx.verifier.proposal(proposal);
-        if !is_valid {
-            self.blame(
-                member,
-                Offence::ForgedProposal,
-                (&proposal.key, &proposal.proof, &proposal.version),
-            );
+    fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool {
+        let map = &self.cx.links.map;
+        if certificate.epoch != map.epoch()
+            || !self.cx.eras.believes_votes(certificate.chosen.header.ballot)
+        {
+            return false;
+        }
+        self.cx.verifier.signatures += map.quorum() as u64;
+        let (now, is_valid) = (self.cx.now.steady, certificate.verify(map).is_ok());
+        // A member passes on a writer's votes unchecked, so false ones prove nothing against it.
+        if !is_valid && let Some(session) = &mut self.cx.link(self.group, member).session {
+            session.allowance.forged(now);
         }
         is_valid
     }
 
-    fn verdict(&mut self, id: &Id, version: &Version) -> void::Verdict {
-        self.cx.verdict_before(Micros::MAX, self.group, (id, version)).given(self.cx.disks)
-    }
-
-    fn is_sweeping(&self) -> bool {
-        self.cx.is_sweeping()
+    fn is_overridden(&self) -> bool {
+        let links = self.cx.links.of(self.group).iter().enumerate();
+        let saying = links.filter(|(_, link)| link.standing().is_some_and(|it| it.is_overridden));
+        self.faults().include_honest(saying.map(|(place, _)| place))
     }
 }

@@ -1,51 +1,56 @@
-//! The first round of a batch of gets, or of updates.
+//! The first round of a batch of gets, or of writes.
 //!
 //! The best 2f+1 members are each asked for every fingerprint and a share of the values. The others
 //! are asked for the fingerprints too, unless the lookup is [narrow](crate::client::policy::fanout). A
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
-//! far, and goes on alone as a [`Read`](super::read::Read) or a
-//! [`Prepare`](super::prepare::Prepare).
+//! far, and goes on alone.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::prepare::Prepared;
-use super::proposer::Attempt;
 use super::round::Round;
 use crate::client::context::Context;
-use crate::client::jobs::JobId;
+use crate::client::jobs::{JobId, News};
+use crate::client::links::ShownBounds;
 use crate::client::policy::fanout::is_too_split;
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
-use crate::client::{Cipher, Progress};
-use crate::record::{Fingerprint, Id, Stamp};
+use crate::client::{Cipher, Progress, Times};
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::{Bounds, State};
+use crate::formats::messages::{Body, Prepare, Shown};
+use crate::formats::write::{Flags, Write};
+use crate::record::{Fingerprint, Id};
+use crate::register::Read;
 use crate::rules::columns::{self, Tally};
-use crate::rules::proposer::Base;
-use crate::time::Micros;
-use crate::wire::{self, Answer, Cell, Found, Prepares, Reply, Request};
+use crate::rules::tally;
+use crate::time::{Micros, Now};
+use crate::wire::{self, Cell, Found, Request};
 
-/// The gets of one key.
+/// The gets of one key, or the call of its write.
 pub(crate) type Readers = SmallVec<[JobId; 2]>;
 
-/// A key that has left its batch.
-pub(crate) struct Leaver {
-    pub(crate) key: LeavingKey,
-    /// The members' places and answers, as the replies that they would have given it alone.
-    pub(crate) replies: Vec<(usize, Reply)>,
+/// A key to look up.
+pub(crate) struct Wanted {
+    pub(crate) id: Id,
+    pub(crate) readers: Readers,
+    /// If not, it needs the value only of an intent.
+    pub(crate) needs_value: bool,
 }
 
-pub(crate) enum LeavingKey {
-    /// The id, who reads it, and the member that was asked for its value.
-    Read(Id, Readers, Option<usize>),
-    Prepare(Attempt),
+/// What a key takes with it when it leaves its batch.
+pub(crate) struct Leaver {
+    pub(crate) began: Now,
+    /// The members' places and answers, as they would have shown it alone.
+    pub(crate) answers: Vec<(usize, Bounds, Box<Shown>)>,
+    /// The member that was asked for its value.
+    pub(crate) source: Option<usize>,
 }
 
 struct Column {
     found: Found,
-    /// Whether the member had closed the old generation when it answered, or none is being closed.
-    is_frozen: bool,
+    bounds: ShownBounds,
 }
 
 /// What a pass over the open keys needs to know of the members.
@@ -54,6 +59,11 @@ struct View<'a> {
     /// The members that are still worth waiting for.
     awaited: SmallVec<[usize; 10]>,
     awaits_deferred: bool,
+    /// f+1 of any 2f+1 of those that have answered have reached this watermark.
+    watermark: Ballot,
+    times: Option<Times>,
+    /// The last absent key's holders and result, if they would give any other key the same.
+    absent: Option<(SmallVec<[usize; 10]>, Read)>,
 }
 
 impl View<'_> {
@@ -65,7 +75,7 @@ impl View<'_> {
 enum Verdict {
     Wait,
     Settled,
-    /// The members disagree, or the record is one that a rotation has to carry.
+    /// The members disagree.
     Leave,
     /// They agree, and nobody has shown the value.
     LeaveForValue,
@@ -79,6 +89,8 @@ pub(crate) struct Lookup {
     /// their operations began, so that ending them walks the jobs, and the caller's memory, in order.
     open: Vec<u16>,
     open_count: usize,
+    /// The keys with lower numbers need their values.
+    valued: usize,
     /// For each member, the reads whose values it is to give.
     shares: SmallVec<[(u16, u16); 10]>,
     columns: SmallVec<[Option<Column>; 10]>,
@@ -86,7 +98,7 @@ pub(crate) struct Lookup {
     best: SmallVec<[usize; 10]>,
     /// Whether only those have been asked.
     is_narrow: bool,
-    sent: Micros,
+    sent: Now,
     /// When to do without the last members. Set once a quorum has answered.
     give_up_at: Option<Micros>,
     /// Whether only follow-ups have come since the last pass, and which keys they were for.
@@ -97,15 +109,18 @@ impl Lookup {
     pub(crate) fn new(
         cx: &mut Context<impl Cipher>,
         round: &Round,
-        reads: Vec<(Id, Readers)>,
-        prepares: Option<Prepares>,
+        mut reads: Vec<Wanted>,
+        prepare: Option<Prepare>,
     ) -> Self {
         let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
         let ranking = &cx.group(round.group).ranking;
         let (patience, size) = (ranking.signal.patience() as u32, round.members.len());
         let sources = &ranking.places[..quorum.min(ranking.places.len())];
+        reads.sort_by_key(|read| !read.needs_value);
+        let valued = reads.partition_point(|read| read.needs_value);
         // A counting sort makes each member's share one run of the column.
-        let owners: Vec<_> = reads.iter().map(|(id, _)| source_of(id, sources)).collect();
+        let owners: Vec<_> =
+            reads.iter().map(|it| it.needs_value.then(|| source_of(&it.id, sources))?).collect();
         let mut shares: SmallVec<[(u16, u16); 10]> = smallvec::smallvec![(0, 0); size];
         owners.iter().flatten().for_each(|&place| shares[place].1 += 1);
         shares
@@ -119,13 +134,13 @@ impl Lookup {
                 shares[place].1 += 1;
                 usize::from(shares[place].1 - 1)
             });
-            (ids[number], readers[number]) = read;
+            (ids[number], readers[number]) = (read.id, read.readers);
             open.push(number as u16);
         }
-        let is_large = prepares.is_none() && sources.len() == quorum && ids.len() >= large_lookup;
+        let is_large = prepare.is_none() && sources.len() == quorum && ids.len() >= large_lookup;
         let best = if is_large { sources.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
-        let asked = wire::Lookup { reads: ids, patience, prepares };
+        let asked = wire::Lookup { reads: ids, patience, prepare };
         Self {
             open,
             open_count: asked.len(),
@@ -135,7 +150,8 @@ impl Lookup {
             columns: (0..size).map(|_| None).collect(),
             best,
             is_narrow,
-            sent: now,
+            sent: cx.now,
+            valued,
             give_up_at: None,
             follow_ups: None,
         }
@@ -145,19 +161,29 @@ impl Lookup {
         self.readers.iter().flatten().copied()
     }
 
-    /// Closes a key. Returns what waited for it, if it was open.
-    fn take_key(&mut self, number: usize) -> Option<LeavingKey> {
-        let (id, readers) = (self.asked.reads[number], std::mem::take(&mut self.readers[number]));
-        let job = *readers.first()?;
-        Some(match self.asked.prepares {
-            Some(prepares) => LeavingKey::Prepare(Attempt::first(job, prepares.alone(id))),
-            None => LeavingKey::Read(id, readers, self.source(number)),
-        })
+    pub(crate) fn is_of_prepares(&self) -> bool {
+        self.asked.prepare.is_some()
     }
 
     /// The keys that are still open.
-    pub(crate) fn into_keys(mut self) -> impl Iterator<Item = LeavingKey> {
-        (0..self.asked.len()).filter_map(move |number| self.take_key(number))
+    pub(crate) fn into_keys(self) -> impl Iterator<Item = (Id, Readers)> {
+        self.asked.reads.clone().into_iter().zip(self.readers).filter(|(_, it)| !it.is_empty())
+    }
+
+    /// The place that a key has in the columns.
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = (usize, Id)> {
+        self.asked.reads.iter().copied().enumerate()
+    }
+
+    /// Takes a member's answer for one key out of its column, so that only the key's call counts it.
+    pub(crate) fn take_answer(
+        &mut self,
+        place: usize,
+        number: usize,
+    ) -> Option<(Bounds, Box<Shown>)> {
+        let answer = self.shown(place, number);
+        self.columns[place].as_mut()?.found.fingerprints[number] = Fingerprint::NO_ANSWER;
+        answer
     }
 
     pub(crate) fn forget(&mut self, place: usize) {
@@ -165,13 +191,33 @@ impl Lookup {
     }
 
     /// Takes in a member's columns. Returns false if they can't be an honest member's.
-    pub(crate) fn answer(&mut self, place: usize, found: Found, is_frozen: bool) -> bool {
-        let fits = found.fits(&self.asked);
-        if fits {
-            self.columns[place].get_or_insert(Column { found, is_frozen });
-        }
+    pub(crate) fn answer(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        round: &Round,
+        place: usize,
+        mut found: Found,
+    ) -> bool {
         self.follow_ups = None;
-        fits
+        let bounds = cx.link(round.group, place).session.as_ref().map(|it| it.bounds.clone());
+        let Some(bounds) = bounds.filter(|_| found.fits(&self.asked)) else { return false };
+        // A copy is no vote. A key that needs this member's answer leaves, and asks again.
+        for top in found.open.iter().filter(|top| top.state == State::Copied) {
+            found.fingerprints[usize::from(top.number)] = Fingerprint::NO_ANSWER;
+        }
+        let mut last = None;
+        for (id, top) in self.asked.reads.iter().zip(&mut found.fingerprints) {
+            if *top == Fingerprint::ABSENT {
+                let horizon = bounds.of(id).map(|it| it.horizon);
+                last.take_if(|(known, _)| *known != horizon);
+                let judge = || (horizon, horizon.is_some_and(|it| cx.is_backed(id, it)));
+                if !last.get_or_insert_with(judge).1 {
+                    *top = Fingerprint::NO_ANSWER;
+                }
+            }
+        }
+        self.columns[place].get_or_insert(Column { found, bounds });
+        true
     }
 
     /// Takes in a value that the member had deferred, or its refusal to give it. Returns whether it was
@@ -181,7 +227,7 @@ impl Lookup {
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
         (place, number): (usize, usize),
-        reply: Reply,
+        write: Option<Write>,
     ) -> bool {
         let is_open = self.readers.get(number).is_some_and(|readers| !readers.is_empty());
         let Some(Column { found, .. }) = self.columns[place].as_mut().filter(|_| is_open) else {
@@ -192,14 +238,8 @@ impl Lookup {
             return false;
         };
         let now = cx.now.steady;
-        cx.link(round.group, place).deferrals.sample(now, now - self.sent);
-        let cell = match reply {
-            Reply::Holds { answer: Answer::Value { version, ciphertext }, .. } => {
-                Some(Cell::Value { version, ciphertext })
-            }
-            Reply::Holds { answer: Answer::Record(record), .. } => Some(Cell::Record(record)),
-            _ => None,
-        };
+        cx.link(round.group, place).deferrals.sample(now, now - self.sent.steady);
+        let cell = write.map(Cell::Value);
         // One lookup may have a thousand large values. Those that find no room are asked for again.
         let kept = round.members[place].bytes as usize;
         let room = cx.tuning.limits.retained_reply_bytes / 2;
@@ -223,7 +263,7 @@ impl Lookup {
         for place in recruits {
             // If no member had a session when the batch began, the first gives every value.
             if self.shares.iter().all(|&(_, end)| end == 0) {
-                self.shares[place] = (0, self.readers.len() as u16);
+                self.shares[place] = (0, self.valued as u16);
             }
             let (lookup, values) = (self.asked.clone(), self.shares[place]);
             round.ask(cx, place, Request::Lookup { request: round.request, lookup, values });
@@ -282,44 +322,68 @@ impl Lookup {
         Some(&found.cells[found.position(number)?].1)
     }
 
-    fn settle_read(&self, cx: &mut Context<impl Cipher>, view: &View, number: usize) -> Verdict {
+    fn settle_read(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        view: &mut View,
+        number: usize,
+    ) -> Verdict {
         let key = cx.key_of(self.asked.reads[number]);
         let agreed = match columns::tally(cx.threshold(), &view.columns, number) {
             Tally::Agreed(fingerprint) => fingerprint,
             Tally::Short(by) if by <= view.awaited.len() => return Verdict::Wait,
             Tally::Short(_) => return Verdict::Leave,
         };
-        let source = self.source(number);
-        let others = view.places().filter(|&place| Some(place) != source);
-        let shown = |place| match self.cell(place, number)? {
-            Cell::Value { version, ciphertext } => Some((*version, ciphertext)),
-            Cell::Record(record) => Some((record.version, &record.ciphertext)),
-            Cell::Deferred => None,
-        };
-        let (stamp, ciphertext) = if agreed == Fingerprint::ABSENT {
-            (Stamp::ABSENT, &Bytes::new())
+        let read = if agreed == Fingerprint::ABSENT {
+            self.absent(cx, view, number)
+        } else if number >= self.valued && !Flags::of(agreed, cx).is_intent {
+            Read { write: None, watermark: view.watermark, missing_under: None }
         } else {
-            let mut shown = source.into_iter().chain(others).filter_map(shown);
-            match shown.find_map(|(version, bytes)| {
-                Some((columns::matches(&key, version, bytes, agreed)?, bytes))
-            }) {
-                Some((stamp, _)) if cx.generations.is_old(&stamp.version) => return Verdict::Leave,
-                Some(record) => record,
+            let source = self.source(number);
+            let mut places =
+                source.into_iter().chain(view.places().filter(|&it| Some(it) != source));
+            let shown = |place| match self.cell(place, number)? {
+                Cell::Value(write) => columns::matches(key, write, agreed),
+                Cell::Deferred => None,
+            };
+            match places.find_map(shown) {
+                write @ Some(_) => Read { write, watermark: view.watermark, missing_under: None },
                 None if source.is_some_and(|place| self.may_give(view, place, number)) => {
                     return Verdict::Wait;
                 }
                 None => return Verdict::LeaveForValue,
             }
         };
-        let (result, readers) = (cx.open_stamped(&key, &stamp, ciphertext), &self.readers[number]);
-        if self.asked.prepares.is_some() {
-            let base = Base::agreed(stamp, ciphertext.clone(), cx.generations);
-            cx.jobs.report(readers[0], Prepared::of(base, result));
-            return Verdict::Settled;
+        if self.is_of_prepares() {
+            cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read));
+        } else {
+            cx.end_read(&self.readers[number], key.id, (&read, None), view.times);
+            cx.counters.read_rounds[0] += 1;
         }
-        cx.end_read(readers, key.id, result, &stamp);
-        cx.counters.read_rounds[0] += 1;
         Verdict::Settled
+    }
+
+    /// The result for a key that 2f+1 members call absent.
+    fn absent(&self, cx: &Context<impl Cipher>, view: &mut View, number: usize) -> Read {
+        let holders =
+            view.columns.iter().filter(|(_, column)| column[number] == Fingerprint::ABSENT);
+        let holders: SmallVec<[usize; 10]> = holders.map(|(place, _)| *place).collect();
+        if let Some((_, read)) = view.absent.as_ref().filter(|(last, _)| *last == holders) {
+            return read.clone();
+        }
+        let mut tally = tally::Tally::new(cx.threshold());
+        for &member in &holders {
+            let (bounds, shown) = self.shown(member, number).expect("it was checked as it came");
+            tally.add(tally::Answer { member, top: shown.top, state: shown.state, bounds });
+        }
+        let read = Read {
+            write: None,
+            watermark: tally.watermark_of(Fingerprint::ABSENT),
+            missing_under: tally.missing_under(Rank::ABSENT),
+        };
+        let is_uniform = self.columns.iter().flatten().all(|column| column.bounds.0.len() <= 1);
+        view.absent = is_uniform.then(|| (holders, read.clone()));
+        read
     }
 
     /// Whether a value may still come from this member in time.
@@ -328,27 +392,36 @@ impl Lookup {
             || view.awaits_deferred && self.cell(place, number) == Some(&Cell::Deferred)
     }
 
-    /// What the members have said of one key. An answer from before a member closed the old
-    /// generation is left out, since it does not bind whoever carries the key.
-    fn replies(&self, number: usize) -> Vec<(usize, Reply)> {
-        let reply = |(place, column): (usize, &Option<Column>)| {
-            let Column { found, .. } = column.as_ref().filter(|column| column.is_frozen)?;
-            let reply = match found.alone(0, number, self.cell(place, number).cloned())? {
-                Reply::Holds { request, answer } if self.asked.prepares.is_some() => {
-                    let proposals = Vec::new();
-                    Reply::Promised { request, answer, proposals, forgotten: false, accepted: None }
-                }
-                reply => reply,
-            };
-            Some((place, reply))
+    /// What a member has said of one key.
+    fn shown(&self, place: usize, number: usize) -> Option<(Bounds, Box<Shown>)> {
+        let Column { found, bounds } = self.columns[place].as_ref()?;
+        let fingerprint =
+            Some(found.fingerprints[number]).filter(|it| *it != Fingerprint::NO_ANSWER)?;
+        // A column gives no ballot for a final top. A promise at least shows that it is below the prepare's.
+        let bound = self.asked.prepare.map_or(Ballot::MAX, |prepare| prepare.ballot.previous());
+        let open = found.open_top(number);
+        let (ballot, state) =
+            open.map_or((bound, State::Final), |it| (it.ballot.min(bound), it.state));
+        let top = if fingerprint == Fingerprint::ABSENT {
+            Rank::ABSENT
+        } else {
+            Rank { ballot, fingerprint }
         };
-        self.columns.iter().enumerate().filter_map(reply).collect()
+        let body = match self.cell(place, number) {
+            Some(Cell::Value(write)) => Some(Body::Value(write.clone())),
+            _ => None,
+        };
+        Some((
+            *bounds.of(&self.asked.reads[number])?,
+            Box::new(Shown { top, state, body, proof: None }),
+        ))
     }
 
     /// Gives a verdict on each of the keys with these numbers that is still open.
     fn judge(
         &self,
         cx: &mut Context<impl Cipher>,
+        round: &Round,
         numbers: &[u16],
         awaited: SmallVec<[usize; 10]>,
         awaits_deferred: bool,
@@ -357,14 +430,19 @@ impl Lookup {
         let columns = answered
             .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
             .collect();
-        let view = View { columns, awaited, awaits_deferred };
+        let watermarks =
+            self.columns.iter().flatten().map(|column| column.bounds.lowest_watermark());
+        let mut watermarks: SmallVec<[Ballot; 10]> = watermarks.collect();
+        let watermark = *watermarks.select_nth_unstable(cx.faults()).1;
+        let times = cx.read_times(round.group, self.sent);
+        let mut view = View { columns, awaited, awaits_deferred, watermark, times, absent: None };
         let open = numbers.iter().map(|&number| usize::from(number));
         let open = open.filter(|&number| !self.readers[number].is_empty());
-        open.map(|number| (number, self.settle_read(cx, &view, number))).collect()
+        open.map(|number| (number, self.settle_read(cx, &mut view, number))).collect()
     }
 
     /// Closes a key, and frees its value. Returns what waited for it.
-    fn close(&mut self, round: &mut Round, number: usize) -> Option<LeavingKey> {
+    fn close(&mut self, round: &mut Round, number: usize) -> Readers {
         self.open_count -= 1;
         if let Some(place) = self.source(number)
             && let Some(Column { found, .. }) = &mut self.columns[place]
@@ -373,7 +451,7 @@ impl Lookup {
             let value = std::mem::replace(&mut found.cells[at].1, Cell::Deferred);
             round.members[place].bytes -= weight_of_cell(&value) as u32;
         }
-        self.take_key(number)
+        std::mem::take(&mut self.readers[number])
     }
 
     pub(crate) fn advance(
@@ -389,7 +467,7 @@ impl Lookup {
         }
         let now = cx.now.steady;
         let ranking = &cx.group(round.group).ranking;
-        let (slack, due) = (ranking.slack, now.max(self.sent + ranking.latency));
+        let (slack, due) = (ranking.slack, now.max(self.sent.steady + ranking.latency));
         let give_up_at = *self.give_up_at.get_or_insert(due + slack);
         let deferred_until = give_up_at + 2 * ranking.deferral;
         let is_awaited = |place: &usize| now < give_up_at && round.members[*place].outstanding > 0;
@@ -400,7 +478,7 @@ impl Lookup {
         let numbers = follow_ups.as_deref().unwrap_or(&self.open);
         let mut failed: SmallVec<[usize; 10]> = smallvec::smallvec![0; self.shares.len()];
         let mut has_deferred: SmallVec<[bool; 10]> = smallvec::smallvec![false; self.shares.len()];
-        for (number, verdict) in self.judge(cx, numbers, awaited, now < deferred_until) {
+        for (number, verdict) in self.judge(cx, round, numbers, awaited, now < deferred_until) {
             match verdict {
                 Verdict::Wait => continue,
                 Verdict::Settled => {
@@ -415,15 +493,20 @@ impl Lookup {
                     }
                 }
             }
-            let replies = self.replies(number);
-            let key = self.close(round, number);
-            cx.leavers.extend(key.map(|key| Leaver { key, replies }));
+            let shown = |place| self.shown(place, number).map(|(bounds, it)| (place, bounds, it));
+            let answers = (0..self.columns.len()).filter_map(shown).collect();
+            let leaver = Leaver { began: self.sent, answers, source: self.source(number) };
+            let readers = self.close(round, number);
+            match self.is_of_prepares() {
+                true => cx.jobs.tell(readers[0], News::Left(leaver.into())),
+                false => cx.leavers.push((self.asked.reads[number], readers, leaver)),
+            }
         }
         for (place, &count) in failed.iter().enumerate().filter(|(_, count)| **count > 0) {
             let (link, (start, end)) = (cx.link(round.group, place), self.shares[place]);
             link.score.failed_values(count, (end - start).into(), slack);
             if now >= deferred_until && has_deferred[place] {
-                link.deferrals.sample(now, now - self.sent);
+                link.deferrals.sample(now, now - self.sent.steady);
             }
         }
         if follow_ups.is_none() {

@@ -50,8 +50,6 @@ pub(crate) struct Round {
     /// One for each member, in the map's order.
     pub(crate) members: SmallVec<[MemberState; 10]>,
     pub(crate) began: Micros,
-    /// No answer that it has was given before this.
-    pub(crate) asked_since: Micros,
     pub(crate) wake: Micros,
     /// For each member, since when it has been no help.
     blocked_since: Vec<Option<Blocked>>,
@@ -74,7 +72,6 @@ impl Round {
             group,
             members: smallvec![MemberState::default(); members.links.len()],
             began: now,
-            asked_since: now,
             wake,
             blocked_since: Vec::new(),
             in_line_since: now,
@@ -106,6 +103,11 @@ impl Round {
         emptied
     }
 
+    /// Whether it has dropped what it had from a link before this era.
+    pub(crate) fn is_synced_with(&self, era: u64) -> bool {
+        era <= self.serial
+    }
+
     pub(crate) fn ask(&mut self, cx: &mut Context<impl Cipher>, place: usize, request: Request) {
         let member = &mut self.members[place];
         (member.asked, member.outstanding) = (true, member.outstanding.saturating_add(1));
@@ -120,6 +122,19 @@ impl Round {
         }
         let ranking = cx.group(self.group).ranking.places.iter().copied();
         ranking.filter(|&place| self.members[place].is_free()).collect()
+    }
+
+    /// Notes an answer that may have been meant for another round of the same key, and what it weighs.
+    pub(crate) fn heard(&mut self, place: usize, bytes: usize) {
+        let member = &mut self.members[place];
+        member.outstanding = member.outstanding.saturating_sub(1);
+        member.bytes = member.bytes.saturating_add(bytes as u32);
+        self.helped(place);
+    }
+
+    /// Whether 2f+1 members have answered all that they were asked. Until then, asking again gains nothing.
+    pub(crate) fn has_heard_quorum(&self, cx: &Context<impl Cipher>) -> bool {
+        self.members.iter().filter(|it| it.asked && it.outstanding == 0).count() >= cx.quorum()
     }
 
     /// Notes a reply. Returns false if the member has sent far more than it was asked for.
@@ -164,12 +179,6 @@ impl Round {
 
     pub(crate) fn is_waiting(&self) -> bool {
         self.members.iter().any(|member| member.outstanding > 0)
-    }
-
-    /// Whether it waits for a member that is likely to help.
-    pub(crate) fn is_hopeful(&self, cx: &mut Context<impl Cipher>) -> bool {
-        let trusted = cx.group(self.group).ranking.trusted();
-        trusted.iter().any(|&place| self.members[place].outstanding > 0)
     }
 
     /// Gives the requests just sent the time of a round and a commit.

@@ -13,7 +13,7 @@ const HEAVY: usize = 2 << 10;
 const FIRST_BYTES: usize = 2 << 20;
 const LEAST_BYTES: usize = 256 << 10;
 const MOST_BYTES: usize = 16 << 20;
-/// An update waits behind the other writes' bytes in each of its three rounds, and may have waited to begin.
+/// A write waits behind the other writes' bytes in each of its rounds, and may have waited to begin.
 const BATCHES_A_TIMEOUT: Micros = 4;
 
 pub(crate) struct Bandwidth {

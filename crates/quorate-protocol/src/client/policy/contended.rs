@@ -1,8 +1,7 @@
 //! The keys on which reads have lately raced one write after another.
 //!
-//! A read ends in two rounds if its first brings 2f+1 answers that it can order. Asking
-//! for fingerprints does not ensure that: one liar or laggard leaves it short, and by the
-//! second round the others have moved on. So reads of these keys ask everyone for the whole record.
+//! A lookup's column shows only each member's top. A read of one key also brings the last certified write,
+//! which is often current. So reads of these keys leave the columns out, and ask everyone for the value.
 
 use crate::record::Id;
 use crate::table::{Table, table};

@@ -7,72 +7,85 @@
 use crate::client::context::Context;
 use crate::client::ops::round::Round;
 use crate::client::{Cipher, Client};
+use crate::formats::messages::Ask;
 use crate::map::NodeId;
-use crate::rules::responses::Responses;
+use crate::record::Id;
+use crate::register::To;
 use crate::time::{MILLISECOND, Micros, Now, SECOND};
+use crate::wire::Request;
 
+/// A member that owes a call this many answers is sent no more of its reads.
+const MOST_OWED: u8 = 4;
 /// How long the copies have before one more is asked for, once two are slow. The client's own link is
 /// then the likely cause.
 const SPACING: Micros = SECOND;
 /// How long they have until then. A copy is slow if it has been arriving for half of this.
 const FIRST_SPACING: Micros = 100 * MILLISECOND;
 
-/// Whom to ask for the whole record.
-pub(crate) enum Ask {
-    Nobody,
-    One(usize),
-    Everyone,
-}
-
+/// The members that one call has asked for its value.
 #[derive(Default)]
 pub(crate) struct Copies {
-    /// The members that the round has asked for the value, and when it asked the last.
     asked: Vec<usize>,
+    /// Those that have not answered since.
+    owing: Vec<usize>,
     asked_at: Micros,
 }
 
 impl Copies {
-    pub(crate) fn asked(&mut self, now: Micros, place: usize) {
-        if !self.asked.contains(&place) {
-            self.asked.push(place);
-        }
-        self.asked_at = now;
+    /// Notes that a member was asked for the value in a lookup.
+    pub(crate) fn was_source(&mut self, place: usize) {
+        self.asked.push(place);
     }
 
-    pub(crate) fn next(
-        &self,
+    pub(crate) fn answered(&mut self, place: usize) {
+        self.owing.retain(|other| *other != place);
+    }
+
+    /// Whether a copy may be arriving, and should be given more time before any other is asked for.
+    pub(crate) fn is_arriving(&self, cx: &mut Context<impl Cipher>, round: &Round) -> bool {
+        let (now, faults, links) = (cx.now.steady, cx.threshold(), cx.links.of(round.group));
+        let arriving_for = |place: &usize| links[*place].answers.arriving_for(now);
+        let is_arriving = |place: &usize| arriving_for(place).is_some();
+        let slow = self.asked.iter().filter(|place| arriving_for(place) >= Some(FIRST_SPACING / 2));
+        let until = self.asked_at + if slow.count() < 2 { FIRST_SPACING } else { SPACING };
+        !self.owing.is_empty() && now < until && (0..links.len()).any(|place| is_arriving(&place))
+            || faults.include_honest(self.owing.iter().copied().filter(is_arriving))
+    }
+
+    /// Sends a call's question. A member that owes an answer to a read is not asked for another value.
+    pub(crate) fn send(
+        &mut self,
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
-        responses: &Responses,
-    ) -> Ask {
-        let (now, faults, holders) =
-            (cx.now.steady, cx.threshold(), responses.holders_of_unshown());
-        let owing = || self.asked.iter().copied().filter(|&at| round.members[at].outstanding > 0);
-        if !faults.include_honest(holders.iter().copied()) || owing().next().is_none() {
-            return Ask::Everyone;
+        (id, ask): (Id, Ask),
+        to: To,
+    ) {
+        let (now, group) = (cx.now.steady, cx.group(round.group));
+        let mut places = group.ranking.places.clone();
+        let is_slow = group.links.iter().any(|link| link.answers.arriving_for(now).is_some());
+        match &to {
+            To::All => {}
+            To::Member(member) => places.retain(|place| place == member),
+            To::AnyOf(members) => places.retain(|place| members.contains(place)),
         }
-        let group = cx.group(round.group);
-        let arriving_for = |place: &usize| group.links[*place].answers.arriving_for(now);
-        let is_arriving = |place: &usize| arriving_for(place).is_some();
-        // A member that has yet to answer may still be sending the copy that the key's lookup asked for.
-        let may_send = |place: &usize| self.asked.contains(place) || !holders.contains(place);
-        let slow = (0..group.links.len())
-            .filter(|place| may_send(place) && arriving_for(place) >= Some(FIRST_SPACING / 2));
-        let arriving = Vec::from_iter(owing().filter(is_arriving));
-        let until = self.asked_at + if slow.count() < 2 { FIRST_SPACING } else { SPACING };
-        if !(0..group.links.len()).any(|place| is_arriving(&place)) {
-            Ask::Everyone
-        } else if now < until {
-            round.wake = round.wake.min(until);
-            Ask::Nobody
-        } else if faults.include_honest(arriving) {
-            Ask::Nobody
-        } else {
-            let is_new = |place: &usize| {
-                holders.contains(place) && !self.asked.contains(place) && !round.has_refused(*place)
-            };
-            group.ranking.places.iter().copied().find(is_new).map_or(Ask::Everyone, Ask::One)
+        let Ask::Read { wants_value, .. } = ask else {
+            return places
+                .into_iter()
+                .for_each(|it| cx.send(round.group, it, Request::Ask(id, ask)));
+        };
+        places.retain(|it| !round.has_refused(*it) && round.members[*it].outstanding < MOST_OWED);
+        if wants_value {
+            places.retain(|place| !self.owing.contains(place));
+            if is_slow || matches!(to, To::AnyOf(_)) {
+                places.sort_by_key(|place| self.asked.iter().position(|other| other == place));
+                places.truncate(1);
+            }
+            self.asked.retain(|place| !places.contains(place));
+            self.asked.extend(&places);
+            self.owing.extend(&places);
+            self.asked_at = now;
         }
+        places.into_iter().for_each(|place| round.ask(cx, place, Request::Ask(id, ask)));
     }
 }
 

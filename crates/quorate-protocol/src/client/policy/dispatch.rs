@@ -9,10 +9,9 @@ use std::collections::VecDeque;
 use super::bandwidth::{Bandwidth, LARGE};
 use super::flow::{FULL_BATCH, FULL_BYTES, Flow, Signal};
 use crate::client::context::Context;
-use crate::client::jobs::{Completion, JobId};
-use crate::client::ops::lookup::{Lookup, Readers};
+use crate::client::jobs::JobId;
+use crate::client::ops::lookup::{Lookup, Readers, Wanted};
 use crate::client::ops::task::Phase;
-use crate::client::ops::update::Admission;
 use crate::client::{Cause, Cipher, Client};
 use crate::map::{GroupId, NodeId};
 use crate::record::Id;
@@ -58,7 +57,7 @@ impl Work {
     fn duration(&self, Signal { round_trip, vote_trip, .. }: Signal) -> Micros {
         match self {
             Self::Get => round_trip,
-            Self::Update(_) => 3 * round_trip + 2 * vote_trip,
+            Self::Update(_) => 2 * round_trip + vote_trip,
         }
     }
 }
@@ -73,7 +72,7 @@ pub(crate) struct Waiting {
 
 /// The operations that begin with one batch.
 struct Boarded {
-    reads: Vec<(Id, Readers)>,
+    reads: Vec<Wanted>,
     updated: Vec<Id>,
     /// How many places the reads took.
     admitted_reads: usize,
@@ -294,32 +293,34 @@ impl<C: Cipher> Client<C> {
         let signal = self.cx.group(group).ranking.signal;
         while let Some(Waiting { job, id, work, .. }) = self.cx.queue(group).shed(now, signal) {
             let cause = self.cx.blockage(group, |_| None).unwrap_or(Cause::Overloaded);
-            match (work, self.updates.get_mut(&id)) {
-                (Work::Update(_), Some(updates)) if updates.admission == Admission::Waiting => {
-                    updates.admission = Admission::Begun(None);
-                    updates.refuse_queued(&mut self.cx, &cause);
+            match (work, self.writes.get_mut(&id)) {
+                (Work::Update(_), Some(writes)) if writes.is_waiting() => {
+                    writes.refuse_queued(&mut self.cx, &cause);
                     self.stirred.push(id);
                 }
                 (Work::Update(_), _) => {}
-                _ => self.cx.jobs.report(job, Completion::Failed(cause)),
+                _ => self.cx.jobs.fail(job, cause),
             }
         }
-        self.run_updates();
+        self.run_writes();
     }
 
     fn depart(&mut self, group: GroupId, is_small: bool) {
         let Boarded { mut reads, updated, admitted_reads } = self.board(group);
+        // A key's last call may have left its turn, which must not hold up the next.
+        self.cx.send_queued(group);
         self.prepare_in_column(group, updated);
-        self.run_updates();
+        self.run_writes();
         let limit = self.cx.queue(group).bandwidth.window();
         while let Some(items) = self.cx.outbox.take((group, limit), &self.cx.tuning) {
-            self.start_write(group, items);
+            self.start_batch(group, items);
         }
+        self.run_writes();
         let now = self.cx.now.steady;
         if reads.len() < wire::MANY_READS {
-            let contended = reads.extract_if(.., |(id, _)| self.contended.contains(now, id));
-            for (id, readers) in Vec::from_iter(contended) {
-                self.start_contended_read(id, readers);
+            let contended = reads.extract_if(.., |it| self.contended.contains(now, &it.id));
+            for Wanted { id, readers, .. } in Vec::from_iter(contended) {
+                self.start_get(id, readers, None);
             }
         }
         self.cx.send_queued(group);
@@ -374,12 +375,17 @@ impl<C: Cipher> Client<C> {
                 Work::Get => {
                     admitted_reads += usize::from(is_new);
                     let number = *self.read_numbers.entry(id).or_insert(reads.len());
-                    reads.resize_with(reads.len().max(number + 1), || (id, Readers::new()));
-                    reads[number].1.push(job);
+                    reads.resize_with(reads.len().max(number + 1), || Wanted {
+                        id,
+                        readers: Readers::new(),
+                        needs_value: true,
+                    });
+                    reads[number].readers.push(job);
                 }
-                Work::Update(_) => match self.updates.get_mut(&id) {
-                    Some(updates) if updates.admission == Admission::Waiting => {
-                        updates.admit(&mut self.cx, group);
+                Work::Update(_) if !is_new => updated.push(id),
+                Work::Update(_) => match self.writes.get_mut(&id) {
+                    Some(writes) if writes.is_waiting() => {
+                        writes.admit(&mut self.cx, group);
                         updated.push(id);
                     }
                     _ => self.cx.queue(group).flow.end_write(),

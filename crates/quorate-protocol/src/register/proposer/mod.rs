@@ -10,7 +10,7 @@ use recovery::{Descent, Found, Recovery};
 
 use super::known::{Candidate, Known, holders};
 use super::promises::Promises;
-use super::{Context, To};
+use super::{Context, Read, To};
 use crate::formats::ballot::{Ballot, Form, Rank};
 use crate::formats::bounds::Bounds;
 use crate::formats::certificate::{Certificate, VoteSet};
@@ -114,6 +114,36 @@ impl Proposer {
         matches!(self.phase, Phase::Preparing) && self.promises.is_queued()
     }
 
+    /// Whether it has signed a write at the present ballot, and waits for votes.
+    pub fn is_accepting(&self) -> bool {
+        matches!(self.phase, Phase::Accepting(..))
+    }
+
+    /// Whether a write of [`Purpose::Effect`] that it has made may take effect.
+    pub fn is_in_doubt(&self) -> bool {
+        self.recovery.is_in_doubt()
+    }
+
+    /// Takes the place of the promises of 2f+1 members that all hold one top as accepted or final. That
+    /// makes it current and decided. `read` has its write, unless the call needs none.
+    ///
+    /// None of those promises may have been handed back. If any member recalls one or is forgotten, the
+    /// offer is withdrawn, and the driver must send the prepare again.
+    pub fn agreed(&mut self, top: Fingerprint, read: Read, out: &mut Vec<WriteStep>) {
+        assert!(
+            matches!(self.phase, Phase::Preparing) && !self.is_in_doubt(),
+            "it is a first prepare"
+        );
+        let Read { write, watermark, missing_under } = read;
+        let rank = Rank { ballot: Ballot::ZERO, fingerprint: top };
+        let (candidate, trail) =
+            (Some(Candidate { rank, is_decided: true }), trail_after(top, None));
+        self.phase = Phase::Offered(Base { candidate, trail, write: write.clone() });
+        let (ballot, is_decided, is_settled) = (self.ballot(), true, true);
+        let parent = Parent { ballot, write, is_decided, is_settled, watermark, missing_under };
+        out.push(WriteStep::Offer(parent));
+    }
+
     /// Answers [`WriteStep::Prepare`].
     pub fn prepared(&mut self, cx: &impl Context, ballot: Ballot) {
         assert!(matches!(self.phase, Phase::Starting), "it asked for a ballot");
@@ -204,6 +234,7 @@ impl Proposer {
 
     /// Drops a member's answers.
     pub fn forget(&mut self, member: usize, out: &mut Vec<WriteStep>) {
+        self.known.forget(member);
         self.promises.forget(member);
         self.recovery.forget(member);
         self.review_offer(out);
@@ -262,7 +293,6 @@ impl Proposer {
         let Draft { ciphertext, discard, flags } = draft;
         let may_be_blind = (self.goal, purpose) == (Goal::Overwrite, Purpose::Effect);
         assert!(may_be_blind || !flags.is_blind, "only a caller's overwrite may absorb another");
-        assert!(discard.is_none() || !flags.is_intent, "an intent is never dropped");
         let trail = self.take_offer().trail;
         let header = Header { ballot: self.ballot(), discard, trail, ..Header::default() };
         let write =

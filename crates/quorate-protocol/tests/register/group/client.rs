@@ -61,14 +61,14 @@ impl Context for Knowledge {
         self.round
     }
 
-    fn is_signed(&mut self, _: &Key, rank: Rank, proof: &Proof) -> bool {
+    fn is_signed(&mut self, _: usize, _: &Key, rank: Rank, proof: &Proof) -> bool {
         let root = proof.path.root(Digest(rank.fingerprint.0)).map(BatchRoot);
         root.is_some_and(|root| {
             Claim::new(&cluster(), &proof.signer, &root, &proof.signature).holds()
         })
     }
 
-    fn is_valid(&mut self, certificate: &Certificate) -> bool {
+    fn is_valid(&mut self, _: usize, certificate: &Certificate) -> bool {
         let restored = self.orders.restore.map_or(Era(0), |(era, _)| era);
         certificate.chosen.header.ballot.era >= restored && verifies(certificate, &self.map)
     }

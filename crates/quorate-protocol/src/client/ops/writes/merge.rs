@@ -1,0 +1,179 @@
+//! Runs the functions of the operations that share one write, each on the last one's result.
+
+use super::super::plaintexts::Opened;
+use crate::certificate::Certificate;
+use crate::client::context::{COPY_BYTES, Context};
+use crate::client::jobs::JobId;
+use crate::client::{
+    Cause, Cipher, Decision, Found, Growth, Replacement, Success, Times, Turn, Write,
+};
+use crate::formats::ballot::Ballot;
+use crate::formats::write::Flags;
+use crate::register::{Parent, Purpose};
+use crate::storage::{grows, size};
+use crate::time::Micros;
+
+/// An operation that waits for a key's write, or takes part in it.
+pub(super) struct Entry {
+    pub(super) job: JobId,
+    /// Absent for a get.
+    pub(super) write: Option<Box<Write>>,
+    pub(super) growth: Growth,
+    /// Present if it may be held back for overload: when it came, and its size if that is known.
+    pub(super) arrival: Option<(Micros, usize)>,
+    /// What its function was last shown, and what it then did.
+    found: Found,
+    version: Option<crate::record::Version>,
+    pub(super) wrote: Option<Purpose>,
+    pending_since: Option<Micros>,
+}
+
+impl Entry {
+    pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
+        let (arrival, wrote, pending_since, version) = Default::default();
+        Self { job, write, growth, arrival, found: Found::Unread, version, wrote, pending_since }
+    }
+
+    /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
+    pub(super) fn success(self, certificate: Option<Certificate>, is_absorbed: bool) -> Success {
+        let certificate = certificate.filter(|_| is_absorbed || self.wrote.is_some());
+        let own = certificate.as_ref().filter(|_| !is_absorbed);
+        Success {
+            found: if let Found::Plaintext(it) = self.found { Some(it.into()) } else { None },
+            ballot: own.map(|it| it.subject().header.ballot),
+            certificate,
+            version: self.version,
+            ..Success::default()
+        }
+    }
+}
+
+/// What a parent holds, and what else the functions are told.
+pub(super) struct Scene {
+    pub(super) parent: Parent,
+    pub(super) found: Found,
+    origin: Ballot,
+    pub(super) times: Option<Times>,
+    /// Why the namespace can't grow, if it can't.
+    pub(super) shortage: Option<Cause>,
+}
+
+impl Scene {
+    pub(super) fn new(cx: &mut Context<impl Cipher>, mut parent: Parent) -> Result<Self, Cause> {
+        cx.check_has_key()?;
+        let origin = parent.write.as_ref().map(|it| it.header().origin()).unwrap_or_default();
+        let found = match parent.write.as_ref().map(|write| cx.open(write)) {
+            None if parent.missing_under.is_some() => Found::Absent,
+            None => Found::Unread,
+            Some(Ok(Opened::Plaintext(plaintext))) => Found::Plaintext(plaintext.into()),
+            Some(Ok(Opened::Placeholder(horizon))) => {
+                (parent.write, parent.missing_under) = (None, Some(horizon));
+                Found::Absent
+            }
+            Some(Err(_)) => Found::Rubbish,
+        };
+        Ok(Self { parent, found, origin, times: None, shortage: None })
+    }
+}
+
+/// What the functions come to.
+pub(super) enum Merged {
+    Keep,
+    Repeat,
+    Write(Replacement),
+    /// One has no answer, and may take until this time.
+    Pending(Micros),
+    NeedsTimes(JobId),
+}
+
+/// What it takes to replace `found` in a full namespace.
+fn growth(found: &Found, new: &Replacement, overhead: usize) -> Growth {
+    match found {
+        Found::Absent => Growth::Create,
+        _ if new.adds_nothing => Growth::None,
+        _ => {
+            let old = found.bytes().map_or(0, <[u8]>::len);
+            let is_larger = grows(size(old + overhead), size(new.plaintext.len() + overhead));
+            if is_larger { Growth::Enlarge } else { Growth::None }
+        }
+    }
+}
+
+/// Runs the functions in order. Those that can't share the write go to the front of `queue`.
+///
+/// It leaves out those whose deadlines have passed, since their callers may have given up. It fails those
+/// that would grow a full namespace, since a write that found no room would have an unknown outcome.
+pub(super) fn merge(
+    cx: &mut Context<impl Cipher>,
+    scene: &Scene,
+    entries: &mut Vec<Entry>,
+    queue: &mut Vec<Entry>,
+) -> Merged {
+    let now = cx.now.steady;
+    entries.retain(|entry| cx.jobs.has_time(entry.job, now));
+    let (mut found, mut result, mut copied) = (scene.found.clone(), Merged::Keep, 0);
+    let mut end = entries.len();
+    for (place, entry) in entries.iter_mut().enumerate() {
+        let Some(write) = &mut entry.write else { continue };
+        entry.wrote = None;
+        if found == Found::Rubbish && !write.takes_rubbish {
+            cx.jobs.fail(entry.job, Cause::Undecryptable(scene.origin.era.0));
+            continue;
+        }
+        let Scene { parent, times, shortage, .. } = scene;
+        let is_merged = matches!(result, Merged::Write(_));
+        let origin = if is_merged { parent.ballot } else { scene.origin };
+        let turn = Turn {
+            parent,
+            found: &found,
+            origin,
+            is_merged,
+            times: *times,
+            is_full: shortage.is_some(),
+        };
+        let decision = if copied < COPY_BYTES { (write.function)(&turn) } else { Decision::Later };
+        entry.version =
+            (!is_merged).then(|| crate::client::legacy::version(found != Found::Absent, origin));
+        entry.found = found.clone();
+        copied += found.bytes().map_or(0, <[u8]>::len);
+        match decision {
+            Decision::Later if place > 0 => {
+                end = place;
+                break;
+            }
+            Decision::Keep | Decision::Later => {}
+            Decision::NeedsTimes => return Merged::NeedsTimes(entry.job),
+            Decision::Pending => {
+                let until =
+                    entry.pending_since.get_or_insert(now).saturating_add(write.longest_hold);
+                if now < until {
+                    return Merged::Pending(until);
+                }
+            }
+            Decision::Repeat => {
+                entry.wrote = Some(Purpose::Housekeeping);
+                result = if is_merged { result } else { Merged::Repeat };
+            }
+            Decision::Write(new) => match shortage {
+                Some(cause) if growth(&found, &new, cx.cipher.overhead()) > entry.growth => {
+                    cx.jobs.fail(entry.job, cause.clone())
+                }
+                _ => {
+                    (entry.wrote, found) =
+                        (Some(new.purpose), Found::Plaintext(new.plaintext.clone()));
+                    result = Merged::Write(follow(result, new));
+                }
+            },
+        }
+        entry.pending_since = None;
+    }
+    queue.splice(..0, entries.drain(end..).map(|entry| Entry { found: Found::Unread, ..entry }));
+    result
+}
+
+/// A write is blind only if its first operation is, and has an effect if any has.
+fn follow(earlier: Merged, new: Replacement) -> Replacement {
+    let Merged::Write(earlier) = earlier else { return new };
+    let purpose = if earlier.purpose == Purpose::Effect { Purpose::Effect } else { new.purpose };
+    Replacement { flags: Flags { is_blind: earlier.flags.is_blind, ..new.flags }, purpose, ..new }
+}

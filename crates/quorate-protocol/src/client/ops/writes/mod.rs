@@ -1,0 +1,363 @@
+//! One key's writes.
+//!
+//! A client runs one *call* of a key at a time. All the operations that were waiting when that began share
+//! its write.
+//!
+//! | Part | Its job |
+//! |---|---|
+//! | `admission` | When a key's operations may begin, and the column that they begin in |
+//! | `call`, `patience` | The rounds of one call |
+//! | `merge` | Running the operations' functions |
+//! | `kept` | Promises that outlast their calls |
+
+mod admission;
+mod call;
+mod kept;
+mod merge;
+mod patience;
+
+use admission::Admission;
+use call::{Call, Need};
+pub(crate) use kept::KeptPromises;
+use merge::{Entry, Merged, Scene};
+
+use super::plaintexts::placeholder;
+use super::round::Round;
+use crate::certificate::{AttachedMap, Certificate};
+use crate::client::context::Context;
+use crate::client::jobs::{JobId, Jobs, News};
+use crate::client::{Cause, Cipher, Found, Replacement};
+use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Bounds;
+use crate::formats::messages::{Shown, Tell};
+use crate::record::Id;
+use crate::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
+use crate::time::Micros;
+use crate::wire::{Refusal, RequestId};
+
+/// A call, and what its operations have made of its offers.
+struct Running {
+    call: Call,
+    /// The write that gives the operations their effects, while it may take effect.
+    staked: Option<Replacement>,
+    /// Whether the call's last write only shuts that one out, so that the functions can run again.
+    is_clearing: bool,
+    /// The parent that its gets have found.
+    read: Option<Box<Read>>,
+    /// The operation for which the clocks are being read.
+    timed: Option<JobId>,
+    has_read_clocks: bool,
+}
+
+pub(crate) struct Writes {
+    id: Id,
+    admission: Admission,
+    queue: Vec<Entry>,
+    /// The operations of the running call.
+    merged: Vec<Entry>,
+    running: Option<Box<Running>>,
+    /// Whether it waits for its group's next column.
+    is_boarding: bool,
+    has_run: bool,
+}
+
+impl Writes {
+    fn new(id: Id, admission: Admission) -> Self {
+        let (queue, merged, running, is_boarding, has_run) = Default::default();
+        Self { id, admission, queue, merged, running, is_boarding, has_run }
+    }
+
+    fn call(&mut self) -> Option<&mut Call> {
+        self.running.as_mut().map(|running| &mut running.call)
+    }
+
+    pub(crate) fn round(&self) -> Option<&Round> {
+        self.running.as_ref()?.call.round()
+    }
+
+    pub(crate) fn discard(&mut self, place: usize) {
+        self.call().into_iter().for_each(|call| call.discard(place));
+    }
+
+    pub(crate) fn restart(&mut self, cx: &mut Context<impl Cipher>) {
+        self.call().into_iter().for_each(|call| call.restart(cx));
+    }
+
+    pub(crate) fn join_batch(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        request: RequestId,
+        index: usize,
+    ) {
+        self.call().into_iter().for_each(|call| call.join_batch(cx, request, index));
+    }
+
+    pub(crate) fn declined(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        place: usize,
+        ballot: Option<Ballot>,
+        why: Refusal,
+    ) {
+        self.call().into_iter().for_each(|call| call.declined(cx, place, ballot, why));
+    }
+
+    /// Takes in what a member says, with its clock and weight. Returns whether that concerns its call.
+    ///
+    /// `take_promise` takes the member's promise out of a column. A column must not count one that the call
+    /// may hand back.
+    pub(crate) fn hear(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        (place, clock, bytes): (usize, Micros, usize),
+        (bounds, tell): (Bounds, Tell),
+        take_promise: impl FnOnce(RequestId, usize) -> Option<(Bounds, Box<Shown>)>,
+    ) -> bool {
+        let Some(call) = self.call().filter(|call| call.has_asked_for(&tell)) else { return false };
+        if let Some((bounds, shown)) =
+            call.column.and_then(|(lookup, number)| take_promise(lookup, number))
+        {
+            call.promised(cx, place, bounds, shown);
+        }
+        if matches!(tell, Tell::Verdict { .. }) {
+            cx.note_clock((call.group, place), call.began.steady, clock);
+        }
+        call.hear(cx, place, (bounds, tell), bytes);
+        true
+    }
+
+    pub(crate) fn hear_news(&mut self, cx: &mut Context<impl Cipher>, job: JobId, news: News) {
+        let Some(running) = self.running.as_mut().filter(|it| it.call.job == job) else { return };
+        let News::Clocks(result) = news else { return running.call.hear_news(cx, news) };
+        running.has_read_clocks = true;
+        if let Some((job, cause)) = running.timed.take().zip(result.err()) {
+            cx.jobs.fail(job, cause);
+        }
+    }
+
+    /// Begins a call for the first operations that wait. Gets share none with writes, since they report
+    /// the rank of the write that decides them.
+    fn begin(&mut self, cx: &mut Context<impl Cipher>, kept: Option<KeptPromise>) -> &mut Call {
+        let is_get = self.queue[0].write.is_none();
+        let alike = self.queue.iter().take_while(|entry| entry.write.is_none() == is_get).count();
+        let rest = self.queue.split_off(alike);
+        self.merged = std::mem::replace(&mut self.queue, rest);
+        let writes = || self.merged.iter().filter_map(|entry| entry.write.as_deref());
+        // In a full namespace, an overwrite must know the size of what it replaces.
+        let is_blind = !is_get
+            && writes().all(|write| write.goal == Goal::Overwrite)
+            && cx.check_room(cx.group_of(&self.id)).is_ok();
+        let mut call =
+            Call::new(cx, self.id, if is_blind { Goal::Overwrite } else { Goal::Update }, kept);
+        (call.is_urgent, call.above) =
+            (is_get, writes().map(|it| it.above).max().unwrap_or_default());
+        let (staked, is_clearing, read, timed, has_read_clocks) = Default::default();
+        self.has_run = true;
+        &mut self
+            .running
+            .insert(Running { call, staked, is_clearing, read, timed, has_read_clocks }.into())
+            .call
+    }
+
+    /// Begins a call that needs no prepare, if a promise allows it.
+    fn begin_under(&mut self, cx: &mut Context<impl Cipher>, promise: KeptPromise) {
+        let ballot = promise.write().header().ballot;
+        let allows = |entry: &Entry| entry.write.as_ref().is_some_and(|it| it.above <= ballot);
+        if kept::is_fresh(&promise, cx.last_ballot()) && self.queue.iter().all(allows) {
+            self.begin(cx, Some(promise));
+        }
+    }
+
+    /// Does all that it can without waiting. Returns false once the key needs its place no longer.
+    pub(crate) fn advance(&mut self, cx: &mut Context<impl Cipher>) -> bool {
+        let mut promise = None;
+        loop {
+            let Some(running) = &mut self.running else {
+                if self.admission == Admission::Waiting || self.is_boarding {
+                    return true;
+                }
+                self.queue.retain(|entry| cx.jobs.is_open(entry.job));
+                if self.queue.is_empty() || self.must_be_readmitted(cx) {
+                    return false;
+                }
+                match promise.take().or_else(|| cx.kept.take(&self.id)) {
+                    Some(promise) => self.begin_under(cx, promise),
+                    None => self.board(cx),
+                }
+                continue;
+            };
+            if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
+                self.end(cx);
+                self.merged.clear();
+                continue;
+            }
+            let deadlines =
+                |jobs: &Jobs| self.merged.iter().filter_map(|it| jobs.deadline(it.job)).min();
+            let need = running.call.advance(cx, |jobs| deadlines(jobs).unwrap_or(0));
+            if std::mem::take(&mut running.call.has_advanced) {
+                self.merged
+                    .iter()
+                    .chain(&self.queue)
+                    .for_each(|it| cx.jobs.renew(it.job, cx.now.steady));
+            }
+            if !running.call.is_in_doubt() && running.staked.take().is_some() {
+                self.merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
+            }
+            match need {
+                Need::Nothing => return true,
+                Need::Answer => match self.answer(cx) {
+                    Ok(true) => {}
+                    Ok(false) => return true,
+                    Err(cause) => self.fail(cx, &cause),
+                },
+                Need::Ended(outcome, kept) => promise = self.finish(cx, outcome, kept),
+                Need::Failed(cause) => self.fail(cx, &cause),
+            }
+        }
+    }
+
+    /// Answers the call's offer. Returns false if it must wait.
+    fn answer(&mut self, cx: &mut Context<impl Cipher>) -> Result<bool, Cause> {
+        let running = self.running.as_mut().expect("a call has made an offer");
+        if running.timed.is_some() {
+            return Ok(false);
+        }
+        let Call { group, goal, began, .. } = running.call;
+        let mut scene = Scene::new(cx, running.call.offer.clone().expect("an offer stands"))?;
+        // No function runs while an earlier result of it may take effect, so only its last call counts.
+        if let Some(staked) = running.staked.clone() {
+            running.is_clearing =
+                !(staked.flags.is_blind && matches!(scene.found, Found::Unread | Found::Absent));
+            if running.is_clearing && scene.found != Found::Unread {
+                self.repeat(cx);
+            } else {
+                running.is_clearing = false;
+                self.write(cx, staked);
+            }
+            return Ok(true);
+        }
+        running.is_clearing = false;
+        scene.shortage = cx.check_room(group).err();
+        if scene.shortage.is_some() && scene.found == Found::Unread {
+            self.begin_again(cx);
+            return Ok(true);
+        }
+        scene.times = match running.has_read_clocks {
+            true => cx.times(group, began).and_then(Result::ok),
+            false => cx.agreed_times(group, began),
+        };
+        if let Some(Parent { write, watermark, missing_under, .. }) =
+            running.call.offer.as_ref().filter(|_| running.call.is_urgent).cloned()
+        {
+            running.read = Some(Read { write, watermark, missing_under }.into());
+        }
+        match merge::merge(cx, &scene, &mut self.merged, &mut self.queue) {
+            Merged::Keep if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
+            Merged::Keep if scene.parent.is_settled => self.succeed(cx, None, false),
+            Merged::Keep | Merged::Repeat if scene.found == Found::Unread => {
+                let writes = self.merged.iter_mut().filter_map(|entry| entry.write.as_mut());
+                writes.for_each(|write| write.goal = Goal::Update);
+                self.begin_again(cx);
+            }
+            Merged::Keep | Merged::Repeat => self.repeat(cx),
+            Merged::Write(mut replacement) => {
+                replacement.flags.is_blind &=
+                    (goal, replacement.purpose) == (Goal::Overwrite, Purpose::Effect);
+                self.note_size(cx, replacement.plaintext.len());
+                self.write(cx, replacement);
+            }
+            Merged::Pending(until) => {
+                cx.alarms.insert((until, self.id));
+                return Ok(false);
+            }
+            Merged::NeedsTimes(job) => {
+                running.timed = Some(job);
+                cx.clock_jobs.push((running.call.job, self.id));
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn write(&mut self, cx: &mut Context<impl Cipher>, replacement: Replacement) {
+        let running = self.running.as_mut().expect("a call has made an offer");
+        let ballot = running.call.offer.as_ref().expect("an offer stands").ballot;
+        let draft = cx.seal(self.id, ballot, &replacement);
+        running.call.write(cx, draft, replacement.purpose);
+        if replacement.purpose == Purpose::Effect {
+            let effects = self.merged.iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
+            effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
+            running.staked = Some(replacement);
+        }
+    }
+
+    fn repeat(&mut self, cx: &mut Context<impl Cipher>) {
+        let call = self.call().expect("a call has made an offer");
+        match call.offer.as_ref().and_then(|parent| Some((parent.missing_under?, parent.ballot))) {
+            Some((horizon, ballot)) => self.write(cx, placeholder(horizon, ballot, cx.now.wall)),
+            None => call.repeat(cx),
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context<impl Cipher>) -> Box<Running> {
+        let mut running = self.running.take().expect("a call is running");
+        running.call.end(cx);
+        running
+    }
+
+    /// Ends a call none of whose writes can take effect, and leaves its operations to the next.
+    fn begin_again(&mut self, cx: &mut Context<impl Cipher>) {
+        self.end(cx);
+        self.merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
+        self.queue.splice(..0, self.merged.drain(..));
+    }
+
+    fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
+        self.end(cx);
+        self.merged.drain(..).for_each(|entry| cx.jobs.fail(entry.job, cause.clone()));
+    }
+
+    /// Acts on a call's outcome. Returns the promise for the operations that wait, if any.
+    fn finish(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        outcome: Outcome,
+        mut promise: Option<KeptPromise>,
+    ) -> Option<KeptPromise> {
+        let keeps = self.merged.iter().flat_map(|entry| &entry.write).any(|it| it.keeps_promise);
+        if let Some(promise) = promise.take_if(|_| keeps) {
+            cx.kept.keep(self.id, promise, cx.last_ballot());
+        }
+        match outcome {
+            Outcome::Settled(_) if self.running.as_ref().is_some_and(|it| it.is_clearing) => {
+                self.begin_again(cx)
+            }
+            Outcome::Saved { certificate, .. } | Outcome::Settled(certificate) => {
+                self.succeed(cx, Some(certificate), false)
+            }
+            Outcome::Absorbed(certificate) => self.succeed(cx, Some(certificate), true),
+            Outcome::Unknown => self.fail(cx, &Cause::Forgotten),
+            Outcome::NotApplied => unreachable!("only leaving ends a call so"),
+        }
+        promise
+    }
+
+    fn succeed(
+        &mut self,
+        cx: &mut Context<impl Cipher>,
+        mut certificate: Option<Certificate>,
+        is_absorbed: bool,
+    ) {
+        let running = self.end(cx);
+        if let Some(read) = &running.read {
+            let times = cx.read_times(running.call.group, running.call.began);
+            let readers = Vec::from_iter(self.merged.drain(..).map(|entry| entry.job));
+            return cx.end_read(&readers, self.id, (read, certificate.map(|it| it.rank())), times);
+        }
+        certificate.iter_mut().for_each(|it| it.map = AttachedMap(Some(cx.links.map.clone())));
+        let certificates = std::iter::repeat_n(certificate, self.merged.len());
+        for (entry, certificate) in self.merged.drain(..).zip(certificates) {
+            cx.jobs.succeed(entry.job, entry.success(certificate, is_absorbed));
+        }
+    }
+}
