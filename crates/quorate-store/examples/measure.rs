@@ -1,4 +1,4 @@
-//! Measures the store: a load, overwrites, lookups, the feed, and a restart.
+//! Measures the store: a load, overwrites, lookups, the feed, a drop of half the keys, and a restart.
 //!
 //! CPU times cover the store's own threads, and leave out the making of records.
 
@@ -11,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -19,7 +20,7 @@ use clap::Parser;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State;
-use quorate_protocol::record::{Height, Id, Key};
+use quorate_protocol::record::{Fingerprint, Id, Key};
 use quorate_protocol::storage::writes::{Change, Dead, Update, WriteStore};
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::SECOND;
@@ -54,9 +55,6 @@ struct Arguments {
     /// Rounds of overwrites. Each writes half as many random keys as there are
     #[arg(long, default_value_t = 4)]
     rounds: u64,
-    /// Stores writes with headers, as updates. Each is accepted, and final one commit later. At the end, half are dropped
-    #[arg(long)]
-    updates: bool,
     /// Threads that sign records
     #[arg(long, default_value_t = 4)]
     signers: u64,
@@ -139,7 +137,7 @@ fn write(
     let (claimed, signing) = (AtomicU64::new(0), AtomicU64::new(0));
     let (sender, commits) = mpsc::sync_channel(16);
     let sign = |sender: mpsc::SyncSender<Commit>| {
-        let (mut author, mut open) = (Author::default(), Vec::new());
+        let (author, mut open) = (Author::default(), Vec::new());
         while let first = claimed.fetch_add(arguments.commit, Relaxed)
             && first < count
         {
@@ -148,15 +146,10 @@ fn write(
             let notes = vec![(b"marker".to_vec(), Some(first.to_le_bytes().to_vec()))];
             let (mut commit, batches) =
                 (Commit { notes, ..Commit::default() }, keys.chunks(arguments.batch));
-            if arguments.updates {
-                let write =
-                    |&key: &u64| (key, author.header(first, (key % 2 == 0).then_some(1)), length);
-                let writes = batches.flat_map(|keys| author.writes(keys.iter().map(write)));
-                commit.updates = vec![(NAMESPACE, accept(writes, &mut open))];
-            } else {
-                let batch = |keys: &[u64]| author.batch(keys.iter().map(|&key| (key, length)));
-                commit.records = batches.flat_map(batch).collect();
-            }
+            let write =
+                |&key: &u64| (key, author.header(first, (key % 2 == 0).then_some(1)), length);
+            let writes = batches.flat_map(|keys| author.writes(keys.iter().map(write)));
+            commit.updates = vec![(NAMESPACE, accept(writes, &mut open))];
             if sender.send(commit).is_err() {
                 break;
             }
@@ -219,22 +212,23 @@ fn read_columns(reader: &Reader, random: impl Fn(usize) -> Vec<Key>) -> Result<(
     for _ in 0..5 {
         let each = time_chunks(&random(200_000), |keys| {
             reader.prefetch(keys);
-            keys.iter().all(|key| matches!(reader.fingerprint(key), Ok(Some(_))))
+            keys.iter().all(|key| reader.entry(key).is_some())
         })?;
         let column = time_chunks(&random(200_000), |keys| {
             found.clear();
-            reader.fingerprints(keys, &mut found).is_ok() && found.iter().all(Option::is_some)
+            reader.fingerprints(keys, &mut found);
+            !found.contains(&Fingerprint::ABSENT)
         })?;
         let record = time_chunks(&random(50_000), |keys| {
             reader.prefetch(keys);
-            keys.iter().all(|key| black_box(reader.try_record(key)).is_ok())
+            keys.iter().all(|key| black_box(reader.try_write(key)).is_ok())
         })?;
         let value = time_chunks(&random(50_000), |keys| {
             reader.prefetch(keys);
             keys.iter().all(|key| black_box(reader.try_value(key)).is_ok())
         })?;
         println!(
-            "cpu ns: prefetch and fingerprint {each}, fingerprints {column}, try_record {record}, try_value {value}"
+            "cpu ns: prefetch and entry {each}, fingerprints {column}, try_write {record}, try_value {value}"
         );
     }
     Ok(())
@@ -244,7 +238,9 @@ fn read_columns(reader: &Reader, random: impl Fn(usize) -> Vec<Key>) -> Result<(
 fn time_feed(reader: &Reader, mut from: u64, wanted: usize) -> Result<u128> {
     let (before, mut listed) = (cpu(ClockId::ThreadCPUTime), 0);
     while listed < wanted && from < reader.feed_end() {
-        let page = black_box(reader.feed(from, 2048)?);
+        let Poll::Ready(page) = black_box(reader.try_list(&NAMESPACE, from, 2048)?) else {
+            continue;
+        };
         (listed, from) = (listed + page.entries.len(), page.next);
     }
     Ok((cpu(ClockId::ThreadCPUTime) - before).as_nanos() / listed.max(1) as u128)
@@ -253,11 +249,9 @@ fn time_feed(reader: &Reader, mut from: u64, wanted: usize) -> Result<u128> {
 fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
     let random =
         |count| Vec::from_iter((0..count).map(|_| key(rand::random_range(0..arguments.keys))));
-    let present = |key: &Key| reader.record(key).is_ok_and(|record| record.is_some());
+    let present = |key: &Key| reader.write(key).is_ok_and(|record| record.is_some());
     let tail = time_feed(reader, reader.feed_end().saturating_sub(5000), 5000)?;
-    let above = Height { generation: 1, counter: u64::MAX };
-    let fingerprint = time(&random(100_000), |key| matches!(reader.fingerprint(key), Ok(Some(_))))?;
-    let probe = time(&random(100_000), |key| reader.is_surely_below(key, above))?;
+    let entry = time(&random(100_000), |key| reader.entry(key).is_some())?;
     let sample = random(50_000);
     let warm = time(&sample, present).and_then(|_| time(&sample, present))?;
     let old = time_feed(reader, 0, 200_000)?;
@@ -265,7 +259,7 @@ fn read(arguments: &Arguments, reader: &Reader) -> Result<()> {
     empty_the_page_cache(&arguments.dir);
     let cold = time(&random(5000), present)?;
     println!(
-        "cpu ns: fingerprint {fingerprint}, probe {probe}, record {warm} (uncached {cold}), feed entry {tail} (old {old})"
+        "cpu ns: entry {entry}, record {warm} (uncached {cold}), feed entry {tail} (old {old})"
     );
     Ok(())
 }
@@ -292,9 +286,7 @@ fn main() -> Result<()> {
         })?;
     }
     read(&arguments, &reader)?;
-    if arguments.updates {
-        drop_half(&arguments, &reader, &mut writer)?;
-    }
+    drop_half(&arguments, &reader, &mut writer)?;
 
     drop((reader, writer));
     let (all, mut two) = (sched_getaffinity(None)?, CpuSet::new());
@@ -305,7 +297,7 @@ fn main() -> Result<()> {
         let (start, before) = (Instant::now(), cpu(ClockId::ProcessCPUTime));
         let store = open()?;
         let (wall, used) = (start.elapsed(), cpu(ClockId::ProcessCPUTime) - before);
-        ensure!(!store.damaged && store.reader.record(&key(1))?.is_some(), "data was lost");
+        ensure!(!store.damaged && store.reader.write(&key(1))?.is_some(), "data was lost");
         println!(
             "cold restart on {} cores: {wall:.2?}, cpu {used:.2?}, {}",
             cores.count(),

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::{Batch, Item};
-use quorate_protocol::credential::{Admission, Credential, Grant, Role};
-use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey, Signed};
+use quorate_protocol::batch::MAX_ITEMS;
+use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey};
 use quorate_protocol::formats::ballot::{Ballot, Era};
-use quorate_protocol::formats::batch::{self, HashedBatch, SignedWrite};
+use quorate_protocol::formats::batch::{HashedBatch, Held, SignedWrite};
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Write};
-use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Proof, Record, Version};
-use quorate_protocol::rotation::{Decree, Member, Rotation};
-use quorate_protocol::storage::Held;
-use quorate_protocol::verifier::Verifier;
+use quorate_protocol::record::{Fingerprint, Id, Key, Namespace, Version};
+use quorate_protocol::storage::writes::{Change, Update};
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
 /// It differs only in its last byte.
@@ -23,10 +21,18 @@ pub fn key(number: u64) -> Key {
     Key { namespace: NAMESPACE, id: Id(*digest.0.first_chunk().unwrap()) }
 }
 
+/// The updates that store these writes as final.
+pub fn finals(writes: impl IntoIterator<Item = Held>) -> Vec<(Namespace, Update)> {
+    let update = |write: Held| {
+        let Key { namespace, id } = *write.key();
+        (namespace, Update { keys: vec![(id, Change::Top(Some(write), State::Final))], dead: None })
+    };
+    writes.into_iter().map(update).collect()
+}
+
 pub struct Author {
     cluster: Cluster,
     secret: SecretKey,
-    verifier: Verifier,
     pub namespace: Namespace,
     pub generation: u32,
     /// Of the last record made.
@@ -42,53 +48,20 @@ impl Default for Author {
 impl Author {
     pub fn new(namespace: Namespace) -> Self {
         let secret = SecretKey::from_seed([1; 32]);
-        let public = secret.public();
-        let cluster = Cluster { operator: public, nonce: 1 };
-        let admission = Admission { namespace, owner: public, secrets_check: Digest([0; 24]) };
-        let grant = Grant { namespace, holder: public, role: Role::Writer, expires: None };
-        let admission = Signed::new(&cluster, &secret, admission);
-        let mut verifier = Verifier::new(cluster, 1);
-        // It may sign in any generation.
-        let members = vec![Member { key: public, generation: u32::MAX, share: Bytes::new() }];
-        let rotation =
-            Rotation { namespace, generation: u32::MAX, complete: true, serial: 0, members };
-        let rotation = Signed::new(&cluster, &secret, rotation);
-        verifier.adopt(Decree(Arc::new((admission.clone(), rotation))));
-        assert!(
-            verifier.learn_writer(&Credential {
-                admission,
-                grant: Signed::new(&cluster, &secret, grant),
-            })
-        );
-        Self { cluster, secret, verifier, namespace, generation: 1, counter: 0 }
+        let cluster = Cluster { operator: secret.public(), nonce: 1 };
+        Self { cluster, secret, namespace, generation: 1, counter: 0 }
     }
 
-    /// Signs one batch, given each record's key number and ciphertext length.
-    pub fn batch(&mut self, writes: impl IntoIterator<Item = (u64, usize)>) -> Vec<Held> {
-        let item = |(number, length)| {
+    /// Signs one batch in the form of earlier releases, given each record's key number and ciphertext length.
+    pub fn batch(&mut self, records: impl IntoIterator<Item = (u64, usize)>) -> Vec<Held> {
+        let record = |(number, length)| {
             self.counter += 1;
-            let version = Version {
-                generation: self.generation,
-                counter: self.counter,
-                tag: number,
-                step: 0,
-            };
-            let ciphertext = Bytes::from(vec![self.counter as u8 | 1; length]);
-            Item { id: key(number).id, version, bid: None, ciphertext }
+            let (generation, counter) = (self.generation, self.counter);
+            let header = Header::of_record(Version { generation, counter, tag: number, step: 0 });
+            (number, Write { header, ciphertext: vec![counter as u8 | 1; length].into() })
         };
-        let items: Vec<Item> = writes.into_iter().map(item).collect();
-        if items.is_empty() {
-            return Vec::new();
-        }
-        let (batch, tree) = Batch::sign(&self.cluster, &self.secret, self.namespace, items);
-        let (signer, signature) = (self.secret.public(), batch.signature);
-        let record = |(index, item): (usize, Item)| Record {
-            key: Key { namespace: self.namespace, id: item.id },
-            version: item.version,
-            ciphertext: item.ciphertext,
-            proof: Proof { signer, signature, path: tree.path(index) },
-        };
-        self.verify(batch.items.into_iter().enumerate().map(record).collect())
+        let records = Vec::from_iter(records.into_iter().map(record));
+        self.sign(records)
     }
 
     /// The header of a write that has a parent.
@@ -102,33 +75,24 @@ impl Author {
     }
 
     /// Signs one batch of writes, given each one's key number, header and ciphertext length.
-    pub fn writes(
-        &self,
-        writes: impl IntoIterator<Item = (u64, Header, usize)>,
-    ) -> Vec<batch::Held> {
-        let hash = |(number, header, length): (u64, Header, usize)| {
-            let ciphertext = Bytes::from(vec![number as u8 | 1; length]);
-            HashedWrite::new(
-                Key { namespace: self.namespace, ..key(number) },
-                Write { header, ciphertext },
-            )
-        };
+    pub fn writes(&self, writes: impl IntoIterator<Item = (u64, Header, usize)>) -> Vec<Held> {
+        self.sign(writes.into_iter().map(|(number, header, length)| {
+            (number, Write { header, ciphertext: Bytes::from(vec![number as u8 | 1; length]) })
+        }))
+    }
+
+    fn sign(&self, writes: impl IntoIterator<Item = (u64, Write)>) -> Vec<Held> {
+        let namespace = self.namespace;
+        let hash = |(number, write)| HashedWrite::new(Key { namespace, ..key(number) }, write);
         let writes = Vec::from_iter(writes.into_iter().map(hash));
-        if writes.is_empty() {
-            return Vec::new();
-        }
-        let batch = Arc::new(HashedBatch::sign(&self.cluster, &self.secret, writes));
-        (0..batch.writes().len()).map(|index| batch::Held::Batched(batch.clone(), index)).collect()
+        Vec::from_iter(writes.chunks(MAX_ITEMS).flat_map(|writes| {
+            let batch = Arc::new(HashedBatch::sign(&self.cluster, &self.secret, writes.to_vec()));
+            (0..writes.len()).map(move |index| Held::Batched(batch.clone(), index))
+        }))
     }
 
     /// Checks a write of either form, as if it had come from a peer.
-    pub fn loose(&self, key: Key, write: impl Into<SignedWrite>) -> batch::Held {
-        write.into().verify(&self.cluster, key).unwrap()
-    }
-
-    /// Checks records that an author of this namespace signed.
-    pub fn verify(&mut self, records: Vec<Record>) -> Vec<Held> {
-        let verified = self.verifier.records(records, &mut rand::rng()).unwrap();
-        verified.into_iter().map(Held::from).collect()
+    pub fn loose(&self, key: Key, write: SignedWrite) -> Held {
+        write.verify(&self.cluster, key).unwrap()
     }
 }

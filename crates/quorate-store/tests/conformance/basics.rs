@@ -9,7 +9,7 @@ use quorate_protocol::record::MAX_CIPHERTEXT;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::{CommitError, OpenError};
 
-use crate::author::{Author, NAMESPACE, key};
+use crate::author::{Author, NAMESPACE, finals, key};
 use crate::harness::{Model, eventually, follow, keys_of, listing, open, options, puts};
 
 #[test]
@@ -75,7 +75,7 @@ fn the_largest_records_fit() {
         let lengths = [MAX_CIPHERTEXT, 0, MAX_CIPHERTEXT, 4000, 1].into_iter().chain([0; 251]);
         let notes = vec![(Vec::new(), Some(vec![9; MAX_CIPHERTEXT]))];
         let records = author.batch((0..).zip(lengths));
-        model.commit(&mut store, &Commit { records, notes, ..Commit::default() });
+        model.commit(&mut store, &Commit { updates: finals(records), notes, ..Commit::default() });
         model.check(&store.reader);
     }
     drop(store);
@@ -121,7 +121,7 @@ fn a_follower_misses_nothing_under_churn() {
             while !done.load(Relaxed) {
                 assert_eq!(listing(&reader).len() as u64, KEYS);
                 assert_eq!(keys_of(&reader, NAMESPACE, 7).0.len() as u64, KEYS);
-                assert!((0..KEYS).all(|n| reader.record(&key(n)).unwrap().is_some()));
+                assert!((0..KEYS).all(|n| reader.write(&key(n)).unwrap().is_some()));
                 cursor = follow(&reader, cursor, &mut seen);
             }
             follow(&reader, cursor, &mut seen);

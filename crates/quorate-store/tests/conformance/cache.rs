@@ -6,11 +6,12 @@ use std::task::Poll;
 
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::MAX_CIPHERTEXT;
-use quorate_protocol::storage::{Commit, Storage};
+use quorate_protocol::storage::Commit;
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_store::Options;
 use rustix::fs::{Advice, fadvise};
 
-use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
 use crate::harness::{Image, Model, eventually, keys_of, open, options, puts};
 
 #[test]
@@ -22,10 +23,10 @@ fn a_record_that_is_tried_for_comes_without_a_blocking_read() {
     for (name, _) in Image::of(dir.path()).data_files() {
         fadvise(File::open(dir.path().join(name)).unwrap(), 0, None, Advice::DontNeed).unwrap();
     }
-    assert_eq!(store.reader.try_record(&key(51)), Ok(Poll::Ready(None)));
+    assert_eq!(store.reader.try_write(&key(51)), Ok(Poll::Ready(None)));
     for (key, record) in &model.records {
-        eventually(|| match store.reader.try_record(key).unwrap() {
-            Poll::Ready(found) => found.unwrap() == *record,
+        eventually(|| match store.reader.try_write(key).unwrap() {
+            Poll::Ready(found) => found.unwrap() == record.signed(),
             Poll::Pending => false,
         });
     }
@@ -39,7 +40,7 @@ fn a_try_past_the_end_of_a_cut_file_reports_damage() {
     for (name, _) in Image::of(dir.path()).data_files() {
         File::create(dir.path().join(name)).unwrap();
     }
-    assert!(store.reader.try_record(&key(0)).is_err());
+    assert!(store.reader.try_write(&key(0)).is_err());
     assert!(store.reader.damage().is_some());
 }
 
@@ -52,7 +53,7 @@ fn listing_a_namespace_that_is_in_every_segment_reads_a_page_for_each_of_its_rec
     let mut small = Author::new(OTHER);
     for round in 0..400 {
         let mut commit = puts(&mut author, round * 250..round * 250 + 250, 0);
-        commit.records.extend(small.batch((round % 100 == 50).then_some((round, 0))));
+        commit.updates.extend(finals(small.batch((round % 100 == 50).then_some((round, 0)))));
         store.writer.commit(&commit, || Ok(())).unwrap();
     }
     for _ in 0..2 {
@@ -75,7 +76,7 @@ fn listing_a_namespace_that_is_in_every_page_of_the_feed_reads_a_page_for_each_s
     let (mut small, mut model) = (Author::new(OTHER), Model::default());
     for round in 0..300 {
         let mut commit = puts(&mut author, round * 250..round * 250 + 250, 0);
-        commit.records.extend(small.batch([(round, 0)]));
+        commit.updates.extend(finals(small.batch([(round, 0)])));
         model.commit(&mut store, &commit);
     }
     drop(store);

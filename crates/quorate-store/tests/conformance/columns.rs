@@ -3,19 +3,20 @@
 use std::fs::File;
 use std::task::Poll;
 
-use quorate_protocol::record::{Key, MAX_CIPHERTEXT};
+use quorate_protocol::record::{Fingerprint, Key, MAX_CIPHERTEXT};
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Commit, Damaged, Retain, Storage};
 use quorate_store::Reader;
 use rustix::fs::{Advice, fadvise};
 
-use crate::author::{Author, NAMESPACE, OTHER, key};
-use crate::harness::{Image, Model, eventually, open, puts};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
+use crate::harness::{Image, Model, eventually, open, puts, stored_by};
 
 fn fingerprints_match(reader: &Reader, model: &Model, keys: &[Key]) -> bool {
-    let mut found = vec![None];
-    reader.fingerprints(keys, &mut found).unwrap();
-    let expected = keys.iter().map(|key| Some(model.records.get(key)?.fingerprint()));
-    found[0].is_none() && found[1..].iter().copied().eq(expected)
+    let mut found = vec![Fingerprint::NO_ANSWER];
+    reader.fingerprints(keys, &mut found);
+    let held = |key| model.records.get(key).map_or(Fingerprint::ABSENT, |it| it.rank().fingerprint);
+    found[0] == Fingerprint::NO_ANSWER && found[1..].iter().copied().eq(keys.iter().map(held))
 }
 
 #[test]
@@ -52,7 +53,7 @@ fn a_column_misses_no_key_while_others_are_written() {
 }
 
 #[test]
-fn records_come_in_the_order_asked_for_whether_near_apart_absent_or_cold() {
+fn records_that_are_read_ahead_come_whether_near_apart_absent_or_cold() {
     let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
     let (mut store, mut model) = (open(dir.path()), Model::default());
     for start in (0..600).step_by(50) {
@@ -60,15 +61,15 @@ fn records_come_in_the_order_asked_for_whether_near_apart_absent_or_cold() {
     }
     let keys = Vec::from_iter((0..700).chain((0..700).rev().step_by(3)).chain([5, 5]).map(key));
     drop(store);
-    let (store, mut found) = (open(dir.path()), Vec::new());
+    let store = open(dir.path());
     for file in std::fs::read_dir(&dir).unwrap() {
         _ = File::open(file.unwrap().path()).map(|file| fadvise(file, 0, None, Advice::DontNeed));
     }
-    eventually(|| {
-        store.reader.try_records(&keys[found.len()..], &mut found).unwrap();
-        found.len() == keys.len()
-    });
-    assert!(found.iter().map(Option::as_ref).eq(keys.iter().map(|key| model.records.get(key))));
+    store.reader.read_ahead(&keys);
+    for key in &keys {
+        let expected = Poll::Ready(model.records.get(key).map(|record| record.signed()));
+        eventually(|| store.reader.try_write(key).unwrap() == expected);
+    }
 }
 
 #[test]
@@ -78,10 +79,10 @@ fn a_value_is_its_records_version_and_ciphertext() {
     let lengths = (0..2500).step_by(7).chain([MAX_CIPHERTEXT]);
     let mut records = author.batch((0..).zip(lengths));
     records.extend(Author::new(OTHER).batch([(0, 5), (1, 6)]));
-    model.commit(&mut store, &Commit { records, ..Commit::default() });
+    model.commit(&mut store, &Commit { updates: finals(records), ..Commit::default() });
     assert_eq!(store.reader.try_value(&key(u64::MAX)), Ok(Poll::Ready(None)));
     for (key, record) in model.records {
-        let expected = Poll::Ready(Some((record.version, record.ciphertext)));
+        let expected = Poll::Ready(Some(record.signed().write));
         eventually(|| store.reader.try_value(&key).unwrap() == expected);
     }
 }
@@ -94,10 +95,10 @@ fn a_value_with_a_flipped_bit_reports_damage() {
     Model::default().commit(&mut store, &commit);
     for (name, bytes) in Image::of(dir.path()).data_files() {
         let mut bytes = bytes.clone();
-        let at = memchr::memmem::find(&bytes, commit.records[0].ciphertext()).unwrap();
+        let at = memchr::memmem::find(&bytes, stored_by(&commit)[0].ciphertext()).unwrap();
         bytes[at + 100] ^= 1;
         std::fs::write(dir.path().join(name), bytes).unwrap();
     }
     assert_eq!(store.reader.try_value(&key(0)), Err(Damaged::Record(key(0))));
-    assert_eq!(store.reader.unreadable(), [(key(0), commit.records[0].fingerprint())]);
+    assert_eq!(store.reader.unreadable_tops(), [key(0)]);
 }

@@ -31,10 +31,10 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
     let mut store = open(dir);
     if !store.damaged {
         for (key, record) in &model.records {
-            assert!(store.reader.record(key).map_or(true, |found| found.as_ref() == Some(record)));
+            assert!(store.reader.write(key).map_or(true, |found| found == Some(record.signed())));
         }
         assert!(store.reader.notes().map_or(true, |n| BTreeMap::from_iter(n) == model.notes));
-        let _ = store.reader.feed(0, usize::MAX);
+        let _ = store.reader.try_list(&crate::author::NAMESPACE, 0, usize::MAX);
         if store.reader.damage().is_none() {
             let lost = mend(&mut store, model);
             model.check(&store.reader);
@@ -48,9 +48,16 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
 
     let mut left = Model::default();
     left.notes.extend(store.reader.notes().unwrap());
-    left.records
-        .extend(model.records.keys().filter_map(|k| Some((*k, store.reader.record(k).unwrap()?))));
-    let lost = model.records.iter().filter(|(k, v)| left.records.get(k) != Some(v)).count();
+    left.records.extend(
+        model.records.keys().filter_map(|k| {
+            Some((*k, Author::default().loose(*k, store.reader.write(k).unwrap()?)))
+        }),
+    );
+    let lost = model
+        .records
+        .iter()
+        .filter(|(k, v)| left.records.get(k).map(|it| it.signed()) != Some(v.signed()))
+        .count();
     let mut author = Author::default();
     author.counter = 1000;
     left.commit(&mut store, &puts(&mut author, 0..50, 10));
@@ -58,7 +65,7 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
     let store = open(dir);
     assert!(!store.damaged);
     for (key, record) in &left.records {
-        assert_eq!(store.reader.record(key).unwrap().as_ref(), Some(record));
+        assert_eq!(store.reader.write(key).unwrap(), Some(record.signed()));
         assert!(listing(&store.reader).contains_key(key));
     }
     Some(lost)

@@ -5,7 +5,7 @@ use std::path::Path;
 use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::storage::{Commit, Retain};
 
-use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
 use crate::harness::{Image, Model, open, puts};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-2");
@@ -25,7 +25,7 @@ pub fn rules() -> Commit {
     let mut author = Author::new(OTHER);
     let keep_only = Some(SlotSet::from_fn(|kept| kept != slot(&key(29).id)));
     let retain = vec![(NAMESPACE, Retain::From(1)), (OTHER, Retain::Nothing)];
-    Commit { records: author.batch([(0, 10)]), keep_only, retain, ..Commit::default() }
+    Commit { updates: finals(author.batch([(0, 10)])), keep_only, retain, ..Commit::default() }
 }
 
 #[test]

@@ -7,12 +7,15 @@ use std::process::Command;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::Held;
 use quorate_protocol::map::{SlotSet, slot};
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record};
+use quorate_protocol::record::{Fingerprint, Key, Namespace};
+use quorate_protocol::storage::writes::{Change, WriteStore};
 use quorate_protocol::storage::{self, Commit, Position, Retain, Storage, Usage};
 use quorate_store::{Opened, Options, Reader};
 
-use crate::author::{Author, key};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
 
 /// Segments are tiny, so that a few commits seal and compact some.
 pub fn options() -> Options {
@@ -23,9 +26,18 @@ pub fn open(dir: &Path) -> Opened {
     quorate_store::open(dir, options()).unwrap()
 }
 
+/// The writes that a commit stores, in order.
+pub fn stored_by(commit: &Commit) -> Vec<Held> {
+    let changes = commit.updates.iter().flat_map(|(_, update)| &update.keys);
+    Vec::from_iter(changes.filter_map(|(_, change)| match change {
+        Change::Top(write, _) => write.clone(),
+        Change::State(..) => None,
+    }))
+}
+
 #[derive(Clone, Default)]
 pub struct Model {
-    pub records: BTreeMap<Key, Record>,
+    pub records: BTreeMap<Key, Held>,
     pub notes: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The highest ever written.
     generation: u32,
@@ -35,14 +47,15 @@ pub struct Model {
 
 impl Model {
     pub fn apply(&mut self, commit: &Commit) {
-        self.records.extend(commit.records.iter().map(|h| (h.key(), h.record())));
+        let stored = stored_by(commit);
+        self.records.extend(stored.iter().map(|held| (*held.key(), held.clone())));
         for (name, value) in commit.notes.clone() {
             match value {
                 Some(value) => self.notes.insert(name, value),
                 None => self.notes.remove(&name),
             };
         }
-        let generations = commit.records.iter().map(|held| held.stamp().version.generation);
+        let generations = stored.iter().map(|held| held.header().ballot.era.0);
         self.generation = generations.fold(self.generation, u32::max);
         self.slots = commit.keep_only.clone().or(self.slots.take());
         for &(namespace, mut rule) in &commit.retain {
@@ -55,7 +68,7 @@ impl Model {
         self.records.retain(|key, record| {
             self.slots.as_ref().is_none_or(|slots| slots.contains(slot(&key.id)))
                 && self.rules.get(&key.namespace).is_none_or(|rule| {
-                    matches!(rule, Retain::From(oldest) if record.version.generation >= *oldest)
+                    matches!(rule, Retain::From(oldest) if record.header().ballot.era.0 >= *oldest)
                 })
         });
     }
@@ -65,7 +78,7 @@ impl Model {
         for (key, record) in &self.records {
             let usage = usages.entry(key.namespace).or_default();
             usage.keys += 1;
-            usage.bytes += storage::size(record.ciphertext.len());
+            usage.bytes += storage::size(record.ciphertext().len());
         }
         usages.into_iter().collect()
     }
@@ -76,7 +89,7 @@ impl Model {
     }
 
     pub fn fingerprints(&self) -> BTreeMap<Key, Fingerprint> {
-        self.records.iter().map(|(key, record)| (*key, record.fingerprint())).collect()
+        self.records.iter().map(|(key, record)| (*key, record.rank().fingerprint)).collect()
     }
 
     #[track_caller]
@@ -89,22 +102,15 @@ impl Model {
     #[track_caller]
     pub fn check_records(&self, reader: &Reader) {
         for (key, record) in &self.records {
-            assert_eq!(reader.record(key).unwrap().as_ref(), Some(record));
-            assert_eq!(reader.fingerprint(key), Ok(Some(record.fingerprint())));
-            assert!(!reader.is_surely_below(key, record.version.height()));
-            let generation = self.generation.max(1) + 1;
-            assert!(reader.is_surely_below(key, Height { generation, counter: 0 }));
-            assert_eq!(reader.size(key), Some(storage::size(record.ciphertext.len())));
+            assert_eq!(reader.write(key), Ok(Some(record.signed())));
+            let entry = reader.entry(key).unwrap();
+            assert_eq!(entry.fingerprint, record.rank().fingerprint);
+            assert!(
+                record.rank().ballot <= entry.bound && entry.bound.era.0 <= self.generation.max(1)
+            );
+            assert_eq!(reader.size(key), Some(storage::size(record.ciphertext().len())));
         }
-        let probes = Vec::from_iter(self.records.values().flat_map(|record| {
-            let above = Height { generation: self.generation.max(1) + 1, counter: 0 };
-            [(record.key, record.version.height()), (record.key, above)]
-        }));
-        let mut are_below = Vec::new();
-        reader.are_surely_below(&probes, &mut are_below);
-        assert_eq!(are_below, [false, true].repeat(self.records.len()));
-        assert_eq!(reader.record(&key(u64::MAX)), Ok(None));
-        assert_eq!(reader.fingerprint(&key(u64::MAX)), Ok(None));
+        assert_eq!((reader.write(&key(u64::MAX)), reader.entry(&key(u64::MAX))), (Ok(None), None));
         assert_eq!(listing(reader), self.fingerprints());
         let namespaces = self.usages().into_iter().map(|(namespace, _)| namespace);
         let keys = namespaces.flat_map(|namespace| keys_of(reader, namespace, 7).0);
@@ -120,13 +126,15 @@ pub fn follow(
     mut from: Position,
     seen: &mut BTreeMap<Key, Fingerprint>,
 ) -> Position {
+    let namespaces = reader.usages().into_iter().map(|it| it.0).chain([NAMESPACE, OTHER]);
+    let wanted = namespaces.map(|namespace| (namespace, Ballot::ZERO)).collect();
     loop {
-        let page = reader.feed(from, 7).unwrap();
-        seen.extend(page.entries);
-        if page.next == page.end {
-            return page.end;
+        let Poll::Ready(page) = reader.try_entries(&wanted, from, 7).unwrap() else { continue };
+        seen.extend(page.entries.iter().map(|entry| (entry.key, entry.fingerprint)));
+        if page.is_last {
+            return page.next;
         }
-        assert!(from < page.next && page.next < page.end);
+        assert!(from < page.next);
         from = page.next;
     }
 }
@@ -139,11 +147,12 @@ pub fn keys_of(
 ) -> (BTreeMap<Key, Fingerprint>, u64) {
     let (mut keys, mut from, mut read) = (BTreeMap::new(), 0, 0);
     loop {
-        from = reader.skip_to(&namespace, from);
         let Poll::Ready(page) = reader.try_list(&namespace, from, limit).unwrap() else { continue };
-        keys.extend(page.entries.into_iter().filter(|(key, _)| key.namespace == namespace));
-        (read, from) = (read + u64::from(page.next > from), page.next);
-        if page.next == page.end {
+        keys.extend(
+            page.entries.iter().map(|&(id, fingerprint)| (Key { namespace, id }, fingerprint)),
+        );
+        (read, from) = (read + u64::from(!page.is_last || !page.entries.is_empty()), page.next);
+        if page.is_last {
             return (keys, read);
         }
     }
@@ -159,7 +168,7 @@ pub fn listing(reader: &Reader) -> BTreeMap<Key, Fingerprint> {
 pub fn puts(author: &mut Author, keys: impl IntoIterator<Item = u64>, length: usize) -> Commit {
     let records = author.batch(keys.into_iter().map(|number| (number, length)));
     let notes = vec![(b"counter".to_vec(), Some(author.counter.to_le_bytes().to_vec()))];
-    Commit { records, notes, ..Commit::default() }
+    Commit { updates: finals(records), notes, ..Commit::default() }
 }
 
 pub const RESERVE: &str = "reserve";

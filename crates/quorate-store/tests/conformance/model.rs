@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::storage::{Commit, Retain, Storage};
 
-use crate::author::{Author, OTHER};
+use crate::author::{Author, OTHER, finals};
 use crate::harness::{Model, eventually, follow, listing, open};
 
 #[derive(Clone, Debug)]
@@ -58,11 +58,15 @@ fn run(steps: Vec<Step>) {
         match step {
             Step::Commit(writes, batch, notes) => {
                 let writes = Vec::from_iter(writes);
-                let records = writes.chunks(batch).flat_map(|b| author.batch(b.to_vec())).collect();
+                let records: Vec<_> =
+                    writes.chunks(batch).flat_map(|b| author.batch(b.to_vec())).collect();
                 let note =
                     |(name, length): (u8, Option<_>)| (vec![name], length.map(|n| vec![1; n]));
                 let notes = notes.into_iter().map(note).collect();
-                model.commit(&mut store, &Commit { records, notes, ..Commit::default() });
+                model.commit(
+                    &mut store,
+                    &Commit { updates: finals(records), notes, ..Commit::default() },
+                );
             }
             Step::Keep(bits) => {
                 let keep_only = Some(SlotSet::from_fn(|slot| bits >> (slot % 8) & 1 == 1));

@@ -1,12 +1,13 @@
 //! Dropping records, and getting their space back.
 
 use quorate_protocol::map::{SlotSet, slot};
-use quorate_protocol::record::{Height, Key, Namespace};
+use quorate_protocol::record::{Key, Namespace};
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Commit, Retain, Storage, Usage};
 use quorate_store::{Opened, Options};
 
-use crate::author::{Author, NAMESPACE, OTHER, key};
-use crate::harness::{Image, Model, eventually, listing, open, options, puts};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
+use crate::harness::{Image, Model, eventually, listing, open, options, puts, stored_by};
 
 fn keep(slots: impl Fn(usize) -> bool) -> Commit {
     Commit { keep_only: Some(SlotSet::from_fn(slots)), ..Commit::default() }
@@ -27,8 +28,8 @@ fn a_slot_that_comes_back_has_only_what_was_written_since() {
     let back = Commit { keep_only: keep(|_| true).keep_only, ..puts(&mut author, [1], 50) };
     model.commit(&mut store, &back);
     for _ in 0..3 {
-        assert_eq!(store.reader.record(&key(0)), Ok(None));
-        assert_eq!(store.reader.fingerprint(&key(0)), Ok(None));
+        assert_eq!(store.reader.write(&key(0)), Ok(None));
+        assert_eq!(store.reader.entry(&key(0)), None);
         assert_eq!(listing(&store.reader), model.fingerprints());
         let start = author.counter;
         model.commit(&mut store, &puts(&mut author, start..start + 50, 100));
@@ -43,7 +44,7 @@ fn shared(store: &mut Opened, model: &mut Model) {
     let (mut author, mut other) = (Author::default(), Author::new(OTHER));
     for round in 0..40 {
         let mut commit = puts(&mut author, round * 9..round * 9 + 9, 300);
-        commit.records.extend(other.batch([(round, 300)]));
+        commit.updates.extend(finals(other.batch([(round, 300)])));
         model.commit(store, &commit);
     }
 }
@@ -58,7 +59,7 @@ fn an_evicted_namespace_gives_its_space_back_even_from_segments_that_are_nearly_
         store = open(dir.path());
         let (before, image) = (store.reader.stats().disk_bytes, Image::of(dir.path()));
         model.commit(&mut store, &retain(OTHER, Retain::Nothing));
-        assert_eq!(store.reader.record(&Key { namespace: OTHER, ..key(0) }), Ok(None));
+        assert_eq!(store.reader.write(&Key { namespace: OTHER, ..key(0) }), Ok(None));
         if restarts {
             drop(store);
             store = open(dir.path());
@@ -98,7 +99,7 @@ fn a_small_namespace_cannot_have_the_whole_log_rewritten() {
     let mut other = Author::new(OTHER);
     for round in 0..10 {
         let mut commit = puts(&mut author, round * 100..round * 100 + 100, 100);
-        commit.records.extend(other.batch([(round, 100)]));
+        commit.updates.extend(finals(other.batch([(round, 100)])));
         model.commit(&mut store, &commit);
     }
     let end = store.reader.feed_end();
@@ -120,17 +121,18 @@ fn no_namespaces_generation_or_clock_spoils_anothers_bound() {
     for number in 0..NAMESPACES {
         let mut other = Author::new(Namespace((number << 8 | 7).to_le_bytes()));
         (other.generation, other.counter) = (1 + number as u32 % 300, u64::MAX / 2);
-        commit.records.extend(other.batch([(0, 10)]));
+        commit.updates.extend(finals(other.batch([(0, 10)])));
     }
     store.writer.commit(&commit, || Ok(())).unwrap();
     store.writer.commit(&Commit::default(), || Ok(())).unwrap();
     for _ in 0..3 {
-        let next = Height { generation: 1, counter: author.counter + 1 };
-        assert!((0..10).all(|n| store.reader.is_surely_below(&key(n), next)));
-        for held in &commit.records {
-            let (key, height) = (&held.key(), held.stamp().version.height());
-            assert!(!store.reader.is_surely_below(key, height));
-            assert!(store.reader.is_surely_below(key, Height { counter: u64::MAX, ..height }));
+        let bound = |key: &Key| store.reader.entry(key).unwrap().bound;
+        assert!(
+            (0..10).map(|n| bound(&key(n))).all(|it| (it.era.0, it.counter) == (1, author.counter))
+        );
+        for held in stored_by(&commit) {
+            let (bound, ballot) = (bound(held.key()), held.header().ballot);
+            assert!(ballot <= bound && ballot.era == bound.era);
         }
         assert_eq!(store.reader.usages().len() as u64, NAMESPACES + 1);
         assert_eq!(store.reader.usage(&NAMESPACE).keys, 10);

@@ -14,7 +14,7 @@ use quorate_protocol::storage::{Commit, Retain, Storage};
 use quorate_store::{CommitError, Opened, Options};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::author::{Author, OTHER};
+use crate::author::{Author, OTHER, finals};
 use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, open, options, puts};
 use crate::strays::released_store;
 
@@ -299,8 +299,8 @@ fn long_notes_do_not_keep_compaction_busy() {
     let mut commit = |commit: Commit| store.writer.commit(&commit, || Ok(())).unwrap();
     commit(Commit { notes: vec![(vec![0], Some(vec![0; 40 << 20]))], ..Commit::default() });
     let batch = |start: u64| author.batch((start..start + 256).map(|number| (number, 0)));
-    let records = (0..1 << 18).step_by(256).flat_map(batch).collect();
-    commit(Commit { records, ..Commit::default() });
+    let records: Vec<_> = (0..1 << 18).step_by(256).flat_map(batch).collect();
+    commit(Commit { updates: finals(records), ..Commit::default() });
     // The second of these is swept only after the step of compaction that follows the first.
     for _ in 0..2 {
         let mut other = Author::new(OTHER);

@@ -14,10 +14,10 @@ fn owned_by(server: u8) -> Options {
 /// Adds to a store the commits that write `keys`, under a note that tells `server` from others.
 fn extend(image: &Image, model: &mut Model, server: u8, keys: std::ops::Range<u64>) -> Image {
     let (dir, mut author) = (image.restore(), Author::default());
-    author.counter = model.records.values().map(|r| r.version.counter).max().unwrap_or(0);
+    author.counter = model.records.values().map(|r| r.header().ballot.counter).max().unwrap_or(0);
     let mut store = quorate_store::open(&dir, owned_by(server)).unwrap();
     for start in keys.step_by(5) {
-        let mut commit = puts(&mut author, start..start + 6, 200);
+        let mut commit = puts(&mut author, start..start + 6, 192);
         commit.notes.push((b"server".to_vec(), Some(vec![server])));
         model.commit(&mut store, &commit);
     }

@@ -6,27 +6,29 @@ use std::path::{Path, PathBuf};
 
 use quorate_protocol::map::{SlotSet, slot};
 use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Commit, Damaged, Retain, Storage};
 use quorate_store::{Opened, Options};
 
-use crate::author::{Author, NAMESPACE, key};
+use crate::author::{Author, NAMESPACE, finals, key};
 use crate::damage::filled;
 use crate::harness::{Image, Model, eventually, listing, open, options, puts};
+use crate::tops::erasing;
 
 /// Stores again each record that can't be read, and returns how many there were.
 pub fn mend(store: &mut Opened, model: &Model) -> usize {
-    let is_bad = |key: &Key| store.reader.record(key) == Err(Damaged::Record(*key));
-    let bad = model.records.values().filter(|record| is_bad(&record.key)).cloned();
-    let commit = Commit { records: Author::default().verify(bad.collect()), ..Commit::default() };
-    if !commit.records.is_empty() {
+    let is_bad = |key: &Key| store.reader.write(key) == Err(Damaged::Record(*key));
+    let bad = model.records.values().filter(|record| is_bad(record.key())).cloned();
+    let commit = Commit { updates: finals(bad), ..Commit::default() };
+    if !commit.updates.is_empty() {
         store.writer.commit(&commit, || Ok(())).unwrap();
     }
-    commit.records.len()
+    commit.updates.len()
 }
 
 /// Flips a bit of the key's ciphertext in an open store, and returns its file.
 fn rot(dir: &Path, model: &Model, key: &Key) -> PathBuf {
-    let (image, ciphertext) = (Image::of(dir), &model.records[key].ciphertext);
+    let (image, ciphertext) = (Image::of(dir), model.records[key].ciphertext());
     let ends = |bytes: &Vec<u8>| {
         let id =
             memchr::memmem::rfind(&bytes[..memchr::memmem::rfind(bytes, ciphertext)?], &key.id.0)?;
@@ -47,22 +49,19 @@ fn a_bad_record_costs_only_its_block_and_is_mended_by_storing_it_again() {
         let dir = image.restore();
         let mut store = open(dir.path());
         let file = rot(dir.path(), &model, &bad);
-        let (reader, fingerprint) = (store.reader.clone(), model.records[&bad].fingerprint());
-        let mut found = Vec::new();
-        reader.try_records(&[key(50), bad, key(51)], &mut found).unwrap();
-        assert_eq!(found, [Some(model.records[&key(50)].clone())]);
-        assert_eq!(reader.try_records(&[bad], &mut found), Err(Damaged::Record(bad)));
+        let (reader, fingerprint) = (store.reader.clone(), model.records[&bad].rank().fingerprint);
+        assert_eq!(reader.try_write(&bad), Err(Damaged::Record(bad)));
         assert_eq!(reader.try_value(&bad), Err(Damaged::Record(bad)));
-        assert_eq!(reader.fingerprint(&bad), Err(Damaged::Record(bad)));
-        assert_eq!(reader.record(&bad), Err(Damaged::Record(bad)));
+        assert_eq!(reader.entry(&bad).unwrap().fingerprint, fingerprint);
+        assert_eq!(reader.write(&bad), Err(Damaged::Record(bad)));
         let mut column = Vec::new();
-        reader.fingerprints(&[bad, key(50)], &mut column).unwrap();
-        assert_eq!(column, [Some(Fingerprint::NO_ANSWER), Some(model.fingerprints()[&key(50)])]);
-        assert!(reader.unreadable().contains(&(bad, fingerprint)));
+        reader.fingerprints(&[bad, key(50)], &mut column);
+        assert_eq!(column, [Fingerprint::NO_ANSWER, model.fingerprints()[&key(50)]]);
+        assert!(reader.unreadable_tops().contains(&bad));
         assert_eq!((listing(&reader), reader.usages()), (model.fingerprints(), model.usages()));
 
         assert!((1..=6).contains(&mend(&mut store, &model)));
-        assert_eq!(reader.unreadable(), []);
+        assert_eq!(reader.unreadable_tops(), []);
         eventually(|| !file.exists());
         model.check(&reader);
         drop((store, reader));
@@ -77,11 +76,11 @@ fn the_scrub_finds_a_bad_record_and_a_restart_finds_it_again() {
     let (image, model) = filled();
     let dir = image.restore();
     let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
-    let bad = (key(2), model.records[&key(2)].fingerprint());
-    rot(dir.path(), &model, &bad.0);
+    let bad = key(2);
+    rot(dir.path(), &model, &bad);
     for _ in 0..2 {
         let store = quorate_store::open(&dir, scrubbing.clone()).unwrap();
-        eventually(|| store.reader.unreadable().contains(&bad));
+        eventually(|| store.reader.unreadable_tops().contains(&bad));
         assert!(!store.damaged && store.reader.damage().is_none());
     }
 }
@@ -96,7 +95,7 @@ fn compaction_finds_a_bad_record_and_keeps_its_segment_until_it_is_gone() {
     let dropped = [0, 1, 4, 5].map(|n| slot(&key(n).id));
     let keep_only = Some(SlotSet::from_fn(|slot| !dropped.contains(&slot)));
     model.commit(&mut store, &Commit { keep_only, ..Commit::default() });
-    eventually(|| !store.reader.unreadable().is_empty());
+    eventually(|| !store.reader.unreadable_tops().is_empty());
     // Other segments go on being compacted.
     author.counter = 1000;
     for _ in 0..20 {
@@ -104,12 +103,11 @@ fn compaction_finds_a_bad_record_and_keeps_its_segment_until_it_is_gone() {
     }
     eventually(|| store.reader.stats().disk_bytes < 150_000);
     assert!(file.exists());
-    assert_eq!(store.reader.unreadable(), [(key(2), model.records[&key(2)].fingerprint())]);
+    assert_eq!(store.reader.unreadable_tops(), [key(2)]);
 
-    let discard = Commit { discard: vec![key(2), key(3)], ..Commit::default() };
-    store.writer.commit(&discard, || Ok(())).unwrap();
+    store.writer.commit(&erasing([2]), || Ok(())).unwrap();
     model.records.remove(&key(2));
-    assert_eq!((store.reader.record(&key(2)), store.reader.unreadable()), (Ok(None), vec![]));
+    assert_eq!((store.reader.write(&key(2)), store.reader.unreadable_tops()), (Ok(None), vec![]));
     eventually(|| !file.exists());
     model.check(&store.reader);
 }
@@ -120,9 +118,9 @@ fn a_dropped_record_is_no_longer_unreadable() {
     let dir = image.restore();
     let mut store = open(dir.path());
     let file = rot(dir.path(), &model, &key(2));
-    assert!(store.reader.record(&key(2)).is_err());
+    assert!(store.reader.write(&key(2)).is_err());
     let retain = vec![(NAMESPACE, Retain::Nothing)];
     model.commit(&mut store, &Commit { retain, ..Commit::default() });
-    assert_eq!((store.reader.record(&key(2)), store.reader.unreadable()), (Ok(None), vec![]));
+    assert_eq!((store.reader.write(&key(2)), store.reader.unreadable_tops()), (Ok(None), vec![]));
     eventually(|| !file.exists());
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::author::{Author, key};
 use crate::format::history;
-use crate::harness::{Image, Model, eventually, listing, open, puts};
+use crate::harness::{Image, Model, eventually, listing, open, puts, stored_by};
 use crate::strays::released_store;
 
 fn released() -> (Image, Model) {
@@ -98,7 +98,7 @@ fn an_upgrade_may_be_torn_anywhere() {
 fn damage_that_the_released_build_left_behind_is_not_found_again() {
     let (dir, (_, mut model)) = (Image::fixture("log-1-salvaged").restore(), released_store());
     let first = puts(&mut Author::default(), 0..6, 200);
-    model.records.insert(key(5), first.records[5].record());
+    model.records.insert(key(5), stored_by(&first).remove(5));
     (6..10).for_each(|lost| drop(model.records.remove(&key(lost))));
     for _ in 0..2 {
         let store = open(dir.path());

@@ -3,14 +3,17 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::storage::{Commit, Damaged, Storage};
+use quorate_protocol::storage::writes::WriteStore;
+use quorate_protocol::storage::{Damaged, Storage};
 use quorate_store::OpenError;
 
 use super::inject;
+use crate::author::NAMESPACE;
 use crate::author::key;
 use crate::damage::filled;
 use crate::harness::{Image, child_dir, eventually, open, options};
 use crate::strays::released_store;
+use crate::tops::erasing;
 
 const READS_FAIL: &str = "pread64,preadv2:error=EIO";
 
@@ -67,12 +70,12 @@ fn a_record_is_readable_again_once_the_errors_have_passed() {
     with_a_switch(|well, failing| {
         let (store, model) = (open(well), filled().1);
         fs::rename(well, failing).unwrap();
-        assert_eq!(store.reader.record(&key(2)), Err(Damaged::Record(key(2))));
+        assert_eq!(store.reader.write(&key(2)), Err(Damaged::Record(key(2))));
         assert!(store.reader.may_be_intact(&key(2)));
         // Compaction would mend the record too, but stops at the error in the segment's summary.
         eventually(|| store.reader.damage().is_some());
         fs::rename(failing, well).unwrap();
-        eventually(|| store.reader.record(&key(2)) == Ok(Some(model.records[&key(2)].clone())));
+        eventually(|| store.reader.write(&key(2)) == Ok(Some(model.records[&key(2)].signed())));
         drop(store);
         let store = open(well);
         assert!(!store.damaged);
@@ -82,11 +85,24 @@ fn a_record_is_readable_again_once_the_errors_have_passed() {
 
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
+fn a_read_in_the_background_that_never_ends_is_made_to_wait() {
+    let (image, model) = filled();
+    if let Some(dir) = child_dir() {
+        let (store, expected) = (open(&dir), Some(model.records[&key(2)].signed()));
+        return eventually(|| store.reader.try_write(&key(2)) == Ok(expected.clone().into()));
+    }
+    // A page with a bad sector never enters the kernel's cache.
+    let (dir, fault) = (image.restore(), "preadv2:error=EAGAIN");
+    assert!(matches!(inject(dir.path(), None::<&Path>, fault), (true, 2..)));
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
 fn an_error_in_a_summary_is_no_damage() {
     with_a_switch(|well, failing| {
         let store = open(well);
         fs::rename(well, failing).unwrap();
-        assert!(matches!(store.reader.feed(0, 1), Err(Damaged::Unread(_))));
+        assert!(matches!(store.reader.try_list(&NAMESPACE, 0, 1), Err(Damaged::Unread(_))));
         drop(store);
         fs::rename(failing, well).unwrap();
         assert!(!open(well).damaged);
@@ -99,10 +115,9 @@ fn the_file_of_a_discarded_record_is_kept() {
     with_a_switch(|well, failing| {
         let (mut store, image) = (open(well), Image::of(well));
         fs::rename(well, failing).unwrap();
-        assert!(store.reader.record(&key(2)).is_err());
-        let discard = Commit { discard: vec![key(2)], ..Commit::default() };
-        store.writer.commit(&discard, || Ok(())).unwrap();
-        assert_eq!(store.reader.record(&key(2)), Ok(None));
+        assert!(store.reader.write(&key(2)).is_err());
+        store.writer.commit(&erasing([2]), || Ok(())).unwrap();
+        assert_eq!(store.reader.write(&key(2)), Ok(None));
         drop(store);
         fs::rename(failing, well).unwrap();
         assert_eq!(kept(well), [image.0[first_segment(&image)].clone()]);
@@ -123,7 +138,7 @@ fn a_rescue_loses_only_the_bad_file_and_keeps_it() {
     assert_eq!(kept(dir.path()), [image.0[name].clone()]);
     let records = model.records.values();
     let lost =
-        records.filter(|&record| store.reader.record(&record.key) != Ok(Some(record.clone())));
+        records.filter(|&record| store.reader.write(record.key()) != Ok(Some(record.signed())));
     assert!((1..=30).contains(&lost.count()));
 }
 
@@ -185,6 +200,6 @@ fn known_issue_records_do_not_return_when_errors_pass_after_a_rescue() {
     assert_eq!(kept(dir.path()), [image.0[name].clone()]);
     let store = open(dir.path());
     for (key, record) in &model.records {
-        assert!(store.reader.record(key) == Ok(Some(record.clone())), "a record stays lost");
+        assert!(store.reader.write(key) == Ok(Some(record.signed())), "a record stays lost");
     }
 }

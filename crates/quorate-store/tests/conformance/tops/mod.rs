@@ -36,7 +36,7 @@ fn storing(writes: Vec<Held>, state: State) -> Commit {
     commit_of(writes.into_iter().map(|write| (*write.key(), Change::Top(Some(write), state))))
 }
 
-fn erasing(keys: impl IntoIterator<Item = u64>) -> Commit {
+pub fn erasing(keys: impl IntoIterator<Item = u64>) -> Commit {
     commit_of(keys.into_iter().map(|number| (key(number), Change::Top(None, State::Final))))
 }
 

@@ -26,11 +26,6 @@ impl Top {
     fn new(write: &Held, state: State) -> Self {
         Self { write: write.signed(), rank: write.rank(), state }
     }
-
-    fn of_record(record: quorate_protocol::record::Record) -> Self {
-        let rank = Rank { ballot: record.version.into(), fingerprint: record.fingerprint() };
-        Self { write: record.into(), rank, state: State::Final }
-    }
 }
 
 #[derive(Clone, Default)]
@@ -45,14 +40,16 @@ pub struct Tops {
 impl From<Model> for Tops {
     fn from(Model { records, notes, .. }: Model) -> Self {
         let known = records.keys().copied().collect();
-        let tops = records.into_iter().map(|(key, record)| (key, Top::of_record(record))).collect();
+        let tops = records
+            .into_iter()
+            .map(|(key, record)| (key, Top::new(&record, State::Final)))
+            .collect();
         Self { tops, notes, known, slots: None }
     }
 }
 
 impl Tops {
     pub fn apply(&mut self, commit: &Commit) {
-        self.tops.extend(commit.records.iter().map(|it| (it.key(), Top::of_record(it.record()))));
         for &(namespace, ref update) in &commit.updates {
             if let Some(dead) = update.dead {
                 let is_dead = |top: &Top| dead.includes(&top.write.write.header);
@@ -74,7 +71,6 @@ impl Tops {
                 }
             }
         }
-        self.known.extend(commit.records.iter().map(|it| it.key()));
         for (name, value) in commit.notes.clone() {
             match value {
                 Some(value) => self.notes.insert(name, value),

@@ -14,7 +14,7 @@ use quorate_protocol::time::SECOND;
 
 use super::model::Tops;
 use super::{commit_of, reopen};
-use crate::author::{Author, NAMESPACE, OTHER, key};
+use crate::author::{Author, NAMESPACE, OTHER, finals, key};
 use crate::harness::open;
 
 const KEYS: u64 = 120;
@@ -121,8 +121,10 @@ impl Tenant {
                     changes.extend(stored);
                 }
                 Edit::Record(number, state) => {
-                    let record = self.author.batch([(number, 100)])[0].record();
-                    let write = self.author.loose(record.key, record);
+                    let record = self.author.batch([(number, 100)])[0].signed();
+                    let write = self
+                        .author
+                        .loose(Key { namespace: self.author.namespace, ..key(number) }, record);
                     changes.push((self.key(number), Change::Top(Some(write), state)));
                 }
                 Edit::Erase(keys) => {
@@ -155,7 +157,7 @@ fn run(steps: Vec<Step>) {
             }
             Step::Records(first) => {
                 let records = tenant.author.batch((first..first + 10).map(|number| (number, 150)));
-                model.commit(&mut store, &Commit { records, ..Commit::default() });
+                model.commit(&mut store, &Commit { updates: finals(records), ..Commit::default() });
             }
             Step::Drop(counter, clock, restarts) => {
                 tenant.dead.below.counter += counter;

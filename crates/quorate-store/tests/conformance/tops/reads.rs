@@ -78,7 +78,7 @@ fn a_rule_for_generations_drops_no_write_and_brings_back_none() {
         (tempfile::tempdir().unwrap(), Author::default(), Tops::default());
     let mut store = open(dir.path());
     model.commit(&mut store, &storing(values(0..200, 1), State::Final));
-    let record = author.batch([(0, 10)])[0].record();
+    let record = author.batch([(0, 10)])[0].signed();
     model.commit(&mut store, &Commit::default());
     let mut store = reopen(store, dir.path(), &model);
     model.commit(&mut store, &storing(vec![author.loose(key(0), record)], State::Final));
