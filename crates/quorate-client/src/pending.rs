@@ -74,11 +74,6 @@ impl Finish<Option<Vec<u8>>> {
     pub(crate) fn get(name: &[u8]) -> Self {
         Self::read(name, |answer| string(answer.content))
     }
-
-    /// For a plain operation.
-    pub(crate) fn plaintext() -> Self {
-        Self::read(b"", |answer| Ok(answer.plaintext))
-    }
 }
 
 impl Finish<Answer> {

@@ -5,15 +5,16 @@ use bytes::Bytes;
 
 use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
+use crate::formats::ballot::Era;
 use crate::merkle::Path;
-use crate::rotation::FIRST_GENERATION;
 
 /// The longest key name, in bytes.
 pub const MAX_NAME: usize = 1 << 10;
 /// The longest value, in bytes.
 pub const MAX_VALUE: usize = 1 << 20;
-/// The longest ciphertext: a name, a value, and room for the nonce, tag and lengths.
-pub const MAX_CIPHERTEXT: usize = MAX_NAME + MAX_VALUE + 256;
+/// The longest ciphertext. It is a transaction's lock, which has a name, two values, its premises, a nonce
+/// and a tag.
+pub const MAX_CIPHERTEXT: usize = MAX_NAME + 2 * MAX_VALUE + 4096 + 40;
 
 byte_string!(
     /// Names a namespace. The operator picks it at random.
@@ -97,7 +98,7 @@ impl Version {
     /// see [`crate::rotation::Generations::carried`].
     pub fn follows(&self, base: &Self) -> bool {
         let origin = Self { generation: self.generation, ..Self::ABSENT };
-        let is_origin = *base == origin && base.generation > FIRST_GENERATION;
+        let is_origin = *base == origin && base.generation > Era::FIRST.0;
         let tag = if is_origin { self.tag } else { base.tag };
         Self { tag, ..*base }.successor(self.generation) == Some(*self)
     }

@@ -18,7 +18,6 @@ use super::RETRY;
 use super::ordinary::Shown;
 use super::sampler::SAMPLE;
 use crate::Client;
-use crate::pending::Finish;
 
 #[derive(Default)]
 pub(crate) struct Tap {
@@ -101,7 +100,7 @@ pub(super) fn sample(client: &Client, span: Duration) -> Vec<Id> {
 pub(super) fn read(client: &Client, ids: &[Id], patience: Duration) -> Shown {
     let tap = client.link().report().tap.clone();
     let client = client.with_timeout(patience);
-    let get = |&id: &Id| client.submit(id, Operation::Get, 0, Finish::plaintext());
+    let get = |&id: &Id| client.raw(id, Operation::Get);
     let run = || {
         Vec::from_iter(ids.iter().map(get)).into_iter().for_each(|get| drop(get.wait()));
         let began = Instant::now();

@@ -10,7 +10,7 @@ use super::quorum::Faults;
 use crate::crypto::{PublicKey, Verified};
 use crate::formats::ballot::{Ballot, Era, Form};
 use crate::formats::bounds::Bounds;
-use crate::formats::era::{Charter, EraCertificate, Recovery, Remedy};
+use crate::formats::era::{Charter, EraCertificate, EraSummary, Recovery, Remedy};
 use crate::map::GroupId;
 use crate::record::Namespace;
 use crate::time::{Micros, SECOND};
@@ -37,14 +37,11 @@ impl Eras {
     /// Takes in a certificate of its namespace. Returns whether that is news.
     pub fn learn(&mut self, certificate: Verified<EraCertificate>) -> bool {
         assert_eq!(certificate.namespace(), self.charter.namespace);
-        let charter = match &*certificate {
-            EraCertificate::Charter(signed) => signed.1.body.clone(),
-            EraCertificate::Decree(decree) => decree.into(),
-            EraCertificate::Recovery(signed) => {
-                return self.learn_recovery(signed.body, certificate.into_inner());
-            }
-        };
-        let is_news = (charter.era, charter.serial) > (self.charter.era, self.charter.serial);
+        if let EraCertificate::Recovery(signed) = &*certificate {
+            return self.learn_recovery(signed.body, certificate.into_inner());
+        }
+        let charter = certificate.charter().expect("it is no recovery");
+        let is_news = charter.edition() > self.charter.edition();
         if is_news {
             (self.charter, self.signed_charter) = (charter, Some(certificate.into_inner()));
         }
@@ -52,7 +49,7 @@ impl Eras {
     }
 
     fn learn_recovery(&mut self, recovery: Recovery, certificate: EraCertificate) -> bool {
-        let topic = (recovery.group, recovery.remedy != Remedy::Salvage);
+        let topic = (recovery.group, recovery.is_restore());
         let is_news = self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
         if is_news {
             self.recoveries.insert(topic, (recovery, certificate));
@@ -66,6 +63,12 @@ impl Eras {
         self.signed_charter
             .iter()
             .chain(self.recoveries.values().map(|(_, certificate)| certificate))
+    }
+
+    /// Names those certificates.
+    pub fn summary(&self) -> EraSummary {
+        let (namespace, charter) = (self.charter.namespace, self.charter.edition());
+        EraSummary { namespace, charter, recovered: self.last_recovery() }
     }
 
     /// The owner's latest charter.
@@ -102,17 +105,6 @@ impl Eras {
     /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.
     pub fn believes_votes(&self, ballot: Ballot) -> bool {
         self.last_recovery().is_none_or(|era| era <= ballot.era)
-    }
-
-    /// Names the data key of a write with this origin, unless that is older than the keyring.
-    pub fn data_key(&self, origin: Ballot) -> Option<Era> {
-        let keyring = self.charter.keyring;
-        match origin.form {
-            Form::Record => Some(origin.era),
-            Form::Write => {
-                [keyring.current, keyring.previous].into_iter().find(|key| *key <= origin.era)
-            }
-        }
     }
 
     /// The number of a new era. `clock` is a time that an honest replica has reached, so that a restore

@@ -25,6 +25,7 @@ pub mod cleanup;
 pub mod id;
 pub mod plaintext;
 pub mod reads;
+pub mod reencrypt;
 pub mod resolve;
 pub mod seen;
 pub mod snapshot;
