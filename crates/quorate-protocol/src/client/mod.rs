@@ -11,7 +11,6 @@
 mod api;
 mod context;
 mod jobs;
-mod legacy;
 mod links;
 mod operation;
 mod ops;
@@ -160,9 +159,8 @@ impl<C: Cipher> Client<C> {
         let patience = Patience { timeout, latest: latest.max(deadline) };
         let is_admitted = matches!(operation, Operation::Admitted(_));
         let (operation, growth) = operation.bare();
-        // A settle ends an earlier write. A full disk must not keep a thief in by refusing a register.
-        let is_exempt =
-            matches!(operation, Operation::Settle(_)) || self.cx.credential.is_for_register();
+        // A full disk must not keep a thief in by refusing a register.
+        let is_exempt = self.cx.credential.is_for_register();
         let growth = if is_exempt { Growth::Create } else { growth };
         let is_peek = matches!(operation, Operation::Peek);
         let (token, may_apply, load) = (Some(token), false, None);
@@ -177,7 +175,7 @@ impl<C: Cipher> Client<C> {
         });
         let waiting = |work| Waiting { job, id, since: now.steady, deadline, work };
         let of_ballot = |ballot| Success { ballot: Some(ballot), ..Success::default() };
-        match legacy::convert(operation) {
+        match operation {
             _ if !is_admitted && self.is_crowded(&id) => self.cx.jobs.fail(job, Cause::Overloaded),
             Operation::Sleep => {}
             Operation::Clock(since) => self.read_clocks(job, id, since),

@@ -1,14 +1,11 @@
 //! What a caller can do to one key, and what it gets back. Plaintexts are opaque here.
 
-use std::task::Poll;
-
 use bytes::Bytes;
 
 use crate::certificate::Certificate;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::Horizon;
 use crate::formats::write::Flags;
-use crate::record::Version;
 use crate::register::{Goal, Parent, Purpose};
 use crate::rules::clock::Times;
 use crate::time::{MILLISECOND, Micros, Now};
@@ -38,24 +35,7 @@ pub enum Operation {
     /// Fail with [`Cause::NoRoom`](super::Cause::NoRoom) if the key's group was full at the last prepare. It
     /// ends at once.
     CheckRoom,
-    /// TO BE DELETED: an update of an opaque plaintext.
-    Update(UpdateFn),
-    /// TO BE DELETED: an update that also replaces a write that does not decrypt.
-    Overwrite(usize, UpdateFn),
-    /// TO BE DELETED.
-    Settle(Vec<u8>),
-    /// TO BE DELETED.
-    Swap(Box<(Version, UpdateFn)>),
-    /// TO BE DELETED: an update that writes nothing.
-    Carry,
-    /// TO BE DELETED.
-    Poll(PollFn),
 }
-
-/// TO BE DELETED.
-pub type UpdateFn = Box<dyn FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send>;
-/// TO BE DELETED.
-pub type PollFn = Box<dyn FnMut(Option<&[u8]>) -> Poll<Option<Vec<u8>>> + Send>;
 
 impl Operation {
     /// A blind write of this plaintext, which is never dropped.
@@ -77,11 +57,6 @@ impl Operation {
     /// An identity write, after which no earlier write of the key can take effect.
     pub fn settle() -> Self {
         Write::new(|_| Decision::Repeat).into()
-    }
-
-    /// TO BE DELETED: a put that is an update.
-    pub fn replace(plaintext: Vec<u8>) -> Self {
-        Self::Overwrite(plaintext.len(), Box::new(move |_| Some(plaintext.clone())))
     }
 
     /// The operation inside, without what it is allowed, and how far that lets it grow its record.
@@ -262,15 +237,11 @@ pub struct Success {
     /// Present if its function wrote or repeated, or it was absorbed. Operations that were merged share the
     /// certificate of their combined result.
     pub certificate: Option<Certificate>,
-    /// The length of a plaintext that it read first, and that `found` has replaced, as when a key has expired.
-    pub replaced_bytes: u32,
-    /// TO BE DELETED: the origin of `found`.
-    pub version: Option<Version>,
 }
 
 impl Success {
-    /// The length of the longest plaintext that it read. Whoever paces reads by their size needs this.
+    /// The length of the plaintext that it read. Whoever paces reads by their size needs this.
     pub fn bytes_read(&self) -> usize {
-        self.found.as_ref().map_or(0, Vec::len).max(self.replaced_bytes as usize)
+        self.found.as_ref().map_or(0, Vec::len)
     }
 }

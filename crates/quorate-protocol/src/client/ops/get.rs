@@ -186,8 +186,7 @@ impl<C: Cipher> Context<C> {
         let rank = decider.or(write.as_ref().map(|write| write.rank())).unwrap_or(Rank::ABSENT);
         let origin = write.as_ref().map(|write| write.header().origin()).unwrap_or_default();
         let source = Some(Source { rank, origin, watermark: *watermark, missing_under });
-        let version = Some(crate::client::legacy::version(found.is_some(), origin));
-        Ok(Success { found, source, times, version, ..Success::default() })
+        Ok(Success { found, source, times, ..Success::default() })
     }
 
     /// Gives the `readers` of a key what their read found. The gets whose copies don't fit read again.

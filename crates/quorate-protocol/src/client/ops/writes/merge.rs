@@ -23,15 +23,14 @@ pub(super) struct Entry {
     pub(super) arrival: Option<(Micros, usize)>,
     /// What its function was last shown, and what it then did.
     found: Found,
-    version: Option<crate::record::Version>,
     pub(super) wrote: Option<Purpose>,
     pending_since: Option<Micros>,
 }
 
 impl Entry {
     pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
-        let (arrival, wrote, pending_since, version) = Default::default();
-        Self { job, write, growth, arrival, found: Found::Unread, version, wrote, pending_since }
+        let (arrival, wrote, pending_since) = Default::default();
+        Self { job, write, growth, arrival, found: Found::Unread, wrote, pending_since }
     }
 
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
@@ -42,7 +41,6 @@ impl Entry {
             found: if let Found::Plaintext(it) = self.found { Some(it.into()) } else { None },
             ballot: own.map(|it| it.subject().header.ballot),
             certificate,
-            version: self.version,
             ..Success::default()
         }
     }
@@ -132,8 +130,6 @@ pub(super) fn merge(
             is_full: shortage.is_some(),
         };
         let decision = if copied < COPY_BYTES { (write.function)(&turn) } else { Decision::Later };
-        entry.version =
-            (!is_merged).then(|| crate::client::legacy::version(found != Found::Absent, origin));
         entry.found = found.clone();
         copied += found.bytes().map_or(0, <[u8]>::len);
         match decision {
