@@ -88,9 +88,10 @@ pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation, Times}
 pub use quorate_protocol::composite::{
     Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction,
 };
-pub use quorate_protocol::envelope::{Annotated, Content, Kind, MAX_ANNOTATION, TransactionId};
+pub use quorate_protocol::envelope::{Annotated, Content, Kind, MAX_ANNOTATION};
 pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};
 pub use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
+pub use quorate_protocol::transactions::id::TransactionId;
 pub use quorate_protocol::wire::{Denial, Refusal};
 pub use scan::{Entry, Scan, ScanPosition};
 pub use transaction::{Declared, Running};

@@ -225,7 +225,9 @@ impl<'a> Rounds<'a> {
             let Ok(followed) = followed else { return Ok(false) };
             for (id, state) in followed {
                 // Its owner has stopped. A writer aborts it, so that it can't commit later.
-                if state == State::Open && self.client.resolve(id.into()).wait() == Ok(true) {
+                if state == State::Open
+                    && self.client.resolve(crate::TransactionId::Attempt(id)).wait() == Ok(true)
+                {
                     return Ok(false);
                 }
                 decisions.place(id, state);
