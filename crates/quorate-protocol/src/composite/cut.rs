@@ -141,31 +141,35 @@ impl Decisions {
             let decoded = copy(key)?.and_then(|(it, origin)| Plaintext::decode(&it, origin));
             Ok(decoded.map_or(Body::Plain(Version::missing(Horizon::default())), |it| it.body))
         };
-        let entries = self.records.values().flat_map(Status::entries);
-        let open = entries.filter(|entry| entry.state == State::Open);
+        let entries = self
+            .records
+            .iter()
+            .flat_map(|(&number, it)| it.entries().iter().map(move |entry| (number, entry)));
+        let open = entries.filter(|(_, entry)| entry.state == State::Open);
         open.filter_map(|entry| self.examine(entry, &mut body).transpose()).collect()
     }
 
     fn examine(
         &self,
-        entry: &Entry,
+        (record, entry): (u8, &Entry),
         body: &mut impl FnMut(Id) -> io::Result<Body>,
     ) -> io::Result<Option<Overtaken>> {
-        let (mut last, mut changes) = (None, Vec::new());
+        let (mut last, mut locks, mut changes) = (None, 0, Vec::new());
         for &key in &entry.keys {
-            match body(key)? {
-                Body::Intent(intent) if intent.id.serial == entry.serial => {
-                    let Intent { id, old, new, premises } = *intent;
-                    changes
-                        .extend((old.stamp != new.stamp).then_some((key, [old.stamp, new.stamp])));
-                    last = Some((id, premises));
-                }
-                // It validates only once it has all of its locks, and so after the instant.
-                _ => return Ok(None),
+            if let Body::Intent(intent) = body(key)?
+                && (intent.id.record, intent.id.serial) == (record, entry.serial)
+            {
+                let Intent { id, old, new, premises } = *intent;
+                changes.extend((old.stamp != new.stamp).then_some((key, [old.stamp, new.stamp])));
+                (last, locks) = (Some((id, premises)), locks + 1);
             }
         }
-        let is_new = |(id, _): &_| !self.followed.contains(id) && !changes.is_empty();
-        let Some((id, premises)) = last.filter(is_new) else { return Ok(None) };
+        let Some((id, premises)) = last else { return Ok(None) };
+        // It validates only once it has all of its locks, so one that lacks any comes after the instant.
+        if locks < usize::from(premises.locks) || changes.is_empty() || self.followed.contains(&id)
+        {
+            return Ok(None);
+        }
         let mut is_overtaken = premises.deadline.is_some_and(|it| self.has_passed(it));
         for premise in premises.unlocked {
             let now = self.version(premise.key, body(premise.key)?);

@@ -1,134 +1,195 @@
-//! A copy of a namespace has no write that follows a transaction which it lacks.
+//! A copy of a namespace has no write or expiry that follows a transaction which it lacks.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
-use quorate_protocol::client::Operation;
-use quorate_protocol::composite::{Copied, Decisions, Declared, PATIENCE, Round};
-use quorate_protocol::envelope::{Content, Envelope, Space};
-use quorate_protocol::record::{Id, Version};
-use quorate_protocol::time::MILLISECOND;
+use quorate_protocol::client::Times;
+use quorate_protocol::composite::{Copied, Decisions, Mode, Overtaken, PATIENCE, Spawner, Update};
+use quorate_protocol::envelope::{Content, Space};
+use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, id, is_status};
+use crate::world::{Ask, World, declare, id, put};
 
 fn user(name: &str) -> Id {
     id(Space::User, name.as_bytes())
 }
 
-/// Where a payment waits.
-#[derive(Clone, Copy, PartialEq)]
-enum Step {
-    Lock,
-    Validation,
-    Commit,
-}
+/// The world as it was at one instant.
+struct Copy(Decisions, BTreeMap<Id, Copied>);
 
-/// A payment from `a` to `b` that reads `frozen`. It waits at `step`, which for a lock is that of `b`.
-fn paused_payment(step: Step) -> (World, impl Sized) {
-    let mut world = World::new();
-    let client = world.client(true, PATIENCE);
-    let (mut opens, mut reads) = (0, 0);
-    world.fate = Box::new(move |key, operation| {
-        let is_get = matches!(operation, Operation::Get);
-        let is_decision = is_status(key) && !is_get;
-        opens += usize::from(is_decision);
-        reads += usize::from(key == user("frozen"));
-        let waits = match step {
-            Step::Lock => key == user("b") && !is_get,
-            Step::Validation => key == user("frozen") && reads > 1,
-            Step::Commit => is_decision && opens > 1,
-        };
-        if waits { Fate::Waits } else { Fate::Runs }
-    });
-    let declare =
-        |name: &str| Declared { name: name.into(), may_write: name != "frozen", required: None };
-    let keys = ["a", "b", "frozen"].map(declare).into();
-    // Only its first attempt pays.
-    let mut is_first = true;
-    let pay = move |contents: &mut [Option<Content>]| {
-        if std::mem::take(&mut is_first) {
-            contents[..2].fill(Some(Content::string(vec![1])));
-        }
-    };
-    let payment = client.transact_declared(world.deadline(), keys, pay);
-    world.pass(20 * MILLISECOND);
-    assert!(world.is_locked("a"));
-    (world, payment)
-}
-
-/// A copy that first found the entry in round 5. A get of round `last_put` found a put of `name`.
-fn copy(world: &World, put: Option<(&str, Round)>) -> (Decisions, BTreeMap<Id, Copied>) {
-    let mut decisions = Decisions::default();
-    for round in [5, 9] {
-        for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
-            decisions.note(round, status, world.read(status).found.as_deref()).unwrap();
-        }
+impl Copy {
+    fn of(world: &World) -> Self {
+        let tops = world.registers.tops();
+        let writes: BTreeMap<_, _> = tops
+            .filter_map(|(key, top)| Some((key, (top.plaintext.clone()?, top.origin))))
+            .collect();
+        let mut decisions = Decisions::default();
+        decisions.begin(Times { earlier: world.time, later: world.time });
+        writes.values().for_each(|write| decisions.note(write).unwrap());
+        Self(decisions, writes)
     }
-    let copied = |key: Id| match (world.read(key), put) {
-        (_, Some((name, last_put))) if key == user(name) => {
-            let plaintext = Envelope::plain(name.as_bytes(), Some(b"put")).encode();
-            Copied::new(Version { counter: 7, tag: 7, ..Version::ABSENT }, &plaintext, last_put)
+
+    fn overtaken(&self) -> Vec<Overtaken> {
+        self.0.overtaken(|key| Ok(self.1.get(&key).cloned())).unwrap()
+    }
+
+    /// Has a reader follow the overtaken attempts, with `meanwhile` just after its first look. Says whether the
+    /// copy has the key, if that becomes known.
+    fn has(mut self, world: &mut World, name: &str, meanwhile: fn(&mut World)) -> Option<bool> {
+        let reader = world.client(false, PATIENCE);
+        while !self.overtaken().is_empty() {
+            let followed = reader.follow(world.deadline(), self.overtaken());
+            world.pass(10 * MILLISECOND);
+            meanwhile(world);
+            world.wait(followed).ok()?.into_iter().for_each(|(id, state)| self.0.place(id, state));
         }
-        (read, _) => {
-            read.found.map_or(Copied::ABSENT, |it| Copied::new(read.version.unwrap(), &it, 0))
+        meanwhile(world);
+        let stored = self.1.remove(&user(name));
+        let content = stored.and_then(|it| self.0.resolve(user(name), it).unwrap().content);
+        Some(content.is_some_and(|it| it.deadline.is_none_or(|it| !self.0.has_passed(it))))
+    }
+}
+
+/// Starts a transaction that only reads its last key, and sets the others if that is as it first found it.
+fn pay(world: &mut World, client: &Spawner, keys: &str) {
+    let (mut keys, mut first) = (declare(keys), None);
+    keys.last_mut().unwrap().may_write = false;
+    let pay = move |contents: &mut [Option<Content>]| {
+        let (read, written) = contents.split_last_mut().unwrap();
+        if *first.get_or_insert(read.clone()) == *read {
+            written.fill(Some(Content::string(vec![1])));
         }
     };
-    let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(|key| (key, copied(key))));
-    assert_eq!(keys.len(), 3);
-    (decisions, keys)
+    drop(client.transact_declared(world.time + 30 * SECOND, keys, pay));
+    world.pass(20 * MILLISECOND);
 }
 
-fn is_overtaken(world: &World, put: Option<(&str, Round)>) -> bool {
-    let (decisions, keys) = copy(world, put);
-    !decisions.overtaken(&keys).is_empty()
-}
-
-/// Takes a copy, and lets the payment go on. Says whether the copy has it, if that becomes known.
-fn has_payment(
-    world: &mut World,
-    put: (&str, Round),
-    lost: impl Fn(Id) -> bool + 'static,
-) -> Option<bool> {
-    let ((mut decisions, keys), a) = (copy(world, Some(put)), world.read(user("a")).found.unwrap());
-    let (reader, is_on) = (world.client(false, PATIENCE), Rc::new(Cell::new(true)));
-    let followed = reader.follow(world.deadline(), decisions.overtaken(&keys));
-    world.pass(10 * MILLISECOND);
-    let is_slow = is_on.clone();
-    world.fate = Box::new(move |key, operation| {
-        let waits = is_slow.get() && matches!(operation, Operation::Get) && lost(key);
-        if waits { Fate::Waits } else { Fate::Runs }
+/// A payment from `a` to `b` that has read `frozen`, which has been put since. It waits at this message, which
+/// for a lock is that of `b`, and for a get is the validation.
+fn overtaken_payment(step: Ask) -> World {
+    let (mut world, mut has_locked) = (World::new(), false);
+    let client = world.client(true, PATIENCE);
+    world.hold(move |key, ask| {
+        has_locked |= ask == Ask::Lock;
+        has_locked && ask == step && key != user("a")
     });
-    world.pass(500 * MILLISECOND);
-    is_on.set(false);
-    decisions.include(world.wait(followed).ok()?);
-    let resolved = decisions.resolve(user("a"), a).unwrap();
-    Some(Envelope::decode(&resolved).unwrap().content.is_some())
-}
-
-#[test]
-fn a_copy_may_not_have_a_change_to_a_key_that_an_open_transaction_has_validated() {
-    let (world, _payment) = paused_payment(Step::Commit);
-    assert!(!is_overtaken(&world, None));
-    assert!(is_overtaken(&world, Some(("frozen", 0))));
-    assert!(is_overtaken(&world, Some(("b", 4))), "the put may have erased an intent");
-    assert!(!is_overtaken(&world, Some(("b", 3))), "the put came before the entry");
+    pay(&mut world, &client, "a b frozen");
+    assert!(world.is_locked("a") && Copy::of(&world).overtaken().is_empty());
+    world.put("frozen", vec![1]);
+    world
 }
 
 #[test]
 fn a_copy_has_an_overtaken_transaction_only_if_that_is_seen_to_precede_it() {
-    let (mut world, _payment) = paused_payment(Step::Commit);
-    assert_eq!(has_payment(&mut world, ("frozen", 9), |_| false), Some(true));
+    for (step, is_followed) in [(Ask::Commit, true), (Ask::Get, true), (Ask::Lock, false)] {
+        let mut world = overtaken_payment(step);
+        let copy = Copy::of(&world);
+        assert_eq!(copy.overtaken().len(), usize::from(is_followed), "{step:?}");
+        assert_eq!(copy.has(&mut world, "a", World::heal), Some(step == Ask::Commit), "{step:?}");
+    }
+}
 
-    let (mut world, _payment) = paused_payment(Step::Commit);
-    assert_eq!(has_payment(&mut world, ("frozen", 9), is_status), None, "its commit was missed");
+#[test]
+fn a_distant_copy_learns_a_decision_from_what_is_left_and_never_guesses() {
+    for (step, is_replaced, expected) in [
+        (Ask::Commit, false, Some(true)),
+        (Ask::Commit, true, Some(true)),
+        (Ask::Get, false, Some(false)),
+        (Ask::Get, true, None),
+    ] {
+        let mut world = overtaken_payment(step);
+        let copy = Copy::of(&world);
+        world.heal();
+        world.pass(500 * MILLISECOND);
+        assert_eq!(world.entries(), []);
+        if is_replaced {
+            ["a", "b"].into_iter().for_each(|name| world.put(name, vec![2]));
+        }
+        assert_eq!(copy.has(&mut world, "a", World::heal), expected, "{step:?}, {is_replaced}");
+    }
+}
 
-    let (mut world, _payment) = paused_payment(Step::Lock);
-    assert_eq!(has_payment(&mut world, ("frozen", 9), |_| false), Some(false));
-    let (mut world, _payment) = paused_payment(Step::Lock);
-    assert_eq!(has_payment(&mut world, ("frozen", 9), |key| key == user("a")), Some(false));
+#[test]
+fn a_readers_copy_needs_no_writer_for_an_overtaken_transaction_that_has_crashed() {
+    let mut world = overtaken_payment(Ask::Commit);
+    world.crash();
+    assert_eq!(Copy::of(&world).has(&mut world, "a", World::heal), Some(false));
+}
 
-    let (mut world, _payment) = paused_payment(Step::Validation);
+/// The first has read `a` before the second wrote it, so it precedes the second.
+#[test]
+fn a_transaction_that_joins_a_copy_overtakes_those_that_read_its_keys() {
+    let mut world = World::new();
+    world.hold(|_, ask| ask == Ask::Commit);
+    for keys in ["first a", "a frozen"] {
+        let client = world.client(true, PATIENCE);
+        pay(&mut world, &client, keys);
+    }
     world.put("frozen", vec![1]);
-    assert_eq!(has_payment(&mut world, ("frozen", 9), |_| false), Some(false));
+    let copy = Copy::of(&world);
+    assert_eq!(copy.overtaken().len(), 1);
+    assert_eq!(copy.has(&mut world, "first", World::heal), Some(true));
+}
+
+/// A world whose key `lease` expires in a second. It holds back all but so many of the writes to come.
+fn leased(size: usize, mut writes: usize) -> (World, Spawner) {
+    let mut world = World::new();
+    let writer = world.client(true, PATIENCE);
+    world.start(0, "lease", put("lease", vec![1; size], Some(world.time + SECOND)));
+    world.finish().unwrap();
+    world.hold(move |_, ask| {
+        let waits = ask.saves() && writes == 0;
+        writes -= usize::from(ask.saves() && !waits);
+        waits
+    });
+    (world, writer)
+}
+
+#[test]
+fn a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes() {
+    for (size, is_far) in [(1, false), (1, true), (MAX_VALUE, false)] {
+        let mut copies = Vec::new();
+        for writes in 0..6 {
+            let (mut world, _) = leased(size, writes);
+            let persist = Update::new(b"lease", Mode::Modify, |found| {
+                Ok(found.content.clone().map(|old| Some(Content { deadline: None, ..old }).into()))
+            });
+            world.start(0, "lease", persist);
+            world.pass(2 * SECOND);
+            let copy = Copy::of(&world);
+            if is_far {
+                world.heal();
+                world.pass(500 * MILLISECOND);
+            }
+            let copy = copy.has(&mut world, "lease", World::heal);
+            let is_renewed = world.finish().unwrap().certificate.is_some();
+            assert_eq!(copy, Some(is_renewed), "{size} bytes, after {writes} writes");
+            copies.push(is_renewed);
+        }
+        assert!(copies.contains(&false) && copies.contains(&true));
+    }
+}
+
+#[test]
+fn a_copy_has_a_transaction_that_has_read_a_key_which_has_expired_since() {
+    for writes in 0..6 {
+        let (mut world, writer) = leased(1, writes);
+        pay(&mut world, &writer, "copy lease");
+        world.pass(2 * SECOND);
+        let copied = Copy::of(&world).has(&mut world, "copy", World::heal);
+        world.pass(SECOND);
+        assert_eq!(copied, Some(world.stored("copy").is_some()), "after {writes} writes");
+    }
+}
+
+/// A rate limiter has many such transactions. They can take effect after the instant.
+#[test]
+fn a_copy_follows_no_transaction_that_found_its_key_expired() {
+    let (mut world, writer) = leased(1, 0);
+    world.pass(2 * SECOND);
+    world.hold(|_, ask| ask == Ask::Commit);
+    drop(world.set(&writer, "lease", (2, None)));
+    world.pass(50 * MILLISECOND);
+    assert!(world.is_locked("lease"));
+    assert_eq!(Copy::of(&world).has(&mut world, "lease", World::heal), Some(false));
 }
