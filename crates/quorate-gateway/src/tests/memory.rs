@@ -46,7 +46,7 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     let sender = super::arrivals(DEFAULT_TIMEOUT, 0).sender(1, &Default::default());
     let received = sender.receive(Default::default());
     transaction.order = Some((Judge { sender, due: tokio::time::Instant::now() }, received));
-    let reply = transaction.run(&mut contents, &mut [Vec::new()], |bytes| {
+    let reply = transaction.run(&mut contents, &mut [Vec::new()], &mut [false], |bytes| {
         most = bytes;
         bytes < 1_000_000
     });
