@@ -200,7 +200,7 @@ async fn a_protocol_error_follows_the_earlier_replies_and_closes() {
 async fn a_deadline_counts_from_the_later_time_and_has_passed_only_by_the_earlier() {
     let gateway = Gateway::new();
     check(&gateway, &[("SET k 1 EX 10|INCR k|EXPIRETIME k|PTTL k", "+OK|:2|:1011|:10000|")]).await;
-    assert_eq!(gateway.started(), ["clock", "overwrite"]);
+    assert_eq!(gateway.started(), ["overwrite"]);
     let exchanges = [("PEXPIREAT k 1000001|TTL k", ":1|:0|"), ("EXPIREAT k 1000|TTL k", ":1|:-2|")];
     check(&gateway, &exchanges).await;
 }

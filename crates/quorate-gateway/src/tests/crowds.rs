@@ -248,7 +248,7 @@ async fn a_transaction_keeps_its_place_while_it_reads_the_time() {
 
     gateway.started();
     peer.ask("SET i 1 EX 100|MSETEX 1 i 2 EX 100|SET i 3 EX 100").await;
-    assert_eq!(gateway.started(), ["clock", "overwrite", "clock", "call", "clock", "overwrite"]);
+    assert_eq!(gateway.started(), ["overwrite", "clock", "call", "overwrite"]);
 
     gateway.script([Fate::NotApplied]);
     let replies = peer.ask("MSETEX 2 k 3 j 3 EX 100|GET j").await;

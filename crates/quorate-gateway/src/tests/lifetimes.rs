@@ -11,7 +11,7 @@ async fn a_lifetime_counts_from_when_its_write_is_applied() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
     for (command, reply) in [("SET k v PX 100", "+OK"), ("PEXPIRE k 100", ":1")] {
-        gateway.script([Fate::After(1), Fate::After(700)]);
+        gateway.script([Fate::After(700)]);
         let replies = peer.ask(&format!("{command}|PTTL k")).await;
         assert_eq!(replies, format!("{reply}|:100|"));
         assert_eq!(peer.ask("PEXPIRETIME k").await, ":1001800|");
@@ -30,8 +30,8 @@ async fn the_time_left_counts_from_when_the_key_was_read() {
 #[tokio::test(start_paused = true)]
 async fn no_reading_of_the_clocks_serves_a_command_behind_a_call() {
     let gateway = Gateway::new();
-    gateway.connect().ask("SET k 1 EX 9|MSET k 2 j 2|EXPIRE k 9").await;
-    assert_eq!(gateway.started(), ["clock", "overwrite", "call", "clock", "update"]);
+    gateway.connect().ask("TTL k|SET k 1 EX 9|MSET k 2 j 2|TTL k").await;
+    assert_eq!(gateway.started(), ["clock", "get", "overwrite", "call", "clock", "get"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,7 +42,7 @@ async fn no_read_rides_on_a_deadline_that_was_judged_before_it_arrived() {
     peer.send("SET k v PXAT 1000100\n").await;
     sleep(Duration::from_millis(400)).await;
     peer.ask("GET k").await;
-    assert_eq!(gateway.started(), ["clock", "overwrite", "get"]);
+    assert_eq!(gateway.started(), ["overwrite", "get"]);
 }
 
 #[tokio::test(start_paused = true)]
