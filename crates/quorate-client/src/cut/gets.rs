@@ -201,3 +201,19 @@ fn is_older(found: &Source, copy: Rank) -> bool {
         found.missing_under.is_some_and(|it| it.clock > 0 && it.ballot > copy.ballot);
     found.rank < copy && !may_be_dropped
 }
+
+#[test]
+fn a_copy_stays_only_beside_an_older_write_or_an_absence_that_no_drop_explains() {
+    use quorate_protocol::formats::ballot::{Ballot, Era};
+    use quorate_protocol::formats::bounds::Horizon;
+
+    let rank = |counter| Rank { ballot: Ballot::at(Era::FIRST, counter), ..Rank::ABSENT };
+    let stays = |found, missing_under| {
+        let (origin, watermark) = Default::default();
+        is_older(&Source { rank: found, origin, watermark, missing_under }, rank(5))
+    };
+    let absent =
+        |counter, clock| stays(Rank::ABSENT, Some(Horizon { ballot: rank(counter).ballot, clock }));
+    assert!(stays(rank(4), None) && !stays(rank(6), None));
+    assert!(absent(5, 1) && absent(6, 0) && !absent(6, 1));
+}
