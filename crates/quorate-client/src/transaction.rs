@@ -7,8 +7,9 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
 use quorate_protocol::composite::{self, Commitment, Committed, Transaction};
 use quorate_protocol::credential::Role;
-use quorate_protocol::envelope::{Content, TransactionId};
+use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::transactions::id::TransactionId;
 
 use crate::{Client, Error, Version};
 
@@ -89,7 +90,7 @@ impl Client {
     ///
     /// `function` is given the keys' contents in their order, and changes them in place. It runs on the
     /// client's thread: it must be quick, and must not wait for this client. The result is `None`, and
-    /// nothing is written, if a key lacks its required version.
+    /// nothing is written, if a key lacks its required version. A key that it leaves as it was keeps its version.
     pub fn transact_declared<T: Send + 'static>(
         &self,
         keys: Vec<Declared>,
@@ -106,18 +107,26 @@ impl Client {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
-        self.transact_annotated(bytes, keys, move |_, contents, _| Poll::Ready(function(contents)))
+        self.transact_annotated(bytes, keys, move |_, contents, _, _| {
+            Poll::Ready(function(contents))
+        })
     }
 
     /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
-    /// change those of the keys that it may write. It can hand slow work to another thread, and be polled
-    /// again with the same contents. The keys stay locked for some 100 ms of that, and otherwise it is
-    /// called anew once it is ready.
+    /// change those of the keys that it may write. It sets a key's flag in its last argument to have the key
+    /// count as written, although it is left as it was. It can hand slow work to another thread, and be polled
+    /// again with the same contents. Other writers wait for some 100 ms of that, and otherwise it is called
+    /// anew once it is ready.
     pub fn transact_annotated<T: Send + 'static>(
         &self,
         bytes: usize,
         keys: Vec<Declared>,
-        function: impl FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>]) -> Poll<T>
+        function: impl FnMut(
+            &mut Context,
+            &mut [Option<Content>],
+            &mut [Vec<u8>],
+            &mut [bool],
+        ) -> Poll<T>
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
@@ -140,15 +149,16 @@ impl Client {
         Running::new(seen.map(|seen| seen?.into_iter().map(|seen| string(seen.content)).collect()))
     }
 
-    /// The key's version, for a transaction to require. Unlike [`get_versioned`](Self::get_versioned),
-    /// it first cleans up for a transaction that has just written the key, which changes the version.
+    /// The key's version, for a transaction to require. It is that of [`get_versioned`](Self::get_versioned),
+    /// for a key of any kind.
     pub fn watch(&self, name: impl AsRef<[u8]>) -> Running<Version> {
         let version = self.spawner().watch(self.deadline(), name.as_ref().to_vec());
         Running(version.map_ok(Version).boxed(), None)
     }
 
     /// Whether a transaction whose outcome was unknown has committed. If not, it never will. Any
-    /// writer of the namespace may ask, at any later time.
+    /// writer of the namespace may ask, for 30 days and until a group is restored or salvaged. After that
+    /// it may fail with [`Reason::Unresolvable`](crate::Reason::Unresolvable).
     pub fn resolve(&self, id: TransactionId) -> Running<bool> {
         Running(self.spawner().resolve(self.deadline(), id).boxed(), None)
     }

@@ -7,6 +7,7 @@ mod calls;
 mod cluster;
 mod expiry;
 pub mod model;
+pub mod registers;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,13 +18,14 @@ use std::task::{Context, Poll, Waker};
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
-use quorate_protocol::client::{Cause, Operation, Output, Success, Token};
-use quorate_protocol::composite::{Executor, Setup, Spawner};
+use quorate_protocol::client::{Cause, Operation, Token};
+use quorate_protocol::composite::{self, Answer, Executor, Setup, Spawner};
 use quorate_protocol::crypto::{Digest, HashDomain};
-use quorate_protocol::envelope::{Space, TransactionId};
+use quorate_protocol::envelope::Space;
 use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::transactions::id::TransactionId;
 
 pub use self::calls::Kind;
 use self::calls::{Caller, Ledger, Record};
@@ -36,7 +38,7 @@ use crate::history::{Outcome, Transaction, check_transactions};
 /// The bank's tokens count from here, which is above those of users' other operations.
 const FIRST_TOKEN: Token = 1 << 40;
 
-type Answer = oneshot::Sender<Result<Success, Error>>;
+type Reply = oneshot::Sender<Result<Answer, Error>>;
 
 /// An account's name starts with its id.
 fn id_of(space: Space, name: &[u8]) -> Id {
@@ -53,7 +55,7 @@ struct Teller {
     /// The earliest time for which one of its calls waits.
     wake: Cell<Option<Micros>>,
     /// The single-key operations that its calls have asked for.
-    started: RefCell<Vec<(Id, Operation, Micros, Answer)>>,
+    started: RefCell<Vec<(Id, composite::Call, Micros, Reply)>>,
 }
 
 struct Call {
@@ -81,7 +83,7 @@ pub struct Bank {
     readers: BTreeSet<u32>,
     tellers: BTreeMap<usize, Rc<Teller>>,
     calls: Vec<Call>,
-    answers: BTreeMap<Token, Answer>,
+    answers: BTreeMap<Token, Reply>,
     ledger: Ledger,
     history: Vec<Transaction>,
     /// The transactions of unknown outcome, each with its place in the history.
@@ -89,6 +91,8 @@ pub struct Bank {
     /// The errors of the calls that have failed, and the first call that broke its contract.
     pub failures: Vec<Error>,
     breach: Option<String>,
+    /// Whether a restore or a salvage has happened, after which `resolve` need not answer.
+    pub may_lose_track: bool,
     ticks: u64,
 }
 
@@ -113,6 +117,7 @@ impl Bank {
             unresolved: Vec::new(),
             failures: Vec::new(),
             breach: None,
+            may_lose_track: false,
             ticks: 0,
         }
     }
@@ -200,24 +205,19 @@ impl Bank {
         executor: &mut Executor,
         mut submit: impl FnMut(Token, Id, Operation, Micros),
     ) {
-        for (id, mut operation, deadline, answer) in self.tellers[&user].started.take() {
+        for (id, call, deadline, answer) in self.tellers[&user].started.take() {
             let token = FIRST_TOKEN + self.tick();
             self.answers.insert(token, answer);
-            executor.follow(now, token, (id, &mut operation), &(deadline..=deadline));
+            let operation = executor.begin(now, token, id, call, &(deadline..=deadline));
             submit(token, id, operation, deadline);
         }
         executor.run(now, |token, id, operation, by| submit(token, id, operation, *by.start()));
     }
 
-    /// Takes its own results out of `outputs`, and polls the user's calls.
-    pub fn sift(&mut self, env: &mut Env, user: usize, now: Now, outputs: &mut Vec<Output>) {
-        let is_own = |output: &mut Output| matches!(output, Output::Done(FIRST_TOKEN.., _));
-        for output in outputs.extract_if(.., is_own) {
-            if let Output::Done(token, result) = output
-                && let Some(answer) = self.answers.remove(&token)
-            {
-                _ = answer.send(result.map_err(Error::from));
-            }
+    /// Takes the executor's answers, and polls the user's calls.
+    pub fn sift(&mut self, env: &mut Env, user: usize, now: Now, executor: &mut Executor) {
+        for (token, result) in executor.answers() {
+            _ = self.answers.remove(&token).expect("it began the call").send(result);
         }
         self.tellers[&user].now.set(now.steady);
         self.tellers[&user].wake.take();
@@ -249,6 +249,7 @@ impl Bank {
             let is_named = error.transaction().is_some();
             let is_expected = match error.reason() {
                 Reason::Protocol(cause) => *cause != Cause::BadStatus,
+                Reason::Unresolvable => self.may_lose_track,
                 _ => is_named,
             };
             if !is_expected

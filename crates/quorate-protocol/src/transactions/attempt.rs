@@ -102,7 +102,11 @@ impl Attempt {
             id,
             limit: entry.limit,
             pending: intents.keys().copied().collect(),
-            premises: Premises { unlocked, deadline },
+            premises: Premises {
+                unlocked,
+                deadline,
+                locks: intents.len().try_into().expect("keys are limited"),
+            },
             intents,
             has_sent_commit: false,
             decided: None,

@@ -42,7 +42,11 @@ struct OldEntry {
 
 /// A status record of 0.3.0. One that is absent, deleted or corrupted has no entries.
 #[derive(Clone, Debug, Default)]
-pub struct OldStatus(Vec<OldEntry>);
+pub struct OldStatus {
+    entries: Vec<OldEntry>,
+    /// Whether its write is known to be above all that 0.3.0 made, so that no commit can surface.
+    pub is_settled: bool,
+}
 
 /// The name in [`Space::Status`] of an old record.
 pub fn status_name(record: u8) -> [u8; 1] {
@@ -74,11 +78,14 @@ impl OldStatus {
     pub fn decode(record: u8, plaintext: &Bytes) -> Self {
         let value = Plaintext::hidden_value((Space::Status, &[record]), plaintext);
         let stored = value.and_then(|it| borsh::from_slice::<(u32, Vec<OldEntry>)>(&it).ok());
-        Self(stored.map(|(_aborts, entries)| entries).unwrap_or_default())
+        Self {
+            entries: stored.map(|(_aborts, entries)| entries).unwrap_or_default(),
+            is_settled: false,
+        }
     }
 
     fn entry(&self, id: OldId) -> Option<&OldEntry> {
-        self.0.iter().find(|entry| entry.id == id)
+        self.entries.iter().find(|entry| entry.id == id)
     }
 
     /// The version under an old intent of `key`, by a record that was read after the key.
@@ -103,9 +110,9 @@ impl OldStatus {
         Some(old.changed(stamp, Change { content, annotation: annotation.clone().into() }))
     }
 
-    /// The keys of a transaction whose entry is open.
+    /// The keys of a transaction whose commit may yet surface.
     pub fn open_keys(&self, id: OldId) -> Option<Vec<Id>> {
-        let entry = self.entry(id).filter(|entry| entry.writes.is_none())?;
+        let entry = self.entry(id).filter(|entry| entry.writes.is_none() && !self.is_settled)?;
         Some(entry.keys.iter().map(|(key, ..)| *key).collect())
     }
 
@@ -127,7 +134,7 @@ impl OldStatus {
         let locked = |entry: &OldEntry| {
             entry.keys.iter().filter_map(|&(key, is_locked, _)| is_locked.then_some(key)).collect()
         };
-        self.0.iter().map(move |entry| (entry.id, locked(entry), entry.writes.is_some()))
+        self.entries.iter().map(move |entry| (entry.id, locked(entry), entry.writes.is_some()))
     }
 
     /// What replaces the parent of such a key. `None` leaves it as it is.

@@ -113,6 +113,8 @@ pub struct Premises {
     pub unlocked: Vec<Premise>,
     /// The earliest deadline among the other live values that it read.
     pub deadline: Option<Micros>,
+    /// How many keys it locks before it checks these. Its entry may list more.
+    pub locks: u16,
 }
 
 impl Premises {

@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_protocol::record::Id;
 use quorate_protocol::transactions::attempt::AttemptStep::{
-    Answer, Commit, Gather, Lock, ReadReceipt, Run, Validate,
+    Answer, Commit, Lock, ReadReceipt, Validate,
 };
-use quorate_protocol::transactions::attempt::{Attempt, AttemptStep, Ending, Prepared};
+use quorate_protocol::transactions::attempt::{Attempt, AttemptStep, Prepared};
 use quorate_protocol::transactions::cleanup::CleanupStep::{
     Abort, Done, Remove, SaveReceipt, Unlock,
 };
@@ -14,33 +13,25 @@ use quorate_protocol::transactions::resolve::Resolution;
 use quorate_protocol::transactions::seen::Seen;
 use quorate_protocol::transactions::status::State::{Aborted, Committed, Open};
 use quorate_protocol::transactions::status::{AttemptId, Copies, Serial, Status};
-use quorate_protocol::transactions::version::{Body, Intent, MAX_UNLOCKED, Stamp, Version};
+use quorate_protocol::transactions::version::{Body, Intent, Stamp, Version};
 
 use crate::samples::*;
 
-const ABORTED: AttemptStep = Answer(Ending::Resolved(Resolution::Aborted));
-const COMMITTED: AttemptStep = Answer(Ending::Resolved(Resolution::Committed));
+const ABORTED: AttemptStep = Answer(Resolution::Aborted);
+const COMMITTED: AttemptStep = Answer(Resolution::Committed);
 
 fn z(stamp: u64) -> Seen {
     seen(Z, value(stamp, "z", None))
 }
 
-/// X expires at 30, and Y has expired.
-fn gather(attempt: &mut Attempt, ballot: u64) {
-    for (key, deadline, is_live) in [(X, 30, true), (Y, 5, false)] {
-        let version = value(10, "old", Some(deadline));
-        attempt.prepared(key, Prepared { ballot: at(ballot), version, is_live });
-    }
-    attempt.read(z(1));
-}
-
-/// The attempt renews X.
+/// The attempt renews X, which expires at 30. Y has expired.
 fn locking(ballot: u64, own_deadline: Option<u64>) -> Attempt {
-    let mut attempt = Attempt::new(&[X, Y], &[Z], &[]);
-    attempt.opened(ID, &listed(Open));
-    gather(&mut attempt, ballot);
-    attempt.run(BTreeMap::from([(X, change("new", None))]), own_deadline);
-    attempt
+    let locked =
+        [(X, 30, Some(change("new", None))), (Y, 5, None)].map(|(key, deadline, change)| {
+            let version = value(10, "old", Some(deadline));
+            (key, Prepared { ballot: at(ballot), version, is_live: change.is_some(), change })
+        });
+    Attempt::new((ID, &listed(Open)), BTreeMap::from(locked), vec![z(1).premise()], own_deadline)
 }
 
 fn validated(own_deadline: Option<u64>, later: Option<Seen>, now: u64) -> Attempt {
@@ -55,24 +46,18 @@ fn committing() -> Attempt {
 }
 
 #[test]
-fn an_attempt_opens_then_locks_every_key_then_validates_and_commits() {
-    let mut attempt = Attempt::new(&[X, Y], &[Z, X], &[]);
-    assert!(attempt.locked().eq([X, Y]) && attempt.unlocked().eq([Z]));
-    gather(&mut attempt, 110);
-    assert_eq!((attempt.step(), attempt.intent(X)), (Gather, None));
-    attempt.opened(ID, &listed(Open));
-    assert_eq!((attempt.step(), attempt.found(Y)), (Run, Some(deleted(10))));
-    attempt.run(BTreeMap::from([(X, change("new", None))]), None);
-
+fn an_attempt_locks_every_key_then_validates_and_commits() {
+    let mut attempt = locking(110, None);
     let [x, y] = [X, Y].map(|key| attempt.intent(key).unwrap().1);
     assert_eq!((x.old, x.new), (value(10, "old", Some(30)), value(110, "new", None)));
     assert_eq!((y.new, y.premises.deadline), (deleted(10), Some(30)));
     assert_eq!(x.premises, y.premises);
+    assert_eq!((&x.premises.unlocked[..], x.premises.locks), (&[z(1).premise()][..], 2));
     attempt.saved_intent(X);
     attempt.validated(&[Some(z(1))], time(20));
     assert_eq!(attempt.step(), Lock(&BTreeSet::from([Y])));
     attempt.saved_intent(Y);
-    assert_eq!(attempt.step(), Validate(&[z(1).premise()]));
+    assert_eq!(attempt.step(), Validate(&x.premises));
     attempt.validated(&[Some(z(1))], time(20));
     assert!(attempt.step() == Commit && attempt.cleanup().is_none());
     attempt.saved_commit(listed(Committed), &RESOLVER);
@@ -97,27 +82,6 @@ fn validation_fails_past_any_deadline_or_change() {
     ] {
         assert_eq!(validated(own_deadline, later, now).step(), expected);
     }
-}
-
-#[test]
-fn a_changed_watched_key_ends_the_attempt_with_nothing_to_roll_back() {
-    let x = |stamp| seen(X, value(stamp, "old", Some(30)));
-    let failed = Answer(Ending::WatchFailed);
-    for (watch, expected) in [(x(10), Run), (x(9), failed), (z(1), Run), (z(0), failed)] {
-        let mut attempt = Attempt::new(&[X, Y], &[Z], &[watch.premise()]);
-        attempt.opened(ID, &listed(Open));
-        gather(&mut attempt, 110);
-        assert_eq!(attempt.step(), expected);
-        attempt.give_up();
-        assert_eq!(attempt.cleanup().unwrap().step(), Remove);
-    }
-}
-
-#[test]
-fn too_many_keys_that_are_only_read_are_locked() {
-    let read = Vec::from_iter((0..=MAX_UNLOCKED).map(|index| Id([index as u8 + 9; 16])));
-    assert_eq!(Attempt::new(&[X], &read[1..], &[]).unlocked().count(), MAX_UNLOCKED);
-    assert_eq!(Attempt::new(&[X], &read, &[]).locked().count(), MAX_UNLOCKED + 2);
 }
 
 #[test]
@@ -153,12 +117,12 @@ fn a_preempted_intent_is_sent_again_only_over_the_same_version() {
 
 #[test]
 fn an_owner_aborts_before_it_rolls_back_and_leaves_a_receipt_once_it_has_sent_a_commit() {
-    let unknown = Answer(Ending::Resolved(Resolution::Unknown));
+    let unknown = Answer(Resolution::Unknown);
     for (mut attempt, answer, last) in
         [(locking(110, None), ABORTED, Remove), (committing(), unknown, SaveReceipt)]
     {
         attempt.give_up();
-        assert_eq!((attempt.step(), attempt.id().is_some()), (answer, last == SaveReceipt));
+        assert_eq!(attempt.step(), answer);
         let mut cleanup = attempt.cleanup().unwrap();
         assert_eq!(cleanup.step(), Abort);
         cleanup.saved_status(&listed(Aborted));

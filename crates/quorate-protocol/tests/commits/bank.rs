@@ -11,7 +11,7 @@ use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
-use quorate_protocol::transactions::attempt::{Attempt, AttemptStep, Ending, Prepared};
+use quorate_protocol::transactions::attempt::{Attempt, AttemptStep, Prepared};
 use quorate_protocol::transactions::cleanup::{Cleanup, CleanupStep};
 use quorate_protocol::transactions::plaintext::Plaintext;
 use quorate_protocol::transactions::reads::{ReadStep, Reader};
@@ -105,7 +105,11 @@ impl Client<'_> {
             let (origin, top) = self.registers.prepare(STATUS, Ballot::ZERO).await;
             let mut status = Status::clone(&status(top).status);
             change(&mut status, origin);
-            if self.registers.accept(STATUS, origin, status.encode(RECORD, origin)).await {
+            if self
+                .registers
+                .accept(STATUS, origin, status.plaintext(RECORD, origin).encode(origin))
+                .await
+            {
                 return self.learn(StatusCopy { origin, status: status.into() });
             }
         }
@@ -167,26 +171,13 @@ impl Client<'_> {
             },
             Body::OldIntent(..) => unreachable!(),
         };
-        Prepared { ballot, is_live: version.content.is_some(), version }
+        Prepared { ballot, is_live: version.content.is_some(), version, change: None }
     }
 
     async fn raise_rate(&self) {
         let Prepared { ballot, version, .. } = self.prepare(RATE).await;
         let raised = Body::Plain(version.changed(ballot, holding(number(&version) + 1)));
         self.registers.accept(RATE, ballot, plaintext(raised, ballot)).await;
-    }
-
-    async fn gather(&self, attempt: &mut Attempt) {
-        let mut serial = SERIAL;
-        let open = |status: &mut Status, ballot| {
-            serial = status.open(ballot, 0, attempt.locked().collect()).unwrap().serial;
-        };
-        let saved = self.update_status(open).await;
-        attempt.opened(AttemptId { serial, ..ID }, &saved);
-        for key in Vec::from_iter(attempt.locked()) {
-            attempt.prepared(key, self.prepare(key).await);
-        }
-        attempt.read(self.get(RATE, Reader::new).await.expect("nothing locks the rate"));
     }
 
     async fn lock(&self, attempt: &mut Attempt, key: Id) {
@@ -205,18 +196,24 @@ impl Client<'_> {
     async fn pay(&self) {
         let first = self.registers.below(3);
         let keys = [first, (first + 1 + self.registers.below(2)) % 3].map(|index| ACCOUNTS[index]);
-        let mut attempt = Attempt::new(&keys, &[RATE], &[]);
-        let moves = |attempt: &Attempt| {
-            [(keys[0], -1), (keys[1], 1)].map(|(key, by)| (key, attempt.found(key).unwrap(), by))
+        let (mut serial, listed) = (SERIAL, [keys[0].min(keys[1]), keys[0].max(keys[1])]);
+        let open = |status: &mut Status, ballot| {
+            serial = status.open(ballot, (0, 0), listed.into()).unwrap().serial;
         };
+        let opened = self.update_status(open).await;
+        let (id, mut locked, mut moves) = (AttemptId { serial, ..ID }, BTreeMap::new(), Vec::new());
+        for (key, by) in [(keys[0], -1), (keys[1], 1)] {
+            let prepared = self.prepare(key).await;
+            moves.push((key, prepared.version.stamp, by));
+            let change = Some(holding(number(&prepared.version) + by));
+            locked.insert(key, Prepared { change, ..prepared });
+        }
+        let read = self.get(RATE, Reader::new).await.expect("nothing locks the rate");
+        let mut attempt = Attempt::new((id, &opened), locked, vec![read.premise()], None);
+        let (moves, rate, mut has_sent_commit) =
+            ([moves[0], moves[1]], number(&read.version), false);
         let resolution = loop {
             match attempt.step() {
-                AttemptStep::Gather => self.gather(&mut attempt).await,
-                AttemptStep::Run => {
-                    let changes =
-                        moves(&attempt).map(|(key, it, by)| (key, holding(number(&it) + by)));
-                    attempt.run(BTreeMap::from(changes), None);
-                }
                 AttemptStep::Lock(keys) => {
                     let key = *keys.first().unwrap();
                     self.lock(&mut attempt, key).await;
@@ -225,8 +222,7 @@ impl Client<'_> {
                     attempt.validated(&[self.get(RATE, Reader::new).await], time(0));
                 }
                 AttemptStep::Commit => {
-                    let (id, rate) = (attempt.id().unwrap(), number(&attempt.found(RATE).unwrap()));
-                    let moves = moves(&attempt).map(|(key, old, by)| (key, old.stamp, by));
+                    has_sent_commit = true;
                     self.history.borrow_mut().payments.push(Payment {
                         id,
                         moves,
@@ -240,14 +236,12 @@ impl Client<'_> {
                     }
                 }
                 AttemptStep::ReadReceipt => {
-                    attempt
-                        .read_receipt(self.receipt_stamp(attempt.id().unwrap()).await, &RESOLVER);
+                    attempt.read_receipt(self.receipt_stamp(id).await, &RESOLVER);
                 }
-                AttemptStep::Answer(Ending::Resolved(resolution)) => break resolution,
-                AttemptStep::Answer(Ending::WatchFailed) => unreachable!(),
+                AttemptStep::Answer(resolution) => break resolution,
             }
         };
-        if let Some(id) = attempt.id().filter(|_| resolution != Resolution::Unknown) {
+        if has_sent_commit && resolution != Resolution::Unknown {
             self.tell(id, resolution);
         }
         self.finish(attempt.cleanup().unwrap()).await;
@@ -267,7 +261,12 @@ impl Client<'_> {
                     let key = *keys.first().unwrap();
                     let (ballot, top) = self.registers.prepare(key, above).await;
                     let parent = body(&top);
-                    let new = cleanup.replacement(&parent).cloned().map_or(parent, Body::Plain);
+                    let new = cleanup
+                        .unlocking()
+                        .unwrap()
+                        .replacement(&parent)
+                        .cloned()
+                        .map_or(parent, Body::Plain);
                     if self.registers.accept(key, ballot, plaintext(new, ballot)).await {
                         cleanup.saved_key(key, ballot);
                     }

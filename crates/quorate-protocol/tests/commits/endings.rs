@@ -10,12 +10,16 @@ use quorate_protocol::transactions::resolve::ResolveStep::{Abort, Done, ReadRece
 use quorate_protocol::transactions::resolve::{RECEIPT_LIFETIME, Resolution, Resolver, receipt};
 use quorate_protocol::transactions::status::State::{self, Aborted, Committed, Open};
 use quorate_protocol::transactions::status::{AttemptId, Status};
-use quorate_protocol::transactions::version::{Body, Intent, Stamp};
+use quorate_protocol::transactions::version::{Body, Intent, Stamp, Version};
 
 use crate::samples::*;
 
 fn sweep(state: State) -> Cleanup {
     Cleanup::sweep(NAMESPACE, RECORD, &listed(state), at(LIMIT + 1)).remove(0)
+}
+
+fn replacement<'a>(cleanup: &Cleanup, parent: &'a Body) -> Option<&'a Version> {
+    cleanup.unlocking()?.replacement(parent)
 }
 
 #[test]
@@ -48,18 +52,18 @@ fn an_aborted_entry_stays_until_every_key_is_written_above_the_limit_and_a_recei
 #[test]
 fn a_paused_sweep_goes_by_the_record_that_its_abort_saved() {
     let (locked, mut cleanup) = (Body::Intent(Box::new(intent())), sweep(Open));
-    assert_eq!(cleanup.replacement(&locked), None);
+    assert_eq!(replacement(&cleanup, &locked), None);
     let mut status = Status::clone(&listed(Committed).status);
     assert!(!status.abort(SERIAL));
     cleanup.saved_status(&saved(300, status));
-    assert_eq!(cleanup.replacement(&locked), Some(&intent().new));
+    assert_eq!(replacement(&cleanup, &locked), Some(&intent().new));
     [X, Y].into_iter().for_each(|key| cleanup.saved_key(key, at(301)));
     assert_eq!(cleanup.step(), Remove);
 
     // The owner has tidied and removed the entry too, and a key may have been dropped.
     let mut cleanup = sweep(Open);
     cleanup.saved_status(&gone(Committed));
-    assert_eq!((cleanup.step(), cleanup.replacement(&locked)), (CleanupStep::Done, None));
+    assert_eq!((cleanup.step(), replacement(&cleanup, &locked)), (CleanupStep::Done, None));
 }
 
 #[test]
@@ -67,9 +71,9 @@ fn a_cleanup_replaces_only_its_own_intent() {
     let own = Body::Intent(Box::new(intent()));
     let other = Body::Intent(Box::new(Intent { id: AttemptId { record: 0, ..ID }, ..intent() }));
     for (state, expected) in [(Committed, intent().new), (Aborted, intent().old)] {
-        assert_eq!(sweep(state).replacement(&own), Some(&expected));
-        assert_eq!(sweep(state).replacement(&other), None);
-        assert_eq!(sweep(state).replacement(&Body::Plain(deleted(1))), None);
+        assert_eq!(replacement(&sweep(state), &own), Some(&expected));
+        assert_eq!(replacement(&sweep(state), &other), None);
+        assert_eq!(replacement(&sweep(state), &Body::Plain(deleted(1))), None);
     }
 }
 

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use quorate_protocol::envelope::{Content, Envelope, Kind, MAX_ANNOTATION, Space};
+use quorate_protocol::crypto::encode;
+use quorate_protocol::envelope::{Content, Kind, MAX_ANNOTATION, Space};
 use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
+use quorate_protocol::transactions::id::TransactionId;
 use quorate_protocol::transactions::plaintext::{MAX_PLAINTEXT, Plaintext};
-use quorate_protocol::transactions::status::{AttemptId, Status};
-use quorate_protocol::transactions::upgrade::OldStatus;
+use quorate_protocol::transactions::status::Status;
+use quorate_protocol::transactions::upgrade::{OldId, OldStatus};
 use quorate_protocol::transactions::version::{Body, Intent, MAX_UNLOCKED, Premises, Version};
 
 use crate::samples::*;
@@ -17,7 +19,7 @@ fn of(body: Body) -> Plaintext {
 
 fn locked(old: Version, new: Version, unlocked: usize) -> Body {
     let premise = seen(Z, Version::missing(horizon(1, 2))).premise();
-    let premises = Premises { unlocked: vec![premise; unlocked], deadline: Some(5) };
+    let premises = Premises { unlocked: vec![premise; unlocked], deadline: Some(5), locks: 2 };
     Body::Intent(Box::new(Intent { id: ID, old, new, premises }))
 }
 
@@ -46,9 +48,10 @@ fn the_format_is_pinned() {
     let unstamped = round_trip(&of(Body::Plain(value(1, "old", None))));
     assert_eq!(hex::encode(unstamped), format!("{:0<246}0400000003", "6f6c646b000001010003"));
 
+    let public = TransactionId::Attempt(ID);
     let id = format!("090909090909090907{}0000", ballot(100));
-    assert_eq!((ID.to_string(), id.parse()), (id.clone(), Ok(ID)));
-    assert!(id[2..].parse::<AttemptId>().is_err());
+    assert_eq!((public.to_string(), id.parse()), (id.clone(), Ok(public)));
+    assert!(id[2..].parse::<TransactionId>().is_err());
     let start = format!("6f6c646e65776b00{}01{id}{}000000000000", version(10), version(110));
     let locked = round_trip(&of(Body::Intent(Box::new(intent()))));
     assert_eq!(hex::encode(locked), format!("{start:0<310}0700000003"));
@@ -100,12 +103,14 @@ fn earlier_envelopes_take_their_origin_as_their_stamp() {
     assert_eq!(read(b"vvk\x01\0\0\x01"), of(Body::Plain(value(4, "vv", None))));
     assert_eq!(read(b"k\x01\0\x01\x01"), of(Body::Plain(deleted(4))));
 
-    let content = Some(Content { deadline: Some(3), ..Content::string(&b"vv"[..]) });
-    let old = Envelope { content, mark: Some(1), ..Envelope::plain(b"k", None) }.annotated(b"n");
-    let version = Version { annotation: "n".into(), ..value(4, "vv", Some(3)) };
-    assert_eq!(read(&old.encode()), of(Body::Plain(version.clone())));
-    let id = "01".repeat(23).parse().unwrap();
-    let locked = read(&Envelope { intent: Some(id), ..old }.encode());
+    // It has a deadline, a mark and an annotation, and then a lock too.
+    let old =
+        |flags, fields: Vec<u8>| read(&old_envelope((Space::User, b"k"), b"vv", (flags, &fields)));
+    let version =
+        Version { annotation: "n".into(), is_deadline_shared: true, ..value(4, "vv", Some(3)) };
+    assert_eq!(old(11, encode(&(3u64, 1u64, *b"\x01n"))), of(Body::Plain(version.clone())));
+    let id = OldId { status: 1, rest: [1; 22] };
+    let locked = old(15, encode(&(3u64, 1u64, id, *b"\x01n")));
     assert_eq!(locked, of(Body::OldIntent(id, version)));
     // A rotation encrypts it again, and must keep the lock and the stamp.
     round_trip(&locked);
@@ -129,7 +134,7 @@ proptest! {
         unlocked in 0..3usize,
         damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
     ) {
-        let status = Bytes::from(listed(quorate_protocol::transactions::status::State::Open).status.encode(RECORD, at(100)));
+        let status = Bytes::from(listed(quorate_protocol::transactions::status::State::Open).status.plaintext(RECORD, at(100)).encode(at(100)));
         let bodies = [Body::Plain(old.clone()), locked(old, new, unlocked)];
         for bytes in bodies.map(|body| round_trip(&of(body))).into_iter().chain([status]) {
             let mut damaged = bytes.to_vec();
@@ -140,9 +145,9 @@ proptest! {
                     round_trip(&read);
                 }
                 let status = Status::decode(RECORD, &bytes, at(100));
-                let again = status.encode(RECORD, at(100)).into();
+                let again = status.plaintext(RECORD, at(100)).encode(at(100)).into();
                 prop_assert_eq!(Status::decode(RECORD, &again, at(100)), status);
-                prop_assert_eq!(OldStatus::decode(RECORD, &bytes).committed().count(), 0);
+                prop_assert_eq!(OldStatus::decode(RECORD, &bytes).unfinished().count(), 0);
             }
         }
     }

@@ -8,7 +8,7 @@ use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::rules::tally::{Answer, Tally};
 use quorate_protocol::transactions::reads::ReadStep::{Found, LookUp, Reread, Wait};
 use quorate_protocol::transactions::reads::{Reader, backed_up};
-use quorate_protocol::transactions::seen::{Seen, Source};
+use quorate_protocol::transactions::seen::{Seen, Source, is_unchanged};
 use quorate_protocol::transactions::snapshot::{Outset, Snapshot};
 use quorate_protocol::transactions::status::State::{Aborted, Committed, Open};
 use quorate_protocol::transactions::status::{AttemptId, Copies, Serial};
@@ -29,12 +29,20 @@ fn missing(counter: u64, clock: u64) -> Seen {
 }
 
 fn reading_z() -> Intent {
-    Intent { premises: Premises { unlocked: vec![z(1).premise()], deadline: None }, ..intent() }
+    Intent {
+        premises: Premises { unlocked: vec![z(1).premise()], ..Premises::default() },
+        ..intent()
+    }
 }
 
 #[test]
 fn a_value_is_expired_by_the_earlier_time_and_live_by_the_later() {
-    for (earlier, later, expected) in [(8, 9, Some(true)), (9, 10, None), (10, 11, Some(false))] {
+    for (earlier, later, expected) in [
+        (8, 9, Some(true)),
+        (9, 10, None),
+        (100_009, 100_009, None),
+        (100_010, 100_011, Some(false)),
+    ] {
         assert_eq!(value(1, "v", Some(10)).is_live(Times { earlier, later }), expected);
     }
     assert_eq!(deleted(1).is_live(time(0)), Some(false));
@@ -56,10 +64,19 @@ fn a_key_is_unchanged_if_it_keeps_its_stamp_and_no_horizon_hides_a_write() {
         (seen(Z, deleted(1)), missing(50, 0), true),
         (missing(0, 0), seen(Z, deleted(60)), false),
         (missing(0, 0), missing(50, 0), true),
-        (missing(0, 0), missing(51, 0), false),
-        (missing(51, 0), missing(51, 0), false),
+        (missing(0, 0), missing(51, 0), true),
+        (missing(0, 0), missing(50, 1), true),
+        (missing(0, 0), missing(51, 1), false),
+        (missing(51, 1), missing(51, 1), false),
     ] {
         assert_eq!(first.premise().is_confirmed_by(&later), expected, "{first:?} then {later:?}");
+        if first.key == later.key && first != later {
+            assert_eq!(
+                is_unchanged(first.public(), later.public()),
+                expected,
+                "{first:?}, {later:?}"
+            );
+        }
     }
 }
 
@@ -115,7 +132,7 @@ fn a_premises_check_fails_at_an_open_intent_with_premises_of_its_own() {
 #[test]
 fn the_attempts_deadline_and_the_old_values_guard_an_open_intent() {
     let guarded =
-        Intent { premises: Premises { unlocked: vec![], deadline: Some(10) }, ..intent() };
+        Intent { premises: Premises { deadline: Some(10), ..Premises::default() }, ..intent() };
     for intent in [guarded, Intent { old: value(1, "old", Some(10)), ..intent() }] {
         let read = |state, later| {
             let times = Times { earlier: 8, later };
@@ -135,6 +152,8 @@ fn a_get_uses_only_a_copy_from_before_it_read_the_key() {
     own.learn(RECORD, &gone(Aborted));
     assert_eq!(reader.found(&intent, time(0)), LookUp(&[]));
     assert_eq!(reader.looked_up(&intent, &gone(Aborted), &[], time(0)), Reread);
+    assert_eq!(Reader::recall(&intent, &own), None);
+    assert_eq!(Reader::recall(&intent, &copies(&listed(Committed))), Some(Found(&intent.new)));
     let earlier = Reader::new(&copies(&listed(Aborted)));
     assert_eq!(earlier.found(&intent, time(0)), Found(&intent.old));
 }

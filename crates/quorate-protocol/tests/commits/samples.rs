@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use quorate_protocol::client::Times;
-use quorate_protocol::envelope::Content;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::record::{Id, Namespace};
@@ -41,7 +42,7 @@ pub fn value(stamp: u64, value: &'static str, deadline: Option<u64>) -> Version 
 }
 
 pub fn deleted(stamp: u64) -> Version {
-    Version { stamp: Stamp::Written(at(stamp)), content: None, annotation: Bytes::new() }
+    Version { stamp: Stamp::Written(at(stamp)), ..Version::missing(Horizon::default()) }
 }
 
 pub fn horizon(counter: u64, clock: u64) -> Horizon {
@@ -62,6 +63,16 @@ pub fn intent() -> Intent {
     Intent { id: ID, old, new, premises: Premises::default() }
 }
 
+/// A string in version 2 of the envelope, with the optional fields that `flags` announce.
+pub fn old_envelope(
+    (space, name): (Space, &[u8]),
+    value: &[u8],
+    (flags, fields): (u8, &[u8]),
+) -> Bytes {
+    let trailer = encode(&(value.len() as u32, name.len() as u16, [space as u8, 1, flags, 2]));
+    [value, name, fields, &trailer].concat().into()
+}
+
 pub fn saved(counter: u64, status: Status) -> StatusCopy {
     StatusCopy { origin: at(counter), status: status.into() }
 }
@@ -69,7 +80,7 @@ pub fn saved(counter: u64, status: Status) -> StatusCopy {
 /// The record with the attempt's entry in this state.
 pub fn listed(state: State) -> StatusCopy {
     let mut status = Status::default();
-    assert_eq!(status.open(at(100), 0, vec![X, Y]).unwrap().serial, SERIAL);
+    assert_eq!(status.open(at(100), (0, 0), vec![X, Y]).unwrap().serial, SERIAL);
     match state {
         State::Open => return saved(100, status),
         State::Committed => assert!(status.commit(SERIAL)),
@@ -82,7 +93,7 @@ pub fn listed(state: State) -> StatusCopy {
 pub fn gone(state: State) -> StatusCopy {
     let mut status = Status::clone(&listed(state).status);
     status.remove(SERIAL);
-    let later = status.open(at(300), 0, vec![]).unwrap().serial;
+    let later = status.open(at(300), (0, 0), vec![]).unwrap().serial;
     status.remove(later);
     saved(400, status)
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{Envelope, Space};
+use quorate_protocol::envelope::Space;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::transactions::status::State::{Aborted, Committed, Open};
@@ -31,7 +31,7 @@ fn a_removed_entry_reads_as_committed_only_above_the_last_abort() {
         assert_eq!(status.state(SERIAL), expected);
     }
     let mut status = Status::default();
-    let serials = [(); 3].map(|()| status.open(at(1), 0, vec![]).unwrap().serial);
+    let serials = [(); 3].map(|()| status.open(at(1), (0, 0), vec![]).unwrap().serial);
     assert_eq!(serials.map(|it| it.place), [0, 1, 2]);
     status.commit(serials[2]);
     [1, 0, 2].into_iter().for_each(|index| status.remove(serials[index]));
@@ -40,7 +40,7 @@ fn a_removed_entry_reads_as_committed_only_above_the_last_abort() {
 
 #[test]
 fn a_limit_is_ahead_of_the_ballot_and_the_owners_clock() {
-    let limit = |ballot, now| Status::default().open(at(ballot), now, vec![]).unwrap().limit;
+    let limit = |ballot, now| Status::default().open(at(ballot), (now, 0), vec![]).unwrap().limit;
     assert_eq!([limit(5, 9), limit(9, 5)], [at(9 + LIMIT_AHEAD); 2]);
     assert_eq!(limit(5, u64::MAX), at(u64::MAX));
 }
@@ -48,17 +48,20 @@ fn a_limit_is_ahead_of_the_ballot_and_the_owners_clock() {
 #[test]
 fn a_full_record_refuses_an_entry_and_still_encodes() {
     let mut status = Status::default();
-    while status.open(at(1), 0, vec![X; 8192]).is_ok() {}
+    while status.open(at(1), (0, 0), vec![X; 8192]).is_ok() {}
     assert_eq!(status.entries().len(), 7);
-    assert_eq!(status.open(at(2), 0, vec![X; MAX_VALUE / 16]), Err(Full));
-    assert!(Status::decode(RECORD, &status.encode(RECORD, at(2)).into(), at(2)) == status);
+    assert_eq!(status.open(at(2), (0, 0), vec![X; MAX_VALUE / 16]), Err(Full));
+    assert!(
+        Status::decode(RECORD, &status.plaintext(RECORD, at(2)).encode(at(2)).into(), at(2))
+            == status
+    );
 }
 
 #[test]
 fn the_format_is_pinned() {
     let ballot =
         |counter: u64| format!("0100000001{}{:032}", hex::encode(counter.to_le_bytes()), 0);
-    let keys = format!("02000000{X}{Y}");
+    let keys = format!("{:016}02000000{X}{Y}", 0);
     let pinned = format!("{:062}01000000{}000002{}{keys}", 0, ballot(100), ballot(LIMIT));
     assert_eq!(hex::encode(encode(&*listed(Aborted).status)), pinned);
 }
@@ -66,12 +69,8 @@ fn the_format_is_pinned() {
 /// No sweep may obey a thief's limit, which would have it use up the era after the revocation.
 #[test]
 fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
-    let stored = |value: &[u8]| {
-        let name = Status::name(RECORD);
-        Bytes::from(
-            Envelope { space: Space::Status, ..Envelope::plain(&name, Some(value)) }.encode(),
-        )
-    };
+    let stored =
+        |value: &[u8]| old_envelope((Space::Status, &Status::name(RECORD)), value, (0, &[]));
     let with = |entries: &[Entry]| stored(&encode(&(Serial::default(), entries)));
     let honest = listed(Open).status.entries()[0].clone();
     assert_eq!(
@@ -83,7 +82,7 @@ fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
     for plaintext in [
         Bytes::new(),
         stored(b"rubbish"),
-        listed(Open).status.encode(RECORD + 1, at(100)).into(),
+        listed(Open).status.plaintext(RECORD + 1, at(100)).encode(at(100)).into(),
         with(&[honest.clone(), honest.clone()]),
         with(&[Entry { limit: last, ..honest.clone() }]),
         with(&[Entry { limit: last, serial: Serial { ballot: late, place: 0 }, ..honest.clone() }]),

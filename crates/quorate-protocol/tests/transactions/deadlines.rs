@@ -1,16 +1,14 @@
 //! A key that any call has found expired stays so.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Copied, Decisions, Keep, PATIENCE, Provenance, Spawner};
-use quorate_protocol::envelope::{self, Content, Envelope, Space};
+use quorate_protocol::composite::{Keep, Mode, PATIENCE, Spawner, Update};
+use quorate_protocol::envelope::Content;
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Fate, World, declare, id, names};
+use crate::world::{World, declare, names, put};
 
 const WRITER: usize = 0;
 
@@ -18,9 +16,7 @@ const WRITER: usize = 0;
 fn leased(size: usize) -> (World, Spawner, Spawner) {
     let mut world = World::new();
     let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
-    let content = Content { deadline: Some(world.time + SECOND), ..Content::string(vec![1; size]) };
-    let lease = Envelope { content: Some(content.borrowed()), ..Envelope::plain(b"lease", None) };
-    world.start(WRITER, "lease", Operation::put(lease.encode()));
+    world.start(WRITER, "lease", put("lease", vec![1; size], Some(world.time + SECOND)));
     world.finish().unwrap();
     (world, writer, reader)
 }
@@ -32,27 +28,21 @@ fn get(world: &mut World, client: &Spawner, key: &str) -> Option<bool> {
 }
 
 /// An update that gives `lease` this deadline, if it is present.
-fn expire(deadline: Option<Micros>) -> Operation {
-    Operation::Update(Box::new(move |found| {
-        let old = Envelope::decode(found?)?;
-        Some(Envelope { content: Some(Content { deadline, ..old.content? }), ..old }.encode())
-    }))
+fn expire(deadline: Option<Micros>) -> Update {
+    Update::new(b"lease", Mode::Modify, move |found| {
+        Ok(found.content.clone().map(|old| Some(Content { deadline, ..old }).into()))
+    })
 }
 
 /// Lets this many of the writes from now on through, and holds back the rest.
 fn pause_after(world: &mut World, writes: usize) -> Rc<Cell<bool>> {
     let (mut left, is_paused) = (writes, Rc::new(Cell::new(false)));
     let own = is_paused.clone();
-    world.fate = Box::new(move |_, operation| match operation {
-        Operation::Update(_) | Operation::Poll(_) if left == 0 => {
-            own.set(true);
-            Fate::Waits
-        }
-        Operation::Update(_) | Operation::Poll(_) => {
-            left -= 1;
-            Fate::Runs
-        }
-        _ => Fate::Runs,
+    world.hold(move |_, ask| {
+        let waits = ask.saves() && left == 0;
+        own.set(own.get() || waits);
+        left -= usize::from(ask.saves() && !waits);
+        waits
     });
     is_paused
 }
@@ -117,139 +107,6 @@ fn a_late_renewal_does_not_bring_back_what_a_reader_has_seen_expire() {
     }
 }
 
-/// Copies the world, and lets its writers go on. Says whether `name` is alive in the copy, unless the
-/// copy needs another round.
-fn is_in_copy(world: &mut World, reader: &Spawner, name: &str) -> Option<bool> {
-    is_in_copy_from(world, reader, name, false)
-}
-
-fn is_in_copy_from(world: &mut World, reader: &Spawner, name: &str, is_far: bool) -> Option<bool> {
-    let (times, key) =
-        (Times { earlier: world.time, later: world.time }, id(Space::User, name.as_bytes()));
-    let mut decisions = Decisions::default();
-    decisions.begin(0, Times { earlier: 0, later: 0 });
-    decisions.begin(1, times);
-    for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
-        decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
-    }
-    let copied = |key| {
-        let read = world.read(key);
-        let copied = |it: Vec<u8>| Copied::new(read.version.unwrap(), &it, 0);
-        (key, read.found.map_or(Copied::ABSENT, copied))
-    };
-    let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
-    let stored = world.read(key).found;
-    if is_far {
-        world.heal();
-        world.pass(500 * MILLISECOND);
-    }
-    let followed = reader.follow(world.deadline(), decisions.overtaken(&keys));
-    world.pass(10 * MILLISECOND);
-    world.heal();
-    decisions.include(world.wait(followed).ok()?);
-    let resolved = stored.and_then(|stored| decisions.resolve(key, stored));
-    let content = envelope::into_content(name.as_bytes(), resolved).unwrap();
-    Some(content.is_some_and(|it| it.deadline.is_none_or(|it| !times.has_passed(it))))
-}
-
-#[test]
-fn a_copy_has_a_key_whose_renewal_is_open_as_its_deadline_passes() {
-    for size in [1, MAX_VALUE] {
-        let mut copies = Vec::new();
-        for writes in 0..10 {
-            let (mut world, _, reader) = leased(size);
-            pause_after(&mut world, writes);
-            world.start(WRITER, "lease", expire(None));
-            world.pass(2 * SECOND);
-            let copy = is_in_copy(&mut world, &reader, "lease");
-            let is_renewed = world.finish().unwrap().certificate.is_some();
-            assert!(copy.is_none_or(|it| it == is_renewed), "{size} bytes, after {writes} writes");
-            copies.push(copy);
-        }
-        assert!(copies.contains(&Some(false)) && copies.contains(&Some(true)));
-        assert_eq!(copies.contains(&None), size == MAX_VALUE);
-    }
-}
-
-/// Takes a copy while a transaction has locked the expired `lease` and a key with this much time `left`, and
-/// has yet to read the clocks. With `is_far`, the copy's reads come too late for its decision.
-fn copy_before_the_clocks(left: Micros, is_far: bool) -> Option<bool> {
-    let (mut world, writer, reader) = leased(1);
-    world.pass(2 * SECOND);
-    let instant = world.time + 50 * MILLISECOND;
-    let content = Some(Content { deadline: Some(instant + left), ..Content::string(&[1][..]) });
-    let count = Envelope { content, ..Envelope::plain(b"count", None) };
-    world.start(WRITER, "count", Operation::put(count.encode()));
-    world.finish().unwrap();
-    world.fate = Box::new(|_, operation| match operation {
-        Operation::Admitted(it) if matches!(**it, Operation::Clock(_)) => Fate::Waits,
-        Operation::Clock(_) => Fate::Waits,
-        _ => Fate::Runs,
-    });
-    let renew = |all: &mut [Option<Content>]| all[1] = Some(Content::string(vec![2]));
-    let call = writer.transact_declared(world.time + 30 * SECOND, declare("count lease"), renew);
-    world.pass(instant - world.time);
-    assert!(world.is_locked("count") && world.is_locked("lease"));
-    let copy = is_in_copy_from(&mut world, &reader, "lease", is_far);
-    world.wait(call).unwrap();
-    copy
-}
-
-#[test]
-fn a_copy_has_no_transaction_that_may_have_seen_a_later_expiry() {
-    assert_eq!(copy_before_the_clocks(SECOND, false), Some(true));
-    assert_eq!(copy_before_the_clocks(2 * MILLISECOND, false), None);
-}
-
-#[test]
-#[should_panic(expected = "the copy needs another round")]
-fn known_issue_a_distant_copy_misses_the_decision_on_a_key_that_has_just_expired() {
-    assert!(copy_before_the_clocks(SECOND, true).is_some(), "the copy needs another round");
-}
-
-/// A rate limiter has many such transactions, and a distant copy would miss their decisions.
-#[test]
-fn a_copy_follows_no_transaction_whose_key_had_expired_before_its_entry() {
-    let (mut world, writer, _) = leased(1);
-    world.pass(2 * SECOND);
-    let (expired, key) = (world.time, id(Space::User, b"lease"));
-    pause_after(&mut world, 2);
-    let renew = |all: &mut [Option<Content>]| all[0] = Some(Content::string(vec![2]));
-    let _call = writer.transact_declared(world.time + 30 * SECOND, declare("lease"), renew);
-    world.pass(50 * MILLISECOND);
-    assert!(world.is_locked("lease"));
-    let read = world.read(key);
-    let keys = BTreeMap::from([(key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))]);
-    for (found_in, followed) in [(1, 1), (2, 0)] {
-        let mut decisions = Decisions::default();
-        for (round, time) in [(0, 0), (1, expired), (2, world.time)] {
-            decisions.begin(round, Times { earlier: time, later: time });
-        }
-        for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
-            decisions.note(found_in, status, world.read(status).found.as_deref()).unwrap();
-        }
-        assert_eq!(decisions.overtaken(&keys).len(), followed, "found in round {found_in}");
-    }
-}
-
-#[test]
-fn a_copy_has_a_transaction_that_has_read_a_key_which_has_expired_since() {
-    for writes in 0..6 {
-        let (mut world, writer, reader) = leased(1);
-        pause_after(&mut world, writes);
-        let mut keys = declare("copy lease");
-        keys[1].may_write = false;
-        let copy = |all: &mut [Option<Content>]| {
-            all[0] = all[1].as_ref().map(|_| Content::string(vec![1]));
-        };
-        let call = writer.transact_declared(world.time + 30 * SECOND, keys, copy);
-        world.pass(2 * SECOND);
-        let copied = is_in_copy(&mut world, &reader, "copy");
-        world.wait(call).unwrap();
-        assert_eq!(copied, get(&mut world, &reader, "copy"), "after {writes} writes");
-    }
-}
-
 #[test]
 fn a_sweep_frees_the_readers_of_a_renewal_that_crashed() {
     for size in [1, MAX_VALUE] {
@@ -274,8 +131,8 @@ fn a_large_renewal_keeps_its_value() {
     let (mut world, _, _) = leased(MAX_VALUE);
     world.start(WRITER, "lease", expire(Some(7000 * SECOND)));
     assert!(world.finish().unwrap().certificate.is_some());
-    let found = world.read(id(Space::User, b"lease")).found;
-    let content = envelope::into_content(b"lease", found).unwrap().unwrap();
+    world.pass(10 * MILLISECOND);
+    let content = world.stored("lease").unwrap();
     assert_eq!((content.deadline, content.bytes), (Some(7000 * SECOND), vec![1; MAX_VALUE]));
 }
 
@@ -314,20 +171,16 @@ fn a_member_does_not_find_what_an_earlier_one_wrote_with_a_past_deadline() {
 #[test]
 fn a_key_that_already_had_a_transactions_deadline_expires_with_its_other_keys() {
     let (mut world, writer, _) = leased(1);
-    let read = |world: &World, name: &[u8]| world.read(id(Space::User, name));
-    let content = envelope::into_content(b"lease", read(&world, b"lease").found).unwrap().unwrap();
-    world.wait(world.set(&writer, "lease other", (1, content.deadline))).unwrap();
+    let deadline = world.stored("lease").unwrap().deadline;
+    world.wait(world.set(&writer, "lease other", (1, deadline))).unwrap();
     world.pass(SECOND / 2);
-    let present = Provenance::of(&read(&world, b"lease"));
-    world.pass(SECOND);
-    assert_eq!(get(&mut world, &writer, "other"), Some(false));
+    let present = world.provenance("other");
+    world.pass(deadline.unwrap() - world.time);
     assert_eq!(get(&mut world, &writer, "lease"), Some(false));
-    let absent = Provenance::of(&read(&world, b"other"));
-    let reads = vec![("lease".into(), present), ("other".into(), absent)];
+    world.offset = 90 * MILLISECOND;
+    let reads = vec![("other".into(), present), ("lease".into(), world.provenance("lease"))];
     let later = world.wait(writer.snapshot_after(world.deadline(), reads, Keep::Value)).unwrap();
     assert!(later[0].content.is_none());
-    let mark = |name| Envelope::decode(&read(&world, name).found.unwrap()).unwrap().mark;
-    assert_eq!(mark(b"lease"), mark(b"other"));
 }
 
 #[test]
@@ -349,43 +202,30 @@ fn a_writer_deletes_a_transactions_key_only_once_every_right_clock_agrees() {
     }
 }
 
-/// The owner stops after its commit, just before the cleanup that writes the value.
 #[test]
-fn a_writer_leaves_a_large_renewal_to_its_owner_for_one_patience() {
+fn a_large_renewal_outlives_an_owner_that_stops_after_its_commit() {
     let (mut world, _, _) = leased(MAX_VALUE);
-    let mut updates = 0;
-    world.fate = Box::new(move |_, operation| {
-        // The first two find the deadline and the renewal, and the third is the lock.
-        updates += usize::from(matches!(operation, Operation::Update(_)));
-        if updates > 3 && matches!(operation, Operation::Update(_)) {
-            Fate::Waits
-        } else {
-            Fate::Runs
-        }
-    });
+    pause_after(&mut world, 3);
     world.start(WRITER, "lease", expire(None));
-    world.pass(50 * MILLISECOND);
+    assert!(world.finish().unwrap().certificate.is_some());
     world.crash();
+    world.pass(2 * SECOND);
+    assert!(world.is_locked("lease"));
     let rival = world.client(true, PATIENCE);
-    let write = world.set(&rival, "lease", (2, None));
-    world.pass(PATIENCE / 2);
-    let found = world.read(id(Space::User, b"lease")).found.unwrap();
-    assert_eq!(Envelope::decode(&found).unwrap().value().unwrap().len(), MAX_VALUE);
-    world.wait(write).unwrap();
+    let swap = rival.transact_declared(world.deadline(), declare("lease"), |all| all[0].take());
+    assert_eq!(world.wait(swap).unwrap().unwrap().value.unwrap().bytes.len(), MAX_VALUE);
 }
 
-/// Without the mark, a writer could delete the key before every right clock has passed its twin's deadline.
 #[test]
-fn an_update_keeps_the_mark_of_a_key_that_expires_with_another() {
+fn a_key_that_an_update_has_changed_still_expires_with_its_twin() {
     let mut world = World::new();
-    let (writer, deadline) = (world.client(true, PATIENCE), Some(world.time + 60 * SECOND));
+    let (writer, deadline) = (world.client(true, PATIENCE), Some(world.time + SECOND));
     world.wait(world.set(&writer, "a b", (1, deadline))).unwrap();
-    world.pass(SECOND);
-    let content = Some(Content { deadline, ..Content::string(&b"new"[..]) });
-    let new = Envelope { content, ..Envelope::plain(b"a", None) }.encode();
-    world.start(WRITER, "a", Operation::Update(Box::new(move |_| Some(new.clone()))));
+    let new = move |_: &_| Ok(Some(Some(Content { deadline, ..Content::string("new") }).into()));
+    world.start(WRITER, "a", Update::new(b"a", Mode::Modify, new));
     assert!(world.finish().unwrap().certificate.is_some());
-    let found = |name| world.read(id(Space::User, name)).found.unwrap();
-    let [a, b] = [b"a", b"b"].map(|name| Envelope::decode(&found(name)).unwrap().mark);
-    assert!(a.is_some() && a == b, "{a:?} and {b:?}");
+    world.pass(deadline.unwrap() - world.time);
+    assert_eq!(get(&mut world, &writer, "a"), Some(false));
+    world.offset = 90 * MILLISECOND;
+    assert_eq!(get(&mut world, &writer, "b"), Some(false));
 }

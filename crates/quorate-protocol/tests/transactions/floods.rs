@@ -1,14 +1,11 @@
 //! Work that fans out keeps to its window, and the calls that meet one transaction share their reads.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
-use quorate_protocol::client::{Cause, Operation};
 use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::envelope::Content;
 use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, declare, names};
+use crate::world::{Ask, World, declare, names};
 
 const KEYS: usize = 200;
 
@@ -16,19 +13,19 @@ fn many_keys() -> String {
     Vec::from_iter((0..KEYS).map(|key| format!("k{key}"))).join(" ")
 }
 
-/// A client has crashed with its entry open and every key locked.
+/// A client has crashed with its entry open and every key locked, beside some that it only reads.
 fn with_many_locks() -> World {
     let mut world = World::new();
-    let (owner, mut has_locked) = (world.client(true, PATIENCE), false);
-    world.fate = Box::new(move |_, operation| {
-        has_locked |= matches!(operation, Operation::Update(_));
-        if has_locked && matches!(operation, Operation::Get) { Fate::Waits } else { Fate::Runs }
-    });
-    drop(world.set(&owner, &many_keys(), (1, None)));
+    let owner = world.client(true, PATIENCE);
+    world.hold(|_, ask| ask == Ask::Commit);
+    let mut keys = declare(&many_keys());
+    keys[KEYS - 30..].iter_mut().for_each(|key| key.may_write = false);
+    let write = |all: &mut [_]| all[..KEYS - 30].fill(Some(Content::string(vec![1])));
+    drop(owner.transact_declared(world.deadline(), keys, write));
     world.pass(20 * MILLISECOND);
     world.crash();
     assert!(world.is_locked("k0"));
-    world.operations = 0;
+    world.messages = 0;
     world
 }
 
@@ -38,7 +35,7 @@ fn gets_under_one_transactions_locks_share_their_check_of_its_keys() {
     let reader = world.client(false, PATIENCE);
     let seen = world.wait(reader.snapshot(world.deadline(), names(&many_keys()))).unwrap();
     assert!(seen.iter().all(|seen| seen.content.is_none()));
-    assert!(world.operations < 10 * KEYS, "{} operations", world.operations);
+    assert!(world.messages < 10 * KEYS, "{} messages", world.messages);
 }
 
 #[test]
@@ -46,7 +43,7 @@ fn locks_that_wait_for_one_transaction_share_their_reads_of_its_entry() {
     let mut world = with_many_locks();
     let writer = world.client(true, PATIENCE);
     world.wait(world.set(&writer, &many_keys(), (2, None))).unwrap();
-    assert!(world.operations < 10 * KEYS, "{} operations", world.operations);
+    assert!(world.messages < 10 * KEYS, "{} messages", world.messages);
 }
 
 #[test]
@@ -57,7 +54,7 @@ fn a_small_limit_slows_transactions_and_snapshots_down() {
     world.wait(world.set(&client, &many_keys(), (1, None))).unwrap();
     world.wait(client.snapshot(world.deadline(), names(&many_keys()))).unwrap();
     world.pass(SECOND);
-    assert!(world.peak <= 8, "{} operations were in flight", world.peak);
+    assert!(world.peak <= 8, "{} messages were in flight", world.peak);
 }
 
 #[test]
@@ -68,7 +65,7 @@ fn large_values_are_read_a_few_at_a_time() {
     for count in [1, 100] {
         world.wait(client.snapshot(world.deadline(), vec![b"large".to_vec(); count])).unwrap();
     }
-    assert!(world.peak <= 64, "{} operations were in flight", world.peak);
+    assert!(world.peak <= 64, "{} messages were in flight", world.peak);
 }
 
 #[test]
@@ -90,34 +87,6 @@ fn a_transaction_whose_keys_hold_too_much_fails_alone_and_leaves_no_lock() {
     }
 }
 
-/// The cluster locks or cleans four keys in each round, so it can commit half of these in time.
-#[test]
-#[should_panic(expected = "have failed")]
-fn known_issue_an_overload_of_transactions_times_out_together() {
-    let mut world = World::new();
-    let client = world.client(true, PATIENCE);
-    let room = Rc::new(Cell::new(0));
-    let own = room.clone();
-    world.fate = Box::new(move |_, operation| match (operation, own.get()) {
-        (Operation::Update(_), 0) => Fate::Stalls,
-        (Operation::Update(_), left) => {
-            own.set(left - 1);
-            Fate::Runs
-        }
-        _ => Fate::Runs,
-    });
-    let pay = |key| world.set(&client, &format!("a{key} b{key}"), (1, None));
-    let calls = Vec::from_iter((0..3000).map(pay));
-    for _ in 0..1500 {
-        room.set(4);
-        world.pass(MILLISECOND);
-    }
-    world.heal();
-    let errors = Vec::from_iter(calls.into_iter().filter_map(|call| world.wait(call).err()));
-    assert!(errors.len() < 2000, "{} have failed", errors.len());
-    assert!(errors.iter().all(|error| *error == Cause::Overloaded.into()));
-}
-
 #[test]
 fn a_transaction_with_a_limit_learns_its_values_sizes_from_a_few() {
     for may_write in [false, true] {
@@ -130,7 +99,7 @@ fn a_transaction_with_a_limit_learns_its_values_sizes_from_a_few() {
         }
         let refused = world.wait(client.transact_declared(world.deadline(), keys, |_| ()));
         assert_eq!(refused, Err(Error::NotApplied(Reason::KeysTooLarge(20 << 20))));
-        assert!(world.peak < 32, "{} operations ran at once", world.peak);
+        assert!(world.peak < 32, "{} messages ran at once", world.peak);
     }
 }
 

@@ -2,12 +2,11 @@
 
 use std::task::{Context, Poll};
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
-use quorate_protocol::envelope::{Content, Envelope};
+use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, declare, is_status, names};
+use crate::world::{Ask, Fate, World, declare, names, put};
 
 #[test]
 fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
@@ -15,7 +14,7 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
     for rounds in 0..12 {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
-        let write = |_: &mut Context, all: &mut [_], _: &mut [_]| {
+        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
             all[0] = Some(Content::string(vec![1]));
             Poll::Ready(())
         };
@@ -40,13 +39,12 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
 fn a_commit_that_lands_after_it_was_resolved_as_not_applied_does_nothing() {
     let mut world = World::new();
     let (owner, other) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
-    // The first update of the status record adds the entry. Later ones are still on their way.
-    let mut updates = 0;
-    world.fate = Box::new(move |id, operation| {
-        let is_update = is_status(id) && matches!(operation, Operation::Poll(_));
-        updates += usize::from(is_update);
-        if is_update && updates > 1 { Fate::Dangles } else { Fate::Runs }
-    });
+    world.fate =
+        Box::new(
+            |_, ask| {
+                if matches!(ask, Ask::Commit | Ask::Edit) { Fate::Dangles } else { Fate::Runs }
+            },
+        );
     let id = world.wait(world.set(&owner, "a", (1, None))).unwrap_err().transaction().unwrap();
     world.pass(20 * MILLISECOND);
     world.heal();
@@ -58,18 +56,15 @@ fn a_commit_that_lands_after_it_was_resolved_as_not_applied_does_nothing() {
 
 /// A gateway runs a script again after such a run, so its id must not stand for the script.
 #[test]
-fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_get_marks() {
+fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline() {
     for rounds in 0..16 {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
         for name in ["a", "b"] {
-            let content = Content { deadline: Some(1 << 50), ..Content::string(&b"1"[..]) };
-            let envelope =
-                Envelope { content: Some(content), ..Envelope::plain(name.as_bytes(), None) };
-            world.start(0, name, Operation::put(envelope.encode()));
+            world.start(0, name, put(name, "1", Some(1 << 50)));
             world.pass(20 * MILLISECOND);
         }
-        let keep = |_: &mut Context, all: &mut [Option<Content>], _: &mut [_]| {
+        let keep = |_: &mut Context, all: &mut [Option<Content>], _: &mut [_], _: &mut [_]| {
             assert!(all.iter().all(Option::is_some));
             Poll::Ready(())
         };

@@ -1,6 +1,5 @@
 //! A group that stalls fails only the transactions that have a key in it.
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{SLOTS, slot};
@@ -45,7 +44,8 @@ fn payments_from_a_stalled_group_fail_no_other_payment_to_their_merchant() {
     }
     for [stalled, healthy] in calls {
         world.wait(healthy).unwrap();
-        assert!(world.wait(stalled).unwrap_err().to_string().contains("group 1"));
+        let error = world.wait(stalled).unwrap_err().to_string();
+        assert!(error.contains("group 1"), "{error}");
     }
 }
 
@@ -64,10 +64,10 @@ fn a_transaction_that_has_waited_for_its_group_commits_once_that_is_back() {
 fn a_group_that_serves_only_reads_fails_only_the_transactions_that_write_to_it() {
     let mut world = two_groups();
     let client = world.client(true, PATIENCE);
-    world.fate = Box::new(|id, operation| match operation {
-        Operation::Update(_) | Operation::Poll(_) if slot(&id) % 2 == 1 => Fate::Stalls,
-        _ => Fate::Runs,
-    });
+    world.fate =
+        Box::new(
+            |id, ask| if ask.saves() && slot(&id) % 2 == 1 { Fate::Stalls } else { Fate::Runs },
+        );
     let mut calls = Vec::new();
     for turn in 0..200 {
         let pay = |payer| world.set(&client, &format!("hot {payer}{turn}"), (1, None));

@@ -1,27 +1,21 @@
 //! A key that others keep writing starves no transaction that reads it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::FutureExt;
-use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Committed, Copied, Decisions, PATIENCE, Spawned, Spawner};
-use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::composite::{Committed, PATIENCE, Spawned, Spawner};
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::error::Error;
-use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros};
 
-use crate::world::{Fate, World, declare, id, is_status, names};
-
-type Put = fn(&mut World, &str, Vec<u8>);
-const PUTS: [Put; 2] = [World::put, World::old_put];
+use crate::world::{Ask, Fate, World, declare, id, names, put};
 
 /// Puts the time into `price` in every round, until the call ends.
-fn under_puts<T>(world: &mut World, put: Put, call: impl Future<Output = T>) -> T {
+fn under_puts<T>(world: &mut World, call: impl Future<Output = T>) -> T {
     let mut call = Box::pin(call);
     loop {
-        put(world, "price", world.time.to_le_bytes().into());
+        world.put("price", world.time.to_le_bytes().into());
         if let Some(result) = call.as_mut().now_or_never() {
             return result;
         }
@@ -42,11 +36,11 @@ fn copy_price(world: &World, client: &Spawner) -> Spawned<Option<Committed<()>>>
 
 #[test]
 fn puts_of_one_key_starve_no_call_that_reads_it() {
-    for (may_write, put) in PUTS.into_iter().flat_map(|put| [(false, put), (true, put)]) {
+    for may_write in [false, true] {
         let mut world = World::new();
         let (client, began) = (world.client(may_write, PATIENCE), world.time);
         let snapshot = client.snapshot(world.deadline(), names("price total"));
-        let seen = under_puts(&mut world, put, snapshot).unwrap();
+        let seen = under_puts(&mut world, snapshot).unwrap();
         assert!(time(&seen[0].content.as_ref().unwrap().bytes) >= began);
 
         let read = client.clone().transact((world.deadline(), may_write), async |tx| {
@@ -56,10 +50,10 @@ fn puts_of_one_key_starve_no_call_that_reads_it() {
             }
             Ok::<_, Error>(())
         });
-        under_puts(&mut world, put, read).unwrap();
+        under_puts(&mut world, read).unwrap();
         if may_write {
             let copy = copy_price(&world, &client);
-            under_puts(&mut world, put, copy).unwrap().unwrap();
+            under_puts(&mut world, copy).unwrap().unwrap();
         }
     }
 }
@@ -99,33 +93,16 @@ fn a_transaction_takes_no_pass_around_which_two_keys_have_changed() {
     assert_eq!(a, b);
 }
 
-/// A transaction that reads `price` last, and waits before that read or else before its commit.
-fn paused_copy(has_read: bool) -> (World, Spawned<Option<Committed<()>>>) {
-    let mut world = World::new();
-    let (client, mut reads) = (world.client(true, PATIENCE), 0);
-    world.fate = Box::new(move |key, operation| {
-        reads += usize::from(key == id(Space::User, b"price"));
-        let is_commit = is_status(key) && matches!(operation, Operation::Poll(_));
-        // Its first attempt reads the price twice.
-        let waits = if has_read {
-            reads >= 3 && is_commit
-        } else {
-            reads >= 3 && !is_status(key) && key != id(Space::User, b"total")
-        };
-        if waits { Fate::Waits } else { Fate::Runs }
-    });
-    let mut copy = copy_price(&world, &client);
-    for _ in 0..40 {
-        world.old_put("price", world.time.to_le_bytes().into());
-        world.pass(MILLISECOND);
-    }
-    assert!(world.is_locked("total") && (&mut copy).now_or_never().is_none());
-    (world, copy)
-}
-
 #[test]
-fn a_get_waits_for_a_transaction_that_has_read_a_key_last() {
-    let (mut world, copy) = paused_copy(true);
+fn a_get_waits_for_a_transaction_whose_price_has_changed_since_its_validation() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.put("price", vec![1]);
+    world.hold(|_, ask| ask == Ask::Commit);
+    let copy = copy_price(&world, &client);
+    world.pass(20 * MILLISECOND);
+    assert!(world.is_locked("total") && !world.is_locked("price"));
+    world.put("price", vec![2]);
     let reader = world.client(false, PATIENCE);
     let mut get = reader.snapshot(world.deadline(), names("total"));
     world.pass(100 * MILLISECOND);
@@ -133,66 +110,6 @@ fn a_get_waits_for_a_transaction_that_has_read_a_key_last() {
     world.heal();
     world.wait(copy).unwrap();
     assert!(world.wait(get).unwrap()[0].content.is_some());
-}
-
-fn open_transactions(world: &World) -> (Decisions, BTreeMap<Id, Copied>) {
-    let mut decisions = Decisions::default();
-    for status in (0..=u8::MAX).map(|number| id(Space::Status, &[number])) {
-        decisions.note(1, status, world.read(status).found.as_deref()).unwrap();
-    }
-    let copied = |key| {
-        let read = world.read(key);
-        (key, Copied::new(read.version.unwrap(), &read.found.unwrap(), 0))
-    };
-    let keys = BTreeMap::from_iter(decisions.open_keys().into_iter().map(copied));
-    (decisions, keys)
-}
-
-/// The price is read under another's lock, so the commit does not say at which version.
-#[test]
-fn an_expired_key_does_not_bring_a_later_read_into_a_copy() {
-    let (mut world, _copy) = paused_copy(false);
-    let (mut decisions, mut keys) = open_transactions(&world);
-    decisions.begin(1, Times { earlier: 1, later: 1 });
-    let total = id(Space::User, b"total");
-    let locked = world.read(total).found.unwrap();
-    let content = Some(Content { deadline: Some(0), ..Content::string(&[][..]) });
-    let expired = Envelope { content, ..Envelope::decode(&locked).unwrap() };
-    keys.insert(total, Copied::new(world.read(total).version.unwrap(), &expired.encode(), 0));
-    let followed =
-        world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
-
-    let own = borsh::to_vec(&expired.intent.unwrap()).unwrap();
-    let intent = Some(borsh::from_slice(&Vec::from_iter(own.iter().map(|byte| !byte))).unwrap());
-    let price = Envelope { intent, ..Envelope::plain(b"price", Some(b"later")) };
-    world.fate = Box::new(|key, operation| {
-        let waits =
-            key == id(Space::User, b"price") && !matches!(operation, Operation::Overwrite(..));
-        if waits { Fate::Waits } else { Fate::Runs }
-    });
-    world.start(0, "price", Operation::put(price.encode()));
-    world.finish().unwrap();
-    world.heal();
-    assert!(world.wait(followed).is_err(), "the copy has placed it");
-}
-
-#[test]
-fn a_copy_has_a_transaction_only_if_that_read_its_last_key_before_the_instant() {
-    for (has_read, is_put_again) in [(true, false), (false, false), (false, true)] {
-        let (mut world, _copy) = paused_copy(has_read);
-        let (mut decisions, keys) = open_transactions(&world);
-        let total = id(Space::User, b"total");
-        let locked = world.read(total).found.unwrap();
-        let followed =
-            world.client(false, PATIENCE).follow(world.deadline(), decisions.overtaken(&keys));
-        if is_put_again {
-            world.old_put("price", vec![0]);
-        }
-        world.heal();
-        decisions.include(world.wait(followed).unwrap());
-        let resolved = decisions.resolve(total, locked).unwrap();
-        assert_eq!(Envelope::decode(&resolved).unwrap().content.is_some(), has_read);
-    }
 }
 
 /// Each transaction of two clients writes one of four keys, and reads another.
@@ -223,7 +140,7 @@ fn puts_do_not_starve_a_transaction_that_writes_their_key() {
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
     let call = world.set(&client, "price total", (1, None));
-    assert!(under_puts(&mut world, World::put, call).is_ok(), "the puts have starved it");
+    assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
 }
 
 /// The price is the time, so it shows when the transaction took effect.
@@ -233,9 +150,7 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
         let mut world = World::new();
         let (client, deadline) =
             (world.client(true, PATIENCE), world.time + lifetime * MILLISECOND);
-        let content = Some(Content { deadline: Some(deadline), ..Content::string(&b"old"[..]) });
-        let lease = Envelope { content, ..Envelope::plain(b"lease", None) };
-        world.start(0, "lease", Operation::put(lease.encode()));
+        world.start(0, "lease", put("lease", "old", Some(deadline)));
         world.finish().unwrap();
         // Each read of the price takes three rounds, in which the deadline can pass.
         let mut turns = 0;
@@ -247,7 +162,7 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
         let mut keys = declare("lease price");
         keys[1].may_write = false;
         let call = client.transact_declared(world.deadline(), keys, |all| all.to_vec());
-        let seen = under_puts(&mut world, World::old_put, call).unwrap().unwrap().value;
+        let seen = under_puts(&mut world, call).unwrap().unwrap().value;
         let price = time(&seen[1].as_ref().unwrap().bytes);
         assert_eq!(seen[0].is_none(), price >= deadline, "{price} and {deadline}");
     }

@@ -1,11 +1,10 @@
-//! What transactions do not withstand. `journal/bugs.md` gives the argument for each.
+//! What a restore, a thief or a crash leaves of a transaction.
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::composite::{PATIENCE, Spawner};
-use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, id, is_status, names};
+use crate::world::{Ask, World, id, is_status, names, put};
 
 /// A world in which `a` and `b` hold 1, and its writer.
 fn pair() -> (World, Spawner) {
@@ -19,12 +18,7 @@ fn pair() -> (World, Spawner) {
 /// The same, after a transaction has set both to 2 and been answered. The cleanup of `b` is held back.
 fn answered() -> (World, Spawner) {
     let (mut world, writer) = pair();
-    let mut updates = 0;
-    world.fate = Box::new(move |key, operation| {
-        let is_own = key == id(Space::User, b"b") && matches!(operation, Operation::Update(_));
-        updates += usize::from(is_own);
-        if is_own && updates > 1 { Fate::Waits } else { Fate::Runs }
-    });
+    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Write);
     world.wait(world.set(&writer, "a b", (2, None))).unwrap();
     assert!(world.is_locked("b"));
     (world, writer)
@@ -32,14 +26,12 @@ fn answered() -> (World, Spawner) {
 
 /// The key `b` stands for a group whose disks are copied after the answer, and before the cleanup.
 #[test]
-#[should_panic(expected = "half of a transaction")]
-fn known_issue_restoring_one_groups_disks_splits_a_transaction() {
+fn restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_copy() {
     let (mut world, writer) = answered();
-    let copy = world.read(id(Space::User, b"b")).found.unwrap();
+    let copy = world.top(id(Space::User, b"b"));
     world.heal();
     world.pass(SECOND);
-    world.start(0, "b", Operation::put(copy));
-    world.finish().unwrap();
+    world.registers.plant(id(Space::User, b"b"), copy.origin, copy.plaintext.unwrap());
     let seen = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
     assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
 }
@@ -48,9 +40,8 @@ fn known_issue_restoring_one_groups_disks_splits_a_transaction() {
 fn spoiled() -> World {
     let (mut world, _) = answered();
     world.crash();
-    let holds_an_entry = |record| world.read(record).found.is_some();
-    let records = (0..=u8::MAX).map(|number| id(Space::Status, &[number]));
-    for record in Vec::from_iter(records.filter(|it| holds_an_entry(*it))) {
+    let records = world.registers.tops().map(|(key, _)| key).filter(|key| is_status(*key));
+    for record in Vec::from_iter(records) {
         world.spoil(record);
     }
     world
@@ -60,34 +51,24 @@ fn spoiled() -> World {
 fn a_put_frees_a_key_whose_status_record_is_spoiled() {
     let mut world = spoiled();
     let writer = world.client(true, PATIENCE);
-    world.start(1, "b", Operation::put(Envelope::plain(b"b", Some(b"new")).encode()));
+    world.start(1, "b", put("b", "new", None));
     assert!(world.finish().unwrap().certificate.is_some());
     let seen = world.wait(writer.snapshot(world.deadline(), names("b"))).unwrap();
     assert_eq!(seen[0].content, Some(Content::string("new".into())));
 }
 
 #[test]
-#[should_panic(expected = "the key stays unreadable")]
-fn known_issue_nothing_mends_the_status_record_of_a_lock() {
+fn a_committed_key_is_read_although_its_status_record_is_spoiled() {
     let mut world = spoiled();
-    let sweeper = world.client(true, PATIENCE);
-    for _ in 0..3 {
-        world.pass(10 * SECOND);
-        _ = world.wait(sweeper.sweep(world.deadline()));
-    }
-    let read = world.wait(sweeper.snapshot(world.deadline(), names("b")));
-    assert!(read.is_ok(), "the key stays unreadable: {:?}", read.err());
+    let reader = world.client(false, PATIENCE);
+    let seen = world.wait(reader.snapshot(world.deadline(), names("b"))).unwrap();
+    assert_eq!(seen[0].content, Some(Content::string(vec![2])));
 }
 
-/// The entry names no version of `b`, so a reader can't tell that nobody has written it since.
 #[test]
-#[should_panic(expected = "the reader waited")]
-fn known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys() {
+fn no_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys() {
     let (mut world, writer) = pair();
-    world.fate = Box::new(|key, _| match is_status(key) || key == id(Space::User, b"a") {
-        true => Fate::Runs,
-        false => Fate::Waits,
-    });
+    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
     let _call = world.set(&writer, "a b", (2, None));
     world.pass(20 * MILLISECOND);
     world.crash();

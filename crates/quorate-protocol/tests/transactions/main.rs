@@ -1,4 +1,4 @@
-//! The real rules for transactions, over atomic keys, in schedules that each test writes out.
+//! The real rules for transactions, over honest registers, in schedules that each test writes out.
 
 mod cuts;
 mod deadlines;
@@ -10,5 +10,11 @@ mod hot_reads;
 mod limits;
 mod locks;
 mod merging;
+mod overload;
 mod reads;
+#[path = "../../../quorate-lab/src/sim/bank/registers.rs"]
+#[allow(dead_code, reason = "the simulator uses the rest")]
+mod registers;
+mod rounds;
+mod upgrade;
 mod world;

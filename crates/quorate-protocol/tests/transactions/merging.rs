@@ -1,16 +1,10 @@
 //! What belongs to one key holds up only the members that claim it, and starves none.
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::composite::{Declared, PATIENCE, Spawner};
-use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Fate, World, declare, id, names};
-
-fn stored(world: &World, name: &str) -> Option<Content> {
-    let found = world.read(id(Space::User, name.as_bytes())).found?;
-    Some(Envelope::decode(&found)?.content?.owned())
-}
+use crate::world::{Ask, World, declare, id, names};
 
 /// Gives each of `count` keys the deadline that its number maps to.
 fn with_lifetimes(count: u64, deadline: impl Fn(u64) -> Micros) -> (World, Spawner) {
@@ -37,7 +31,7 @@ fn members_that_each_have_an_expired_key_commit() {
             assert_eq!(world.wait(call).unwrap().unwrap().value, None);
         }
         world.pass(SECOND);
-        assert!((0..400).all(|key| stored(&world, &format!("k{key}")).is_none()), "not deleted");
+        assert!((0..400).all(|key| world.stored(&format!("k{key}")).is_none()), "not deleted");
     }
 }
 
@@ -51,10 +45,6 @@ fn a_transaction_commits_while_its_keys_keep_expiring() {
 
 #[test]
 fn steady_puts_of_a_key_starve_no_member_that_does_not_claim_it() {
-    [World::put, World::old_put].into_iter().for_each(members_commit_under);
-}
-
-fn members_commit_under(put: fn(&mut World, &str, Vec<u8>)) {
     let mut world = World::new();
     let (client, mut calls) = (world.client(true, PATIENCE), Vec::new());
     for turn in 0..3000 {
@@ -64,7 +54,7 @@ fn members_commit_under(put: fn(&mut World, &str, Vec<u8>)) {
             drop(client.transact_declared(world.deadline(), keys, |all| all[0] = all[1].clone()));
             calls.push(world.set(&client, &format!("hot k{turn}"), (1, None)));
         }
-        put(&mut world, "price", turn.to_string().into());
+        world.put("price", turn.to_string().into());
         world.pass(MILLISECOND);
     }
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
@@ -107,36 +97,33 @@ fn members_that_watch_keys_of_their_own_are_merged_and_fail_alone() {
     let calls = Vec::from_iter(all.into_iter().map(start));
     // One key changes before its member's read, and another between that and its lock.
     world.put("k7", vec![7]);
-    world.fate = Box::new(|key, operation| match operation {
-        Operation::Swap(_) if key == id(Space::User, b"k9") => Fate::Waits,
-        _ => Fate::Runs,
-    });
-    world.pass(100 * MILLISECOND);
+    world.hold(|key, ask| key == id(Space::User, b"k9") && ask == Ask::Lock);
+    world.pass(PATIENCE + 50 * MILLISECOND);
     world.put("k9", vec![9]);
     world.heal();
     for (key, call) in calls.into_iter().enumerate() {
         assert_eq!(world.wait(call).unwrap().is_none(), [7, 9, 400].contains(&key), "member {key}");
     }
     world.pass(SECOND);
-    assert_eq!(["k7", "k8", "k9"].map(|key| stored(&world, key).unwrap().bytes[0]), [7, 1, 9]);
+    assert_eq!(["k7", "k8", "k9"].map(|key| world.stored(key).unwrap().bytes[0]), [7, 1, 9]);
 }
 
 #[test]
 fn a_transaction_keeps_the_deadline_of_a_key_that_it_has_read() {
     let (mut world, client) = with_lifetimes(2, |_| 60 * SECOND);
-    let before = stored(&world, "k0").unwrap().deadline;
+    let before = world.stored("k0").unwrap().deadline;
     let write = client.transact((world.deadline(), true), async |tx| {
         tx.get("k0").await.map(|_| ["k0", "k1"].map(|key| tx.set(key, "new")))
     });
     world.wait(write).unwrap();
     world.pass(SECOND);
-    assert_eq!(["k0", "k1"].map(|key| stored(&world, key).unwrap().deadline), [before, None]);
+    assert_eq!(["k0", "k1"].map(|key| world.stored(key).unwrap().deadline), [before, None]);
 }
 
 #[test]
 fn an_unreadable_status_record_fails_no_transaction() {
     let mut world = World::new();
-    (1..=u8::MAX).for_each(|number| world.spoil(id(Space::Status, &[number])));
+    (0..=u8::MAX).for_each(|number| world.spoil(id(Space::Status, &[0, number])));
     let client = world.client(true, PATIENCE);
     world.wait(world.set(&client, "a", (1, None))).unwrap();
 }

@@ -1,21 +1,21 @@
 //! A read of several keys shows them at one instant.
 
 use futures_util::FutureExt;
-use quorate_protocol::client::{Operation, Success};
-use quorate_protocol::composite::{Declared, Keep, MAX_BYTES, PATIENCE, Provenance, Spawner};
+use quorate_protocol::composite::{
+    Answer, Call, Declared, Keep, MAX_BYTES, PATIENCE, Provenance, Spawner,
+};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Fate, World, declare, id, names};
+use crate::world::{Ask, Fate, World, declare, id, names};
 
 fn first_reads(world: &World, keys: &str) -> Vec<(Vec<u8>, Provenance)> {
-    let read = |name: Vec<u8>| (name.clone(), Provenance::of(&world.read(id(Space::User, &name))));
-    names(keys).into_iter().map(read).collect()
+    keys.split(' ').map(|name| (name.into(), world.provenance(name))).collect()
 }
 
 /// That of a key whose size is known, and nothing else.
 fn unread(bytes: usize) -> Provenance {
-    Provenance::of(&Success { replaced_bytes: bytes as u32, ..Success::default() })
+    Provenance::of(&Answer { bytes_read: bytes, ..Answer::default() })
 }
 
 fn number(content: &Option<Content>) -> i64 {
@@ -42,8 +42,8 @@ fn a_mend_that_is_merged_with_transfers_sees_all_of_them_or_none() {
         for (turn, customer) in customers.iter().enumerate() {
             // A slow key makes the first passes outlast an attempt, so that the mend has to lock. Slow
             // cleanups then let it join the very next attempt, with transfers on both sides of it.
-            world.fate = Box::new(move |key, operation| match operation {
-                Operation::Update(_) if turn % 10 != 0 => Fate::Waits,
+            world.fate = Box::new(move |key, ask| match ask {
+                Ask::Lock | Ask::Write if turn % 10 != 0 => Fate::Waits,
                 _ if key == id(Space::User, b"slow") && turn < 240 && turn % 40 != 0 => Fate::Waits,
                 _ => Fate::Runs,
             });
@@ -110,8 +110,8 @@ fn a_key_that_expires_fails_a_readers_watch() {
     let (writer, reader) = (world.client(true, PATIENCE), world.client(false, PATIENCE));
     world.wait(world.set(&writer, "lease", (1, Some(world.time + 2 * SECOND)))).unwrap();
     world.pass(SECOND);
-    world.fate = Box::new(|_, operation| match operation {
-        Operation::Get | Operation::Clock(_) => Fate::Runs,
+    world.fate = Box::new(|_, ask| match ask {
+        Ask::Get | Ask::Clock => Fate::Runs,
         _ => unreachable!("a reader writes nothing"),
     });
     let required = Some(world.wait(reader.watch(world.deadline(), "lease".into())).unwrap());
@@ -160,10 +160,9 @@ fn a_get_of_a_key_that_has_expired_says_how_much_it_read() {
     let set = move |all: &mut [_]| all.fill(Some(content.clone()));
     world.wait(writer.transact_declared(world.deadline(), declare("k"), set)).unwrap();
     world.pass(2 * SECOND);
-    world.start(0, "k", Operation::Get);
+    world.start(0, "k", Call::Get);
     let read = world.finish().unwrap();
-    let sizes = (Provenance::of(&read).bytes_read(), read.found.unwrap().len());
-    assert!(sizes.0 > 100_000 && sizes.1 < 1000, "{sizes:?}");
+    assert!(Provenance::of(&read).bytes_read() > 100_000 && read.content.is_none());
 }
 
 /// The transaction has found `lease` alive, so it precedes whoever has seen that deadline pass. The get
@@ -176,15 +175,7 @@ fn a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read() {
     world.pass(SECOND / 2);
     let mut keys = declare("balance lease");
     keys[1].required = world.wait(writer.watch(world.deadline(), "lease".into())).ok();
-    let mut decisions = 0;
-    world.fate = Box::new(move |_, operation| {
-        decisions += usize::from(matches!(operation, Operation::Poll(_)));
-        if decisions > 1 && matches!(operation, Operation::Poll(_)) {
-            Fate::Waits
-        } else {
-            Fate::Runs
-        }
-    });
+    world.hold(|_, ask| ask == Ask::Commit);
     let renew = |all: &mut [Option<Content>]| {
         all[0] = Some(Content::string(vec![2]));
         all[1].as_mut().unwrap().deadline = None;
@@ -194,19 +185,11 @@ fn a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read() {
     let token = world.wait(reader.snapshot(world.deadline(), names("token"))).unwrap();
     assert!(token[0].content.is_none() && world.is_locked("balance"));
 
-    let hold_lease =
-        |key, it: &Operation| key == id(Space::User, b"lease") && matches!(it, Operation::Get);
-    world.fate = Box::new(move |key, operation| {
-        if hold_lease(key, operation) || matches!(operation, Operation::Poll(_)) {
-            Fate::Waits
-        } else {
-            Fate::Runs
-        }
-    });
+    let hold_lease = |key, ask| key == id(Space::User, b"lease") && ask == Ask::Get;
+    world.hold(move |key, ask| hold_lease(key, ask) || ask == Ask::Commit);
     let get = reader.snapshot(world.deadline(), names("balance"));
     world.pass(10 * MILLISECOND);
-    world.fate =
-        Box::new(move |key, it| if hold_lease(key, it) { Fate::Waits } else { Fate::Runs });
+    world.hold(hold_lease);
     assert!(world.wait(call).unwrap().is_some());
     world.pass(10 * MILLISECOND);
     world.heal();
@@ -225,8 +208,9 @@ fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
         let gets = first_reads(&world, &format!("document other pointer{others}"));
         let read = client.snapshot_after(world.time + 60 * SECOND, gets, Keep::Value);
         for turn in 1..=turns {
-            world.put("document", vec![turn]);
-            world.put("pointer", vec![turn]);
+            if !world.has_waiting_put() {
+                ["document", "pointer"].into_iter().for_each(|name| world.put(name, vec![turn]));
+            }
             world.fate = Box::new(move |key, _| {
                 let is_slow = key == id(Space::User, b"pointer") && turn % 2 == 1;
                 if is_slow { Fate::Waits } else { Fate::Runs }

@@ -1,42 +1,63 @@
-//! Executors whose operations take effect at once, unless a test holds them back.
+//! Executors whose messages take one round of a millisecond, unless a test holds them back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::Poll;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
-use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Cause, Failure, Growth, Operation, Output, Success, Times, Token};
-use quorate_protocol::composite::{Committed, Declared, Executor, Setup, Spawned, Spawner};
-use quorate_protocol::envelope::{Content, Envelope, Space};
+use quorate_protocol::client::{Cause, Output, Times, Token};
+use quorate_protocol::composite::{
+    Answer, Call, Committed, Declared, Executor, PATIENCE, Provenance, Setup, Spawned, Spawner,
+    Update,
+};
+use quorate_protocol::envelope::{Content, Space};
+use quorate_protocol::error::Error;
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::{Layout, SLOTS};
-use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
-use quorate_protocol::wire::Refusal;
+use quorate_protocol::transactions::seen::public;
+use quorate_protocol::transactions::status::{Entry, State, Status};
+use quorate_protocol::transactions::version::{Body, Version};
 
-/// What becomes of an operation in a round.
+use crate::registers::{Progress, Registers, Running, Step, Top};
+
+/// The client that makes the puts of [`World::put`], which no test holds back.
+const PUTTER: usize = 99;
+
+/// What a message asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ask {
+    Get,
+    Clock,
+    Prepare,
+    /// To save an intent.
+    Lock,
+    /// To save a version, as tidying does.
+    Write,
+    /// To save a status record that adds an entry, commits one, or does neither.
+    Open,
+    Commit,
+    Edit,
+}
+
+impl Ask {
+    pub fn saves(self) -> bool {
+        !matches!(self, Self::Get | Self::Clock | Self::Prepare)
+    }
+}
+
+/// What becomes of a message in a round.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
     Runs,
     Waits,
     /// It waits, and fails at its deadline.
     Stalls,
-    /// It fails as unknown, and is kept for [`World::adopt`].
+    /// It fails, and is kept for [`World::adopt`].
     Dangles,
-    /// The client's clock is too far off to give times.
-    Skewed,
 }
 
-type Schedule = Box<dyn FnMut(Id, &Operation) -> Fate>;
-
-struct Started {
-    client: usize,
-    token: Token,
-    id: Id,
-    operation: Operation,
-    growth: Growth,
-    deadline: Micros,
-}
+type Schedule = Box<dyn FnMut(Id, Ask) -> Fate>;
 
 pub struct World {
     pub time: Micros,
@@ -45,20 +66,22 @@ pub struct World {
     /// How far both times are behind.
     pub offset: Micros,
     pub fate: Schedule,
-    /// Whether the namespace is at its quota.
-    pub is_full: bool,
+    /// Whether the clients' clocks are too far off to give times.
+    pub is_skewed: bool,
+    pub registers: Registers,
     /// Those of the clients that start from now on.
     pub layout: Layout,
     pub max_in_flight: usize,
-    /// How many operations have started, and the most that were under way at once.
-    pub operations: usize,
+    /// How many messages have been answered, and the most that were under way at once.
+    pub messages: usize,
     pub peak: usize,
-    records: BTreeMap<Id, (Vec<u8>, Version)>,
     clients: Vec<Option<Executor>>,
-    started: Vec<Started>,
-    dangling: Vec<(Id, Operation)>,
-    /// The results of the operations that [`World::start`] has started.
-    results: Vec<Result<Success, Failure>>,
+    putter: Executor,
+    started: Vec<(Token, Box<Running>)>,
+    dangling: Vec<Running>,
+    /// How many calls have begun, and the results of those that [`World::start`] has started.
+    calls: Token,
+    results: Vec<Result<Answer, Error>>,
 }
 
 /// Only the first 15 bytes of a name count.
@@ -80,34 +103,39 @@ pub fn declare(keys: &str) -> Vec<Declared> {
     names(keys).into_iter().map(|name| Declared { name, may_write: true, required: None }).collect()
 }
 
-fn sift(
-    executor: &mut Executor,
-    mut outputs: Vec<Output>,
-    results: &mut Vec<Result<Success, Failure>>,
-) {
-    executor.sift(&mut outputs, |_| {});
-    for output in outputs {
-        let Output::Done(_, result) = output else { unreachable!("only results go in") };
-        results.push(result);
-    }
+fn executor(client: usize, may_write: bool, patience: Micros) -> (Spawner, Executor) {
+    let ((spawner, jobs), seed) = (Spawner::new(), [client as u8; 32]);
+    let (namer, notify) = (Arc::new(id), Box::new(|| {}));
+    (spawner, Executor::new(Setup { namer, may_write, seed, patience, notify, jobs }))
+}
+
+pub fn put(name: &str, bytes: impl Into<Bytes>, deadline: Option<Micros>) -> Call {
+    Update::put(name.as_bytes(), Some(Content { deadline, ..Content::string(bytes.into()) })).into()
+}
+
+fn status(id: Id, top: &Top) -> Status {
+    let decode = |plaintext| Status::decode(id.0[2], plaintext, top.origin);
+    top.plaintext.as_ref().map(decode).unwrap_or_default()
 }
 
 impl World {
     pub fn new() -> Self {
-        let (records, clients, started, dangling) = Default::default();
-        let fate = Box::new(|_, _: &Operation| Fate::Runs);
+        let (clients, started, dangling) = Default::default();
+        let fate = Box::new(|_, _| Fate::Runs);
         let layout = Layout { groups: [(0, Vec::new())].into(), slots: vec![0; SLOTS] };
         Self {
             time: 1000 * SECOND,
             lag: 0,
             offset: 0,
-            is_full: false,
+            is_skewed: false,
+            registers: Registers::with_turns_of(PATIENCE),
             fate,
             layout,
             max_in_flight: 1 << 17,
-            operations: 0,
+            messages: 0,
             peak: 0,
-            records,
+            putter: executor(PUTTER, true, PATIENCE).1,
+            calls: 0,
             clients,
             started,
             dangling,
@@ -128,12 +156,19 @@ impl World {
     /// Ends every client, with all that it has under way, and heals the rest.
     pub fn crash(&mut self) {
         self.clients.fill_with(|| None);
-        self.started.clear();
+        self.started
+            .drain(..)
+            .for_each(|(_, running)| _ = self.registers.fail(&running, Cause::Locked));
         self.heal();
     }
 
     pub fn heal(&mut self) {
         self.fate = Box::new(|_, _| Fate::Runs);
+    }
+
+    /// Holds back the messages for which this is true.
+    pub fn hold(&mut self, mut waits: impl FnMut(Id, Ask) -> bool + 'static) {
+        self.fate = Box::new(move |id, ask| if waits(id, ask) { Fate::Waits } else { Fate::Runs });
     }
 
     /// A gateway's deadline for a call that begins now.
@@ -153,17 +188,19 @@ impl World {
             .transact_declared(self.deadline(), declare(keys), move |all| all.fill(content.clone()))
     }
 
-    /// Starts an operation as the driver of the client with this number does. One may be under way.
-    pub fn start(&mut self, client: usize, name: &str, mut operation: Operation) {
+    /// Starts a call as the driver of the client with this number does.
+    pub fn start(&mut self, client: usize, name: &str, call: impl Into<Call>) {
         let (id, deadline) = (id(Space::User, name.as_bytes()), self.time + 30 * SECOND);
-        let (now, growth) = (Now { steady: self.time, wall: self.time }, Growth::None);
-        let executor = self.clients[client].as_mut().unwrap();
-        executor.follow(now, 0, (id, &mut operation), &(deadline..=deadline));
-        self.started.push(Started { client, token: 0, id, operation, growth, deadline });
+        self.calls += 1;
+        let (now, token) = (self.now(), self.calls);
+        let executor = self.executor(client).unwrap();
+        let operation = executor.begin(now, token, id, call.into(), &(deadline..=deadline));
+        self.started
+            .push((token, self.registers.start(client as u64, id, operation, deadline).into()));
     }
 
-    /// Waits for that operation.
-    pub fn finish(&mut self) -> Result<Success, Failure> {
+    /// Waits for the next such call to end.
+    pub fn finish(&mut self) -> Result<Answer, Error> {
         let end = self.time + 60 * SECOND;
         while self.results.is_empty() {
             assert!(self.time < end, "the operation never ends");
@@ -172,48 +209,70 @@ impl World {
         self.results.remove(0)
     }
 
-    /// The key's record as it is.
-    pub fn read(&self, id: Id) -> Success {
-        let record = self.records.get(&id);
-        let version = record.map(|it| it.1).unwrap_or_default();
-        Success {
-            found: record.map(|it| it.0.clone()),
-            version: Some(version),
-            ..Success::default()
-        }
+    /// The key's write as it is.
+    pub fn top(&self, id: Id) -> Top {
+        self.registers.top(id)
     }
 
-    /// A put that takes effect at once, unless it would have to wait for a lock.
+    pub fn body(&self, name: &str) -> Body {
+        let plaintext = self.top(id(Space::User, name.as_bytes())).decoded();
+        plaintext.map_or(Body::Plain(Version::missing(Default::default())), |it| it.body)
+    }
+
+    /// What an unlocked key holds, even if that has expired.
+    pub fn stored(&self, name: &str) -> Option<Content> {
+        let Body::Plain(version) = self.body(name) else { panic!("{name} is locked") };
+        version.content.map(|content| content.owned())
+    }
+
+    /// That of a get which has found the key's old version, and no expiry.
+    pub fn provenance(&self, name: &str) -> Provenance {
+        let version = match self.body(name) {
+            Body::Plain(version) | Body::OldIntent(_, version) => version,
+            Body::Intent(intent) => intent.old,
+        };
+        let version = Some(public(&version, version.content.is_some(), Ballot::ZERO));
+        Provenance::of(&Answer { version, ..Answer::default() })
+    }
+
+    /// The entries of all status records.
+    pub fn entries(&self) -> Vec<Entry> {
+        let records = self.registers.tops().filter(|(id, _)| is_status(*id));
+        records.flat_map(|(id, top)| status(id, top).entries().to_vec()).collect()
+    }
+
+    /// A put that takes effect at once, or else as soon as it has its turn and no lock is in its way. It
+    /// is left out if an earlier one still waits.
     pub fn put(&mut self, name: &str, value: Vec<u8>) {
-        let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
-        if !self.is_locked(name) {
-            let id = id(Space::User, name.as_bytes());
-            _ = self.apply(id, &mut Operation::put(plaintext), Growth::Create);
+        let key = id(Space::User, name.as_bytes());
+        if !self.started.iter().any(|(_, it)| (it.writer, it.id) == (PUTTER as u64, key)) {
+            self.start(PUTTER, name, put(name, value, None));
+            while self.step_all(|running| running.writer == PUTTER as u64) {}
         }
     }
 
-    /// A put of release 0.3.0 that surfaces late. It erases any lock.
-    pub fn old_put(&mut self, name: &str, value: Vec<u8>) {
-        let plaintext = Envelope::plain(name.as_bytes(), Some(&value)).encode();
-        let record = self.records.entry(id(Space::User, name.as_bytes())).or_default();
-        *record = (plaintext, Version { counter: record.1.counter + 1, step: 0, ..record.1 });
+    pub fn has_waiting_put(&self) -> bool {
+        self.started.iter().any(|(_, running)| running.writer == PUTTER as u64)
     }
 
-    /// Gives a key a record that no client writes.
+    /// Gives a key a plaintext that no client writes.
     pub fn spoil(&mut self, id: Id) {
-        _ = self.apply(id, &mut Operation::put(vec![0]), Growth::Create);
+        self.registers.plant(id, self.top(id).ballot.next_step().unwrap(), vec![0].into());
     }
 
     pub fn is_locked(&self, name: &str) -> bool {
-        let found = self.read(id(Space::User, name.as_bytes())).found;
-        found.is_some_and(|found| Envelope::decode(&found).unwrap().intent.is_some())
+        !matches!(self.body(name), Body::Plain(_))
     }
 
-    /// Lets the operations that dangle take effect.
+    /// Lets the writes that dangle arrive.
     pub fn adopt(&mut self) {
-        for (id, mut operation) in std::mem::take(&mut self.dangling) {
-            _ = self.apply(id, &mut operation, Growth::Create);
-        }
+        self.dangling.drain(..).for_each(|running| _ = self.registers.land(&running, true));
+    }
+
+    /// Waits for a call, and says how many rounds that took.
+    pub fn count_rounds<T>(&mut self, call: impl Future<Output = T>) -> (T, u64) {
+        let began = self.time;
+        (self.wait(call), (self.time - began) / MILLISECOND)
     }
 
     pub fn wait<T>(&mut self, call: impl Future<Output = T>) -> T {
@@ -231,95 +290,115 @@ impl World {
         (0..time / MILLISECOND).for_each(|_| self.round());
     }
 
-    fn round(&mut self) {
-        self.time += MILLISECOND;
-        let now = Now { steady: self.time, wall: self.time };
-        let earlier = self.started.len();
-        for (client, executor) in self.clients.iter_mut().enumerate() {
-            let Some(executor) = executor else { continue };
-            executor.run(now, |token, id, operation, deadlines| {
-                let deadline = *deadlines.start();
-                let (operation, growth) = operation.bare();
-                self.started.push(Started { client, token, id, operation, growth, deadline });
-            });
-            sift(executor, Vec::new(), &mut self.results);
+    fn now(&self) -> Now {
+        Now { steady: self.time, wall: self.time }
+    }
+
+    fn executor(&mut self, client: usize) -> Option<&mut Executor> {
+        if client == PUTTER { Some(&mut self.putter) } else { self.clients[client].as_mut() }
+    }
+
+    fn deliver(&mut self, client: usize, mut outputs: Vec<Output>) {
+        let Some(executor) = self.executor(client) else { return };
+        executor.sift(&mut outputs, |_| {});
+        let answers = executor.answers().into_iter().filter(|_| client != PUTTER);
+        self.results.extend(answers.map(|(_, result)| result));
+    }
+
+    fn ask(&self, running: &Running) -> Option<Ask> {
+        let top = match running.next() {
+            _ if running.writer == PUTTER as u64 => return None,
+            Step::Local => return None,
+            Step::Get => return Some(Ask::Get),
+            Step::Clock => return Some(Ask::Clock),
+            Step::Prepare => return Some(Ask::Prepare),
+            Step::Accept(top) => top,
+        };
+        if !is_status(running.id) {
+            return Some(if top.is_intent { Ask::Lock } else { Ask::Write });
         }
-        self.operations += self.started.len() - earlier;
-        self.peak = self.peak.max(self.started.len());
-        for Started { client, token, id, mut operation, growth, deadline } in
-            std::mem::take(&mut self.started)
-        {
-            let result = match (self.fate)(id, &operation) {
-                Fate::Runs if let Poll::Ready(ended) = self.apply(id, &mut operation, growth) => {
-                    ended
+        let (old, new) = (status(running.id, &self.top(running.id)), status(running.id, top));
+        let gains = |state| {
+            new.entries().iter().any(|it| it.state == state && old.entry(it.serial) != Some(it))
+        };
+        let asks = [(State::Committed, Ask::Commit), (State::Open, Ask::Open)];
+        Some(asks.into_iter().find(|(state, _)| gains(*state)).map_or(Ask::Edit, |(_, ask)| ask))
+    }
+
+    /// Takes one step of an operation. Returns whether it was free to.
+    fn step(&mut self, token: Token, mut running: Box<Running>) -> bool {
+        // A real client may answer with any clocks from the moment that the operation names.
+        let later = running.clocks_since().unwrap_or(self.now()).wall.saturating_sub(self.offset);
+        let times =
+            (!self.is_skewed).then(|| Times { earlier: later.saturating_sub(self.lag), later });
+        let progress = self.registers.step(&mut running, self.now(), times);
+        let is_blocked = matches!(progress, Progress::Blocked(_));
+        match progress {
+            Progress::Ended(result) => {
+                self.deliver(running.writer as usize, vec![Output::Done(token, *result)])
+            }
+            _ => self.started.push((token, running)),
+        }
+        !is_blocked
+    }
+
+    fn step_all(&mut self, goes: impl Fn(&Running) -> bool) -> bool {
+        let mut has_moved = false;
+        for (token, running) in std::mem::take(&mut self.started) {
+            match goes(&running) {
+                true => has_moved |= self.step(token, running),
+                false => self.started.push((token, running)),
+            }
+        }
+        has_moved
+    }
+
+    /// Runs the clients until they all wait for messages.
+    fn run_clients(&mut self) {
+        let (now, mut has_moved) = (self.now(), true);
+        while has_moved {
+            for client in (0..self.clients.len()).chain([PUTTER]) {
+                let mut new = Vec::new();
+                let Some(executor) = self.executor(client) else { continue };
+                executor.run(now, |token, id, operation, by| {
+                    new.push((token, id, operation, *by.start()))
+                });
+                for (token, id, operation, by) in new {
+                    self.started.push((
+                        token,
+                        self.registers.start(client as u64, id, operation, by).into(),
+                    ));
                 }
-                Fate::Stalls if deadline <= self.time => {
-                    let cause = Cause::Deadline { group: 1, unanswered: Vec::new() };
-                    Err(Failure { outcome_unknown: false, cause })
-                }
-                Fate::Runs | Fate::Waits | Fate::Stalls => {
-                    self.started.push(Started { client, token, id, operation, growth, deadline });
-                    continue;
-                }
-                Fate::Dangles => {
-                    self.dangling.push((id, operation));
-                    let cause = Cause::Deadline { group: 0, unanswered: Vec::new() };
-                    Err(Failure { outcome_unknown: true, cause })
-                }
-                Fate::Skewed => {
-                    let cause = Cause::ClockSkew { group: 0, millis: 10_000 };
-                    Err(Failure { outcome_unknown: false, cause })
-                }
-            };
-            let executor = self.clients[client].as_mut().unwrap();
-            sift(executor, vec![Output::Done(token, result)], &mut self.results);
+                self.deliver(client, Vec::new());
+            }
+            // Every answer since the moment that an operation names has brought the clocks.
+            has_moved = self.step_all(|it| {
+                matches!(it.next(), Step::Local)
+                    || it.writer == PUTTER as u64
+                    || it.clocks_since().is_some_and(|since| since.steady < now.steady)
+            });
+            has_moved |= self.clients.iter().flatten().any(|it| it.next_wake() == Some(0));
         }
     }
 
-    fn apply(
-        &mut self,
-        id: Id,
-        operation: &mut Operation,
-        growth: Growth,
-    ) -> Poll<Result<Success, Failure>> {
-        let cause = Cause::NoRoom { group: 0, why: Refusal::OverQuota };
-        let no_room = Poll::Ready(Err(Failure { outcome_unknown: false, cause }));
-        let mut success = self.read(id);
-        let found = success.found.as_deref();
-        let written = match operation {
-            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
-            Operation::Poll(function) => std::task::ready!(function(found)),
-            // A real client may answer with any clocks from that moment on.
-            Operation::Clock(since) => {
-                let later = since.wall.saturating_sub(self.offset);
-                let times = Times { earlier: later.saturating_sub(self.lag), later };
-                success.times = Some(Box::new(times));
-                None
+    fn round(&mut self) {
+        self.run_clients();
+        self.time += MILLISECOND;
+        let sent = self.started.iter().filter(|(_, it)| !matches!(it.next(), Step::Local));
+        self.peak = self.peak.max(sent.count());
+        for (token, running) in std::mem::take(&mut self.started) {
+            match self.ask(&running).map_or(Fate::Waits, |ask| (self.fate)(running.id, ask)) {
+                Fate::Runs => self.messages += usize::from(self.step(token, running)),
+                Fate::Stalls if running.deadline > self.time => self.started.push((token, running)),
+                Fate::Waits => self.started.push((token, running)),
+                fate => {
+                    let cause = Cause::Deadline { group: 1, unanswered: Vec::new() };
+                    let failure = self.registers.fail(&running, cause);
+                    self.deliver(running.writer as usize, vec![Output::Done(token, Err(failure))]);
+                    self.dangling.extend((fate == Fate::Dangles).then_some(*running));
+                }
             }
-            Operation::Swap(swap) => {
-                (success.version == Some(swap.0)).then(|| swap.1(found)).flatten()
-            }
-            Operation::CheckRoom if self.is_full => return no_room,
-            Operation::Get | Operation::Carry | Operation::Wake | Operation::CheckRoom => None,
-            _ => unimplemented!("no test needs it"),
-        };
-        if let Some(plaintext) = written {
-            let needed = match found {
-                None => Growth::Create,
-                Some(old) if plaintext.len() > old.len() => Growth::Enlarge,
-                Some(_) => Growth::None,
-            };
-            if self.is_full && needed > growth {
-                return no_room;
-            }
-            let old = success.version.unwrap();
-            let version = Version { step: old.step + 1, ..old };
-            self.records.insert(id, (plaintext, version));
-            let (epoch, path, votes, map) = Default::default();
-            let (key, stamp) =
-                (Key { namespace: Namespace([0; _]), id }, Stamp { version, ..Stamp::ABSENT });
-            success.certificate = Some(Certificate { epoch, key, stamp, path, votes, map });
         }
-        Poll::Ready(Ok(success))
+        self.run_clients();
     }
 }

@@ -8,13 +8,15 @@ use std::task::Poll;
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, try_join_all};
-use quorate_protocol::client::{Operation, Success, UpdateFn};
-use quorate_protocol::composite::{Declared, Keep, Provenance, Seen, Transaction};
+use quorate_protocol::composite::{
+    Answer, Call, Declared, Keep, Mode, Provenance, Seen, Transaction, Update,
+};
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{self, Content, Envelope, TransactionId};
+use quorate_protocol::envelope::Content;
 use quorate_protocol::error::Error;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
+use quorate_protocol::transactions::id::TransactionId;
 use rand::seq::SliceRandom;
 
 use super::Teller;
@@ -142,12 +144,6 @@ impl Ledger {
         let deadline = self.books().deadline(key, &value);
         value.map(|bytes| Content { deadline, ..Content::string(bytes) })
     }
-
-    fn plaintext(&self, key: &Use, value: Bytes) -> Vec<u8> {
-        let content = self.content(key, value);
-        let content = content.as_ref().map(Content::borrowed);
-        Envelope { content, ..Envelope::plain(&key.name, None) }.encode()
-    }
 }
 
 /// What a call does with one account.
@@ -242,24 +238,23 @@ impl Caller {
         async move {
             let (spawner, deadline) = (&self.teller.spawner, self.deadline);
             match kind {
-                Kind::Get => self.read(&keys[0], Operation::Get).await.map(drop),
+                Kind::Get => self.read(&keys[0], Call::Get).await.map(drop),
                 Kind::Settle => {
-                    let settle = Operation::Settle(Envelope::plain(&keys[0].name, None).encode());
-                    self.read(&keys[0], settle).await.map(drop)
+                    self.read(&keys[0], Update::settle(&keys[0].name).into()).await.map(drop)
                 }
                 Kind::Put => {
                     let value = apply(&self.books(), &keys[..1], &[None]).remove(0);
-                    let put = Operation::put(self.ledger.plaintext(&keys[0], value));
-                    self.start(keys[0].id, put).await.map(drop)
+                    let content = self.ledger.content(&keys[0], value).map(|it| it.map(Into::into));
+                    self.start(keys[0].id, Update::put(&keys[0].name, content).into())
+                        .await
+                        .map(drop)
                 }
-                Kind::Update => {
-                    self.read(&keys[0], Operation::Update(self.update(&keys[0]))).await.map(drop)
-                }
+                Kind::Update => self.read(&keys[0], self.update(&keys[0]).into()).await.map(drop),
                 Kind::Swap => {
-                    let version =
-                        self.start(keys[0].id, Operation::Get).await?.version.unwrap_or_default();
-                    let swap = Operation::Swap(Box::new((version, self.update(&keys[0]))));
-                    self.read(&keys[0], swap).await.map(drop)
+                    let required = self.start(keys[0].id, Call::Get).await?.version;
+                    self.read(&keys[0], Update { required, ..self.update(&keys[0]) }.into())
+                        .await
+                        .map(drop)
                 }
                 Kind::Transact | Kind::Audit => self.transact(keys, delay).await,
                 Kind::Inspect => {
@@ -292,13 +287,9 @@ impl Caller {
         (self.ledger.clone(), self.record.clone())
     }
 
-    fn start(
-        &self,
-        id: Id,
-        operation: Operation,
-    ) -> impl Future<Output = Result<Success, Error>> + use<> {
+    fn start(&self, id: Id, call: Call) -> impl Future<Output = Result<Answer, Error>> + use<> {
         let (answer, result) = oneshot::channel();
-        self.teller.started.borrow_mut().push((id, operation, self.deadline, answer));
+        self.teller.started.borrow_mut().push((id, call, self.deadline, answer));
         result.map(|result| result.expect("a call dies with its client"))
     }
 
@@ -312,25 +303,22 @@ impl Caller {
     }
 
     /// Runs an operation, and records it as a read unless its function has written.
-    async fn read(&self, key: &Use, operation: Operation) -> Result<Bytes, Error> {
-        let is_settle = matches!(operation, Operation::Settle(_));
-        let Success { found, certificate, .. } = self.start(key.id, operation).await?;
-        let value = envelope::into_value(&key.name, found).map_err(Error::NotApplied)?;
+    async fn read(&self, key: &Use, call: Call) -> Result<Bytes, Error> {
+        let is_settle = matches!(call, Call::Update(Update { mode: Mode::Settle, .. }));
+        let Answer { content, certificate, .. } = self.start(key.id, call).await?;
+        let value = content.map(|content| content.bytes);
         if certificate.is_none() || is_settle {
             self.record.notes().operations = vec![(vec![cell(key, &value)], Vec::new())];
         }
         Ok(value)
     }
 
-    fn update(&self, key: &Use) -> UpdateFn {
+    fn update(&self, key: &Use) -> Update {
         let (books, keys) = (self.books(), [key.clone()]);
-        Box::new(move |found| {
-            let old = Envelope::of(envelope::Space::User, &keys[0].name, found)
-                .ok()?
-                .value()
-                .map(Vec::from);
+        Update::new(&key.name, Mode::Modify, move |found| {
+            let old = found.content.as_ref().map(|content| content.bytes.to_vec());
             let new = apply(&books, &keys, &[old]).remove(0);
-            Some(books.0.plaintext(&keys[0], new))
+            Ok(Some(books.0.content(&keys[0], new).into()))
         })
     }
 
@@ -370,7 +358,7 @@ impl Caller {
         let (mut declared, mut watched) = (Vec::from_iter(keys.iter().map(declare)), None);
         if let Some((key, last)) = keys.last().zip(declared.last_mut()).filter(|_| is_watched) {
             last.required = Some(self.teller.spawner.watch(self.deadline, key.name.clone()).await?);
-            watched = Some(cell(key, &self.read(key, Operation::Get).await?));
+            watched = Some(cell(key, &self.read(key, Call::Get).await?));
         }
         let books = self.books();
         let function = move |contents: &mut [Option<Content>]| {
@@ -389,7 +377,7 @@ impl Caller {
     }
 
     async fn multi_get(&self, keys: &[Use]) -> Result<(), Error> {
-        let first = try_join_all(keys.iter().map(|key| self.start(key.id, Operation::Get))).await?;
+        let first = try_join_all(keys.iter().map(|key| self.start(key.id, Call::Get))).await?;
         let gets = keys.iter().zip(&first).map(|(key, it)| (key.name.clone(), Provenance::of(it)));
         let seen = self.teller.spawner.snapshot_after(self.deadline, gets.collect(), Keep::Value);
         let reads = keys.iter().zip(seen.await?).map(|(key, seen)| cell(key, &bytes(seen)));

@@ -2,21 +2,19 @@
 //!
 //! Most of the rules of transactions guard against a race of five or six steps, which runs of the whole
 //! cluster meet too seldom. Here each step of an operation is one event with a delay of its own, so a
-//! seed is a hundred times cheaper. The registers keep the cluster's quirks: an old put takes its version
-//! before it lands, an update can succeed on a base that a put has replaced, and one whose outcome
-//! is unknown may land later.
+//! seed is a hundred times cheaper. A write whose client has given up may land later, or stay undecided.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::task::Poll;
 
-use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Cause, Failure, Operation, Output, Success, Times, Token};
+use quorate_protocol::client::{Cause, Failure, Output, Success, Times, Token};
 use quorate_protocol::composite::Executor;
-use quorate_protocol::envelope::{Envelope, Space};
-use quorate_protocol::record::{Id, Key, Namespace, Stamp, Version};
+use quorate_protocol::envelope::Space;
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
+use quorate_protocol::transactions::status::Status;
 use rand::RngExt;
 
+use super::registers::{self, Progress, Registers, Step, Writer};
 use super::{Bank, Drift, Kind};
 use crate::sim::env::{Env, Host};
 use crate::sim::oracle::{Check, Finding};
@@ -28,39 +26,36 @@ const STEP: Micros = 100;
 /// The same, in a run whose values have deadlines. A reader's wait past a deadline is then a few steps.
 const SLOW_STEP: Micros = 20 * MILLISECOND;
 
-type Record = (Version, Option<Vec<u8>>);
+/// A user, the life of its client, and that client's token.
+type Waiter = (usize, u64, Token);
 
-/// An operation, and the life of the client that waits for it, if any still does.
 struct Running {
-    waiter: Option<(usize, u64, Token)>,
-    id: Id,
-    operation: Operation,
-    deadline: Micros,
+    waiter: Waiter,
+    operation: registers::Running,
 }
 
 enum Event {
     Call(usize),
     Crash(usize),
     Poll(usize),
-    /// A get reads, a put takes its version, or an update prepares.
-    Read(Running),
-    /// An update runs its function on the base that it has prepared.
-    Evaluate(Running, Record),
-    /// A put lands, or an update does unless its base has another successor.
-    Write(Running, Record, Record),
-    End((usize, u64, Token), Result<Success, Failure>),
+    Step(Box<Running>),
+    /// The operations that wait on this key look again.
+    Unpark(Id),
+    /// A write that nobody waits for any longer is accepted, by a quorum or by too few.
+    Land(Box<Running>, bool),
+    Seal,
+    End(Waiter, Box<Result<Success, Failure>>),
 }
 
 impl Event {
-    /// The user whose client it belongs to, unless nobody waits for it any longer.
+    /// The user whose client it belongs to.
     fn user(&self) -> Option<usize> {
         match self {
-            Self::Read(it) | Self::Evaluate(it, _) | Self::Write(it, ..) => {
-                it.waiter.map(|it| it.0)
-            }
+            Self::Step(running) => Some(running.waiter.0),
             Self::Call(user) | Self::Crash(user) | Self::Poll(user) | Self::End((user, ..), _) => {
                 Some(*user)
             }
+            Self::Unpark(_) | Self::Land(..) | Self::Seal => None,
         }
     }
 }
@@ -70,9 +65,9 @@ struct Model {
     bank: Bank,
     /// Each client's executor, and how often it has started.
     clients: Vec<(Executor, u64)>,
-    records: BTreeMap<Id, Record>,
-    /// The bases that have a successor.
-    decided: BTreeSet<(Id, Version)>,
+    registers: Registers,
+    /// The operations that wait for others on their keys, each with the time at which it looks again.
+    parked: Vec<(Box<Running>, (Micros, u64))>,
     agenda: BTreeMap<(Micros, u64), Event>,
     events: u64,
     polls: BTreeSet<(Micros, usize)>,
@@ -80,16 +75,11 @@ struct Model {
     stragglers: f64,
     unknowns: f64,
     worst: Micros,
-    /// The share of puts that are those of an earlier release, which take no turn and erase any lock.
-    old_puts: f64,
     /// What is added to each step of the first client's operations.
     distance: Micros,
     step: Micros,
     /// How far each client's earlier time is behind its later one, and how far that is ahead.
     clocks: [(Micros, Micros); 4],
-    /// Whether a client's updates of one key run in the order of their calls, as a real client's do.
-    /// A sweep needs that to succeed, but no answer may rest on it.
-    keeps_order: bool,
 }
 
 /// Runs one seed.
@@ -117,15 +107,14 @@ impl Model {
         let open = |user| (bank.open(user, user != 2, env.rng.random()), 0);
         let clients = (0..4).map(open).collect();
         let (stragglers, unknowns) = (env.one_of([0.03, 0.1, 0.2]), env.one_of([0.0, 0.03, 0.15]));
-        let (worst, (records, decided, agenda, polls)) =
+        let (worst, (parked, agenda, polls)) =
             (STEP * env.one_of([20, 60, 300]), Default::default());
         Self {
-            old_puts: env.one_of([0.0, 0.0, 0.5, 1.0]),
+            registers: Registers::with_turns_of(patience),
             env,
             bank,
             clients,
-            records,
-            decided,
+            parked,
             agenda,
             events: 0,
             polls,
@@ -135,7 +124,6 @@ impl Model {
             distance: 0,
             step: STEP,
             clocks: Default::default(),
-            keeps_order: false,
         }
     }
 
@@ -168,12 +156,23 @@ impl Model {
             let (delay, user) = (self.env.up_to(length), self.env.below(self.clients.len()));
             self.after(delay, if index < calls { Event::Call(user) } else { Event::Crash(user) });
         }
+        for _ in 0..self.env.one_of([0, 0, 2, 10]) {
+            let delay = self.env.up_to(2 * length);
+            self.after(delay, Event::Seal);
+        }
         self.drain();
+    }
+
+    fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.registers.tops().filter_map(|(_, top)| {
+            let record = top.decoded().filter(|it| it.space == Space::Status)?.name[1];
+            Some(Status::decode(record, top.plaintext.as_ref()?, top.origin))
+        })
     }
 
     /// With no faults, sweeps must empty the status records, and what was unknown must be resolved.
     fn calm(&mut self) -> Result<(), (Check, String)> {
-        (self.stragglers, self.unknowns, self.keeps_order) = (0.0, 0.0, true);
+        (self.stragglers, self.unknowns) = (0.0, 0.0);
         let sweeps = if self.env.chance(0.03) { 2 } else { 0 };
         for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
             let failures = self.bank.failures.len();
@@ -184,11 +183,7 @@ impl Model {
                 return Err((Check::Liveness, format!("the last {kind:?} failed")));
             }
         }
-        let records = self.records.values().filter_map(|(_, it)| Envelope::decode(it.as_deref()?));
-        let mut statuses = records.filter(|record| sweeps > 0 && record.space == Space::Status);
-        if statuses.any(|status| {
-            status.value().is_some_and(|value| !value.ends_with(&[0; 4]) || value.len() > 8)
-        }) {
+        if sweeps > 0 && self.statuses().any(|status| !status.entries().is_empty()) {
             return Err((Check::Drained, "a status record keeps an entry".into()));
         }
         let ahead = self.clocks.iter().map(|(_, ahead)| *ahead).max().unwrap_or(0);
@@ -226,11 +221,18 @@ impl Model {
                     self.polls.remove(&(time, user));
                     self.poll(user, Vec::new());
                 }
-                Event::Read(running) => self.read(running),
-                Event::Evaluate(running, base) => self.evaluate(running, base),
-                Event::Write(running, base, record) => self.write(running, base, record),
+                Event::Step(running) => self.step(running),
+                Event::Unpark(id) => self.unpark(id),
+                Event::Land(running, is_chosen) => {
+                    self.registers.land(&running.operation, is_chosen);
+                    self.unpark(running.operation.id);
+                }
+                Event::Seal => {
+                    let (wall, lag) = (self.now().wall, self.env.up_to(self.worst));
+                    self.registers.seal(wall - lag, self.env.chance(0.5).then_some(wall));
+                }
                 Event::End((user, life, token), result) if life == self.clients[user].1 => {
-                    self.poll(user, vec![Output::Done(token, result)]);
+                    self.poll(user, vec![Output::Done(token, *result)]);
                 }
                 Event::End(..) => {}
             }
@@ -243,157 +245,115 @@ impl Model {
         self.poll(user, Vec::new());
     }
 
+    fn now(&self) -> Now {
+        Now { steady: self.env.now, wall: EPOCH + self.env.now }
+    }
+
     fn poll(&mut self, user: usize, mut outputs: Vec<Output>) {
-        let (now, mut started) = (Now { steady: self.env.now, wall: self.env.now + 1 }, Vec::new());
+        let (now, mut started) = (self.now(), Vec::new());
         let (executor, life) = &mut self.clients[user];
         self.bank.run(user, now, executor, |token, id, operation, deadline| {
-            let (operation, _) = operation.bare();
-            started.push(Running { waiter: Some((user, *life, token)), id, operation, deadline });
+            let writer = *life << 8 | user as Writer;
+            let operation = self.registers.start(writer, id, operation, deadline);
+            started.push(Box::new(Running { waiter: (user, *life, token), operation }));
         });
         executor.sift(&mut outputs, |_| ());
-        self.bank.sift(&mut self.env, user, now, &mut outputs);
+        self.bank.sift(&mut self.env, user, now, executor);
         let wake = [executor.next_wake(), self.bank.next_wake(user)].into_iter().flatten().min();
         if let Some(wake) = wake.map(|wake| wake.max(now.steady))
             && self.polls.insert((wake, user))
         {
             self.after(wake - now.steady, Event::Poll(user));
         }
-        started.into_iter().for_each(|running| self.next(Event::Read(running)));
+        started.into_iter().for_each(|running| self.schedule(running));
     }
 
-    fn end(&mut self, running: &mut Running, result: Result<Success, Failure>) {
-        if let Some(waiter) = running.waiter.take() {
-            self.next(Event::End(waiter, result));
+    fn schedule(&mut self, running: Box<Running>) {
+        match running.operation.next() {
+            Step::Local => self.after(0, Event::Step(running)),
+            _ => self.next(Event::Step(running)),
         }
     }
 
-    fn succeed(&mut self, mut running: Running, (version, found): Record, wrote: Option<Version>) {
-        let certificate = wrote.map(|version| Certificate {
-            epoch: 0,
-            key: Key { namespace: Namespace([0; 8]), id: running.id },
-            stamp: Stamp { version, ..Stamp::ABSENT },
-            path: Default::default(),
-            votes: [].into(),
-            map: Default::default(),
-        });
-        self.end(
-            &mut running,
-            Ok(Success { found, version: Some(version), certificate, ..Success::default() }),
-        );
-    }
-
-    /// Whether the operation's client is alive and has time. Otherwise it ends as not applied.
-    fn may_go_on(&mut self, running: &mut Running) -> bool {
-        if self.env.now >= running.deadline {
-            let cause = Cause::Deadline { group: 0, unanswered: Vec::new() };
-            self.end(running, Err(Failure { outcome_unknown: false, cause }));
+    fn unpark(&mut self, id: Id) {
+        for (running, timer) in
+            Vec::from_iter(self.parked.extract_if(.., |it| it.0.operation.id == id))
+        {
+            self.agenda.remove(&timer);
+            self.schedule(running);
         }
-        running.waiter.is_some_and(|(user, life, _)| life == self.clients[user].1)
     }
 
-    /// Whether the operation's client has an earlier update of its key under way.
-    fn is_behind_an_update(&self, running: &Running) -> bool {
-        let Some((user, life, token)) = running.waiter else { return false };
-        self.agenda.values().any(|event| {
-            matches!(event, Event::Read(it) | Event::Evaluate(it, _) | Event::Write(it, ..)
-                if it.id == running.id
-                    && matches!(it.operation, Operation::Update(_) | Operation::Poll(_))
-                    && it.waiter.is_some_and(|it| (it.0, it.1) == (user, life) && it.2 < token))
-        })
-    }
-
-    fn read(&mut self, mut running: Running) {
-        if !self.may_go_on(&mut running) {
-            return;
+    /// Ends an operation whose client is dead or out of time, or by chance one that has sent a write.
+    fn unless_cut_off(&mut self, running: Box<Running>) -> Option<Box<Running>> {
+        let Running { waiter: (user, life, _), ref operation } = *running;
+        let is_sent = matches!(operation.next(), Step::Accept(_));
+        let is_lost = is_sent && self.env.chance(self.unknowns);
+        if life == self.clients[user].1 && self.env.now < operation.deadline && !is_lost {
+            return Some(running);
         }
-        let record = self.records.get(&running.id).cloned().unwrap_or_default();
-        match &mut running.operation {
-            Operation::Get | Operation::Wake | Operation::CheckRoom => {
-                self.succeed(running, record, None)
+        let late = Cause::Deadline { group: 0, unanswered: Vec::new() };
+        let mut failure = self.registers.fail(operation, late);
+        if is_lost && failure.outcome_unknown && self.env.chance(0.5) {
+            failure.cause = Cause::Forgotten;
+        }
+        self.next(Event::End(running.waiter, Err(failure).into()));
+        self.unpark(operation.id);
+        if is_sent && self.env.chance(0.8) {
+            let (delay, is_chosen) =
+                (self.env.one_of([self.step, 2 * self.worst]), self.env.chance(0.6));
+            let delay = self.env.up_to(delay);
+            self.after(delay, Event::Land(running, is_chosen));
+        }
+        None
+    }
+
+    fn step(&mut self, running: Box<Running>) {
+        let Some(mut running) = self.unless_cut_off(running) else { return };
+        let (now, Running { waiter, operation }) = (self.now(), &mut *running);
+        // Any lookup since the moment that it names may have brought the clocks.
+        let read_at = self.env.one_of([now, operation.clocks_since().unwrap_or(now)]).wall;
+        let (lag, ahead) = self.clocks[waiter.0];
+        let times = Times { earlier: read_at + ahead - lag, later: read_at + ahead };
+        let (id, is_local) = (operation.id, matches!(operation.next(), Step::Local));
+        let has_times = !matches!(operation.next(), Step::Get) || self.env.chance(0.8);
+        if let Step::Accept(top) = operation.next() {
+            let line = format_args!("sends {id:?} at {:?}: {:?}", top.ballot, top.decoded());
+            self.env.trace(Host::User(waiter.0), line);
+        }
+        if self.env.chance(self.unknowns / 2.0) {
+            self.registers.repeat(operation);
+        }
+        self.registers.shows_undecided = self.env.chance(0.5);
+        let next = match self.registers.step(operation, now, has_times.then_some(times)) {
+            Progress::Ended(result) => Event::End(*waiter, result),
+            Progress::Moved => Event::Step(running),
+            Progress::Blocked(until) => {
+                let until = until.min(operation.deadline);
+                self.after(until - now.steady, Event::Unpark(id));
+                return self.parked.push((running, (until, self.events)));
             }
-            // Any lookup since then may have brought the clocks.
-            Operation::Clock(since) => {
-                let read_at = [since.steady, self.env.now];
-                let (lag, ahead) = running.waiter.map_or((0, 0), |(user, ..)| self.clocks[user]);
-                let later = EPOCH + self.env.one_of(read_at) + ahead;
-                let times = Some(Box::new(Times { earlier: later - lag, later }));
-                self.end(&mut running, Ok(Success { times, ..Success::default() }));
-            }
-            Operation::Overwrite(_, function) if self.env.chance(self.old_puts) => {
-                let (counter, tag) = (record.0.counter + 1, self.env.rng.random());
-                let put = (Version { counter, tag, ..Version::ABSENT }, function(None));
-                self.next(Event::Write(running, Record::default(), put));
-            }
-            _ => match self.keeps_order && self.is_behind_an_update(&running) {
-                true => self.next(Event::Read(running)),
-                false => self.next(Event::Evaluate(running, record)),
-            },
-        }
-    }
-
-    fn evaluate(&mut self, mut running: Running, base: Record) {
-        if !self.may_go_on(&mut running) {
-            return;
-        }
-        let found = base.1.as_deref();
-        let written = match &mut running.operation {
-            Operation::Update(function) | Operation::Overwrite(_, function) => function(found),
-            Operation::Swap(swap) if swap.0 == base.0 => swap.1(found),
-            Operation::Settle(absent) => Some(found.unwrap_or(absent).to_vec()),
-            Operation::Poll(function) => match function(found) {
-                Poll::Ready(written) => written,
-                Poll::Pending if self.env.chance(0.9) => {
-                    return self.next(Event::Evaluate(running, base));
-                }
-                Poll::Pending => None,
-            },
-            _ => None,
         };
-        if written.is_none() {
-            return self.succeed(running, base, None);
+        match next {
+            Event::Step(running) if is_local => self.schedule(running),
+            next if is_local => self.after(0, next),
+            next => self.next(next),
         }
-        let successor = (Version { step: base.0.step + 1, ..base.0 }, written);
-        if self.env.chance(self.unknowns) {
-            let deadline = Cause::Deadline { group: 0, unanswered: Vec::new() };
-            let cause = if self.env.chance(0.5) { Cause::Forgotten } else { deadline };
-            self.end(&mut running, Err(Failure { outcome_unknown: true, cause }));
-            let delay = self.env.between(1, 2 * self.worst);
-            if self.env.chance(0.7) {
-                self.after(delay, Event::Write(running, base, successor));
-            }
-        } else {
-            self.next(Event::Write(running, base, successor));
-        }
-    }
-
-    fn write(&mut self, running: Running, base: Record, record: Record) {
-        let version = record.0;
-        if version.step > 0 && !self.decided.insert((running.id, base.0)) {
-            return self.next(Event::Read(running));
-        }
-        let line = format_args!(
-            "{:?} gets {version:?}: {:?}",
-            running.id,
-            record.1.as_deref().map(Envelope::decode)
-        );
-        self.env.trace(Host::Server(0), line);
-        let current = self.records.entry(running.id).or_default();
-        if version > current.0 {
-            *current = record;
-        }
-        self.succeed(running, base, Some(version));
+        self.unpark(id);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use quorate_protocol::composite::PATIENCE;
+    use quorate_protocol::transactions::version::Body;
 
     use super::*;
 
     impl Model {
-        fn envelopes(&self) -> impl Iterator<Item = Envelope<'_>> {
-            self.records.values().filter_map(|(_, it)| Envelope::decode(it.as_deref()?))
+        fn intents(&self) -> usize {
+            let bodies = self.registers.tops().filter_map(|(_, top)| Some(top.decoded()?.body));
+            bodies.filter(|body| matches!(body, Body::Intent(_))).count()
         }
 
         /// Takes a client's next steps off the agenda.
@@ -411,17 +371,15 @@ mod tests {
         let model = Model::new(Env::new(seed, false), PATIENCE);
         let mut model = Model { stragglers: 0.0, unknowns: 0.0, distance: round_trip / 2, ..model };
         model.begin(0, Kind::Audit, 60 * SECOND);
-        model.run_until(|it| {
-            it.envelopes().filter(|it| it.intent.is_some()).count() == it.bank.accounts.len()
-        });
+        model.run_until(|it| it.intents() == it.bank.accounts.len());
         model
     }
 
-    /// The transaction commits, a put erases its intent, and its entry goes, all while the update waits.
+    /// The transaction commits, a put replaces its intent, and its entry goes, all while the update waits.
     #[test]
     fn an_update_that_has_waited_does_not_build_on_what_an_intent_covered() {
         for seed in 0..100 {
-            let mut model = Model { old_puts: 1.0, ..locked(seed, 0) };
+            let mut model = locked(seed, 0);
             let owner = model.pause(0);
             model.bank.accounts.truncate(1);
             model.begin(1, Kind::Update, 60 * SECOND);
@@ -450,9 +408,8 @@ mod tests {
             let mut model = locked(seed, 600 * MILLISECOND);
             model.begin(1, Kind::Update, 60 * SECOND);
             model.drain();
-            let statuses = Vec::from_iter(model.envelopes().filter(|it| it.space == Space::Status));
             // One status record, with no abort and no entry.
-            assert_eq!(Vec::from_iter(statuses.iter().flat_map(Envelope::value)), [[0; 8]]);
+            assert_eq!(Vec::from_iter(model.statuses()), [Status::default()]);
             assert_eq!(
                 (model.bank.failures.len(), model.bank.judge(Drift::default())),
                 (0, Ok(()))

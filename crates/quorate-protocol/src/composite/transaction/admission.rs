@@ -55,7 +55,12 @@ impl Admission {
     /// Whether a transaction has waited so long that it might be cut off in its commit.
     pub(super) fn is_too_late(&self, Term { began, deadline }: Term, now: Micros) -> bool {
         let timeout = deadline.saturating_sub(began);
-        deadline.saturating_sub(now) < (timeout / 8 + 3 * self.usual).min(timeout / 2)
+        let most = if self.is_slow(self.usual) { timeout - timeout / 8 } else { timeout / 2 };
+        deadline.saturating_sub(now) < (timeout / 8 + 3 * self.usual).min(most)
+    }
+
+    fn is_slow(&self, duration: Micros) -> bool {
+        duration.saturating_sub(self.slack) / 2 > self.unloaded
     }
 
     /// Whether so little runs that it can't be what slows an attempt.
@@ -69,7 +74,7 @@ impl Admission {
         self.usual = if self.usual == 0 { duration } else { (7 * self.usual + duration) / 8 };
         let is_unloaded = was_unloaded && self.is_unloaded();
         self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
-        if duration > 2 * self.unloaded + self.slack {
+        if self.is_slow(duration) {
             self.shrink(places);
         } else if !self.queue.is_empty() {
             self.places = (self.places + places).min(MAX_PLACES);

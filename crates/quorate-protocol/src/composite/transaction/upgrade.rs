@@ -7,10 +7,11 @@ use futures_util::future::join_all;
 use super::reading::Stored;
 use super::recovery::{finishing, receipt_stamp, rewrite, save_hidden};
 use super::sharing::share;
-use crate::client::{Cause, Decision, Operation, Write};
+use crate::client::{Cause, Decision, Operation, Success, Write};
 use crate::composite::executor::{Handle, all};
 use crate::envelope::Space;
 use crate::error::Error;
+use crate::formats::ballot::Form;
 use crate::record::Id;
 use crate::transactions::resolve::Resolution;
 use crate::transactions::upgrade::{self, OldId, OldStatus};
@@ -34,8 +35,10 @@ async fn read(handle: &Handle, record: u8, settles: bool) -> Result<Rc<OldStatus
             Err(error) if error.reason().is_unreadable_record() => Err(Cause::BadStatus.into()),
             read => read,
         };
-        let found = found.map_err(Error::into_not_applied)?.found.unwrap_or_default();
-        Ok(Rc::new(OldStatus::decode(record, &found.into())))
+        let Success { found, source, .. } = found.map_err(Error::into_not_applied)?;
+        let mut status = OldStatus::decode(record, &found.unwrap_or_default().into());
+        status.is_settled = source.is_none_or(|get| get.rank.ballot.form == Form::Write);
+        Ok(Rc::new(status))
     };
     share(handle, (|it| &mut it.old_reads, (record, settles)), key, read).await
 }

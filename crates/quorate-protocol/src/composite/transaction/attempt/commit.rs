@@ -174,7 +174,7 @@ impl Owner {
 
     /// Checks the attempt's premises, now that every intent is saved.
     async fn validate(&mut self, attempt: &mut Attempt) -> Result<(), Halt> {
-        let AttemptStep::Validate(Premises { unlocked, deadline }) = attempt.step() else {
+        let AttemptStep::Validate(Premises { unlocked, deadline, .. }) = attempt.step() else {
             return Err(Halt::Conflict);
         };
         let (handle, clock) = (&self.handle, &mut self.deadlines.clock);

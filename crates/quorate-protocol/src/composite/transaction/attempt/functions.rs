@@ -8,15 +8,14 @@ use futures_util::future::{Either, select};
 use super::{Key, Owner, Part};
 use crate::client::Operation;
 use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
-use crate::envelope::{Content, Space};
+use crate::envelope::Content;
 use crate::error::{Error, Reason};
 use crate::formats::ballot::Ballot;
 use crate::map::GroupId;
-use crate::record::MAX_VALUE;
 use crate::time::Micros;
-use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen::public;
-use crate::transactions::version::{Body, Change, Premise, Stamp, Version};
+use crate::transactions::version::{Change, Premise, Stamp, Version};
+use crate::transactions::writes;
 
 /// For each group that is full, why no value may grow there.
 pub(super) type Shortages = BTreeMap<GroupId, Error>;
@@ -27,13 +26,10 @@ fn size(content: &Option<Content<Bytes>>) -> usize {
 
 /// Whether a change gives a key its first value, or takes it into a larger size class.
 fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
-    let length = |content: &Option<Content<Bytes>>| {
-        let body = Body::Plain(Version { content: content.clone(), ..old.clone() });
-        let name = Bytes::copy_from_slice(name);
-        Plaintext { space: Space::User, name, body }.encode(Ballot::MAX).len()
-    };
+    let new = old.changed(Ballot::ZERO, new.clone());
     new.content.is_some()
-        && (matches!(old.stamp, Stamp::Missing(_)) || length(&new.content) > length(&old.content))
+        && (matches!(old.stamp, Stamp::Missing(_))
+            || writes::grows(&Bytes::copy_from_slice(name), old, &new))
 }
 
 impl Key {
@@ -105,7 +101,7 @@ impl Owner {
             member.claims.iter().zip(changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?);
         let changes = Vec::from_iter(changes.filter_map(|(claim, change)| Some((claim, change?))));
         let bytes: usize = changes.iter().map(|(_, change)| size(&change.content)).sum();
-        if bytes > member.terms.max_written.min(MAX_VALUE) {
+        if bytes > member.terms.max_written {
             return Err(Err(Error::NotApplied(Reason::TransactionTooLarge)));
         }
         for (claim, change) in &changes {

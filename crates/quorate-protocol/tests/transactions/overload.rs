@@ -1,0 +1,100 @@
+//! Transactions that the cluster can't finish in time are refused before they lock anything.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_util::FutureExt;
+use quorate_protocol::client::Cause;
+use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::error::Error;
+use quorate_protocol::time::MILLISECOND;
+
+use crate::world::{Ask, Fate, World};
+
+/// Has the cluster lock or tidy only as many keys as the result allows.
+fn limit(world: &mut World) -> Rc<Cell<usize>> {
+    let room = Rc::new(Cell::new(0));
+    let own = room.clone();
+    world.fate = Box::new(move |_, ask| match (ask, own.get()) {
+        (Ask::Lock | Ask::Write, 0) => Fate::Stalls,
+        (Ask::Lock | Ask::Write, left) => {
+            own.set(left - 1);
+            Fate::Runs
+        }
+        _ => Fate::Runs,
+    });
+    room
+}
+
+/// The cluster saves four keys in each round, so it can commit half of these in time.
+#[test]
+fn a_burst_of_transactions_is_served_or_refused() {
+    let mut world = World::new();
+    let (client, room) = (world.client(true, PATIENCE), limit(&mut world));
+    let pay = |key| world.set(&client, &format!("a{key} b{key}"), (1, None));
+    let calls = Vec::from_iter((0..3000).map(pay));
+    for _ in 0..1500 {
+        room.set(4);
+        world.pass(MILLISECOND);
+    }
+    world.heal();
+    let errors = Vec::from_iter(calls.into_iter().filter_map(|call| world.wait(call).err()));
+    assert!(errors.len() < 2000, "{} have failed", errors.len());
+    assert_eq!(errors.iter().find(|error| **error != Cause::Overloaded.into()), None);
+}
+
+/// Each caller pays again as soon as it is answered. Gives each result, with its round.
+fn keep_paying(
+    world: &mut World,
+    (callers, rounds): (usize, u64),
+    mut before_round: impl FnMut(u64),
+) -> Vec<(u64, Result<(), Error>)> {
+    let (client, mut number) = (world.client(true, PATIENCE), 0);
+    let mut pay = |world: &World| {
+        number += 1;
+        world.set(&client, &format!("a{number} b{number}"), (1, None))
+    };
+    let (mut calls, mut results) = (Vec::from_iter((0..callers).map(|_| pay(world))), Vec::new());
+    for round in 0..rounds {
+        before_round(round);
+        world.pass(MILLISECOND);
+        for call in calls.iter_mut().skip(round as usize % 10).step_by(10) {
+            if let Some(result) = (&mut *call).now_or_never() {
+                results.push((round, result.map(drop)));
+                *call = pay(world);
+            }
+        }
+    }
+    results
+}
+
+/// The cluster can finish one payment in each round, and stalls for the third to the fifth second.
+#[test]
+fn ten_times_the_capacity_keeps_most_of_it_before_and_after_a_stall() {
+    let mut world = World::new();
+    let room = limit(&mut world);
+    let results = keep_paying(&mut world, (16_000, 11_000), |round| {
+        room.set(if (3000..6000).contains(&round) { 0 } else { 4 });
+    });
+    for rounds in [0..3000, 8000..11_000] {
+        let ended = || results.iter().filter(|(round, _)| rounds.contains(round)).map(|it| &it.1);
+        let committed = ended().filter(|result| result.is_ok()).count();
+        assert!(committed >= 2550, "{committed} in {rounds:?}");
+        let mut errors = ended().filter_map(|result| result.as_ref().err());
+        assert_eq!(errors.find(|error| **error != Cause::Overloaded.into()), None);
+    }
+}
+
+#[test]
+fn distance_is_not_taken_for_overload() {
+    for (round_trip, callers) in [(35, 1500), (50, 800), (50, 4000), (150, 1500)] {
+        let (mut world, is_due) = (World::new(), Rc::new(Cell::new(false)));
+        let own = is_due.clone();
+        world.hold(move |_, _| !own.get());
+        let results = keep_paying(&mut world, (callers, 40 * round_trip), |round| {
+            is_due.set(round % round_trip == round_trip - 1);
+        });
+        assert_eq!(results.iter().find(|(_, result)| result.is_err()), None, "{round_trip} ms");
+        assert!(results.len() >= 5 * callers, "{} at {round_trip} ms", results.len());
+    }
+}
