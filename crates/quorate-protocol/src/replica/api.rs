@@ -2,14 +2,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::acceptor::Top;
 use super::pass;
 pub use super::sync::check::{Check, Checked};
 use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
+use crate::formats::bounds::Bounds;
 use crate::incarnation::Condition;
 use crate::limits::Limits;
 use crate::map::{Map, MapError, Node, NodeId};
-use crate::record::Namespace;
+use crate::record::{Key, Namespace};
 use crate::status::Status;
 use crate::storage::{Commit, Damaged, DiskFull};
 use crate::time::{MILLISECOND, Micros, Now};
@@ -165,6 +167,11 @@ pub trait Machine {
 
     /// The map that it has on disk.
     fn map(&self) -> &Map;
+
+    /// What a client's read of `key` would be shown now, if it votes on that key. The simulator's oracle asks.
+    fn answer(&self, _key: &Key) -> Option<(Top, Bounds)> {
+        None
+    }
 
     /// The name and size of each bounded thing that empties once clients are idle. The simulator
     /// checks that each does. Open proposals need a writer, so only one namespace's are counted.

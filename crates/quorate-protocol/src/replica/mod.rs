@@ -41,8 +41,9 @@ pub use state::{format, stored_ledgers};
 
 use crate::crypto::{SecretKey, Signed};
 use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Bounds;
 use crate::map::{Draft, Map};
-use crate::record::{Id, Namespace};
+use crate::record::{Id, Key, Namespace};
 use crate::status::{Counters, Status};
 use crate::storage::{Damaged, Storage};
 use crate::time::{Micros, Now, SECOND};
@@ -228,6 +229,11 @@ impl<S: Storage> Machine for Replica<S> {
 
     fn map(&self) -> &Map {
         &self.state.map
+    }
+
+    fn answer(&self, key: &Key) -> Option<(acceptor::Top, Bounds)> {
+        let set = self.sets.voter(key).ok().filter(|_| !self.stopped)?;
+        Some((self.top(set, key), self.sets[set].bounds(&key.namespace)?))
     }
 
     fn backlog(&self, _namespace: &Namespace) -> Vec<(&'static str, usize)> {
