@@ -1,6 +1,6 @@
 # A client that outlived a restore of its group replaced later writes
 
-The journal had admitted the first form. An independent tester of the operator's tools, a model, showed both on real processes. It stays a limit, and the manual's procedure now avoids it.
+The journal had admitted the first form. An independent tester of the operator's tools, a model, showed both on real processes. Ballots have ended it.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ All of a group's disks were restored while a gateway was running or paused. Anot
 
 A restore takes the history back, and the client still holds a part of the future that was erased. Its successor has a higher step than anything saved since. And an update's version is its base's with the step raised, so versions recur with other values.
 
-## Why it stays
+## Why it stayed in 0.3.0
 
 The brief's guarantee needs one honest copy of each saved write. With every disk rolled back, every member answers as a liar would. A client can't tell that from a power cut either, since in both each member returns in a new incarnation, with whatever is on its disk.
 
@@ -28,3 +28,8 @@ So the first step of [the procedure](../docs/operations.md#restoring-a-whole-gro
 ## Tests and cost
 
 No code changed.
+
+## The fix by eras
+
+A ballot follows its writer's clock, so a later write outranks an erased one, and a version never recurs. That holds even before the restore's [era](eras.md) begins.
+Both scripts are now passing tests, in `commands/gateway/restores.rs`.

@@ -36,3 +36,8 @@ if the restore had undone a rotation.
 ## Cost
 
 No code changed. The clients stay stopped for as long as a rotation of every namespace takes, and each namespace's owner is needed.
+
+## The fix by eras
+
+A later write now outranks an erased one by its ballot, with no command at all. `cluster restore` begins an [era](eras.md), which also ends the erased writes of keys that nobody has written since. No owner is needed.
+The three tests that call `update_after_a_restore` cover those cases.

@@ -1,6 +1,6 @@
 # A lost checkpoint makes calls on a key fail
 
-[The journal](rotation-and-restores.md#what-is-left-and-why) had admitted it. It stays a limit.
+[The journal](rotation-and-restores.md#what-is-left-and-why) had admitted it. Eras have ended it.
 
 ## How it shows
 
@@ -10,7 +10,7 @@ record of it that was never saved. Other keys work, and no answer is wrong.
 It needs no liar if a member is down instead. One member then affirms the checkpoint and two deny it, which decides nothing. Calls on the key wait for the fourth, and so does a rotation that has to carry the key.
 [The last sweep](final-check-simulator.md) met that, and `known_issue_a_lost_checkpoint_makes_a_get_wait_for_a_member_that_is_down` shows it. Whether `--disks-not-restored` ends that wait was not tried.
 
-## Why it stays
+## Why it stayed in 0.3.0
 
 The same answers come from a group whose disks were all restored, where that record was saved and f liars hide it. Calling the key absent is right in the first case, and loses data in silence in the second. Carrying the record is right in the
 second, and gives a thief's value in the first. The schedules `thief-reaches-a-laggard` and `forged-under-a-put` play the first case.
@@ -27,3 +27,7 @@ does that option refuse. The owner can then overwrite or delete the key with `qu
 ## Cost
 
 No code changed.
+
+## The fix by eras
+
+A horizon does the checkpoint's job, and has 2f+1 signatures. A liar can keep those, but a restore's [era](eras.md) voids them. So nobody is asked whether disks were restored, and `--disks-not-restored` is gone.

@@ -55,3 +55,7 @@ Merges can also spread a thief's record to 2f+1. The owner must then carry it an
 | The owner's answer | `the_owners_word_discards_no_record_that_a_quorum_holds`, on real processes | `saved-record-discarded` |
 
 `the_owner_can_say_that_no_disks_were_restored` used to restore a saved key and discard it, which is the bug. It now discards a record that two servers hold.
+
+## The fix by eras
+
+Checkpoints are gone, and with them every route above. A write is judged by whether it was chosen, and [no charter voids a chosen one](eras.md#rival-certificates-cant-lose-a-write). The scenarios are in `commands/rotation/restores.rs`.

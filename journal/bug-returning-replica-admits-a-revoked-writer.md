@@ -14,7 +14,7 @@ After a start, a replica takes no write, copy or write-back until it has merged,
 Waiting for 2f+1 was rejected, since with f silent the replica would never write again, but 2f others vote whenever its own vote is of use. A replica that does not vote needs 2f+1, since it may
 have lost its own copy. Facts are listed before the first page, and between pages.
 
-## What is left
+## What was left in 0.3.0
 
 A replica that keeps running while it is cut off from its peers and from `revoke`, but not from the revoked writer, still takes that writer's records. It can't tell that from a quiet group. Its peers can't
 refuse the record later, since it may be a saved one from before the revocation. Asking peers before each write would close the gap, at the price of a round between servers in every put.
@@ -42,3 +42,8 @@ A restarted replica refuses writes for a round trip to its peers, and for as lon
 ## Tests
 
 The three tests in `tests/hostile/returns.rs` failed before the fix.
+
+## The fix by eras
+
+A replica that is cut off still takes the write. But its peers refuse a ballot of a closed [era](eras.md), and it gives the write up once it hears of their horizon.
+The test is `a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off`.

@@ -1,8 +1,8 @@
 # A revoked writer can plant values through a liar
 
-[The journal](revoked-write-backs.md) had admitted it. It stays a limit, which a rotation ends.
+[The journal](revoked-write-backs.md) had admitted it. Eras have ended it.
 
-## Why it stays
+## Why it stayed in 0.3.0
 
 A saved write may have only f+1 honest holders, and a read or a merge may hear from just one of them. So a record must count on one member's word and its signature. An honest member that shows what the writer saved before its revocation, and a liar that
 shows what the writer signed afterwards, send the same thing.
@@ -19,3 +19,8 @@ The brief promises that a read returns only what a writer signed, and that holds
 ## Cost
 
 No code changed.
+
+## The fix by eras
+
+The watermark is the list that the last row asks for, and replicas keep it anyway. `revoke` begins an [era](eras.md) in which the signer is void, and returns once that is complete.
+`a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off` shows the write appear when only the sessions are ended, and not after `revoke`. The command now takes seconds, and needs a quorum of every group.

@@ -1,6 +1,6 @@
 # A second restore lost a generation that the decree skipped
 
-An independent tester of the operator's tools, a model, found it on real processes. It is fixed, once the later rotation is complete.
+An independent tester of the operator's tools, a model, found it on real processes. It is fixed.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ If Tuesday's disks come back while the later rotation is unfinished, merges stil
 ## Cost
 
 Nothing on the data path changed.
+
+## The fix by eras
+
+A merge takes a decided write whoever signed it, and [a ciphertext names its data key](eras.md#a-ciphertext-names-its-data-key). That ends the case that was left.
+Its test is `a_restored_generation_that_an_unfinished_rotation_skips_loses_no_key`.

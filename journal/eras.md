@@ -3,7 +3,7 @@
 ## The problem
 
 A revoked writer's signatures stay valid, so a liar can plant its values until the data key is rotated. With [ballots](ballots.md), a revocation, rotation, restore or salvage begins a new *era*, the leading part of every ballot.
-The thief's signature is void in it. Once 2f+1 members' watermarks and horizons have entered it, nothing older can be planted. `formats/era.rs` and `rules/eras.rs` hold the statements and rules. Nothing uses them until the switch.
+The thief's signature is void in it. Once 2f+1 members' watermarks and horizons have entered it, nothing older can be planted. `formats/era.rs` and `rules/eras.rs` hold the statements and rules.
 
 ## One chain, or two statements
 
@@ -33,15 +33,52 @@ a round inside the choice of a parent. A full list is about 600 kB, which each s
 
 A stored decree converts to a charter where it is read. A test compares the two on every signer and generation.
 
+## A ciphertext names its data key
+
+The design said that a write's key is the latest at or below its origin's era. A restore breaks that. It erases a rotation of era 100, clients write in the restore's era 200 under the old key, and then the owner's record brings the charter back.
+Those writes would be read with the wrong key.
+
+| Option | Why, or why not |
+|---|---|
+| Try each key that the client has | The owner can derive any key, but must know its era. After two restores no charter lists it. Rubbish would also cost one try for each key |
+| A field in the header | It would ride in every trail link and certificate |
+| **The first four bytes of the nonce** | Chosen. The length stays, and XAES keeps 160 random bits |
+
+The charter also holds up to 256 retired keys, under the current one. Members could otherwise not read copies from before the last two rotations, and a restore would need the owner after all. A new member can thus decrypt
+old ciphertext that a liar kept, as it always could under the first key.
+
+Since every key stays readable, a rotation that skips a key loses nothing. So its place went back into a file beside the owner's, and [checkpoints and tickets](rotation-and-restores.md) are gone. A bookmark names the last recovery, and is void after another.
+
+## Revoking takes three steps
+
+The old revocation, which only ends sessions, stays as the first step. A charter needs the register's group and a quorum of every other, and a thief should be shut out of the healthy groups meanwhile. It also carries the upgrade:
+`revoke` asks the replicas for revocations that no charter lists, and voids those too.
+
+The second step is the charter's era. The third is one more era, which the author of the simulated thief asked for. Until the first is complete, an honest call can find a thief's write and repeat it under its own signature, in the new era.
+If that client dies, a liar could show the repeat after `revoke` had returned. Waiting for the watermark to pass it takes as long as the minimum ballot trails, and a second hurried era takes about a second.
+
+## Restoring while the members run
+
+In the model every member learns of a restore before it starts. A real one can't tell a copy of its disk from a reboot.
+
+| Option | Why, or why not |
+|---|---|
+| Stamp each copy before it starts | It is a command on every server, and the floor needs all of them first. Forgetting it is as silent as forgetting this one |
+| A wholly rebooted group waits for the operator | Every power cut would need a person |
+| **The members merge and serve, and take the recovery while they run** | Chosen |
+
+Until then each is an undetected old disk. Ballots follow the clock, so new writes outrank erased ones and no version recurs. What is left open is an erased write on a key that nobody has written since, which the design allows until the era is complete.
+The members have usually merged by the time that the command asks, so the floor is high and no consent is needed. The design formats a disk that turns up later. Here it takes the recovery like the others, and the manual says to empty it.
+
+Members counted each other only if they had the same last restore. That stalls a rebuild once slots have moved between groups with different restores, since the old members' ledgers name a restore of which the new one has no certificate.
+A restore that a member's horizon has passed now counts as over.
+
 ## Not checked
 
-The model has one new era in each history, so it does not cover the race above. The rules have table tests, a property test and eight mutants, and no run with a thief yet.
+The model has one new era in each history, and no restore of running members. The tests on real processes have no drops.
 
-## What the switch must do
+## What is left
 
-- Send all of `Eras::certificates` before any ballot or answer of a new era, in both directions, and raise the ceiling and the minimum to the era's first ballot in the commit that stores it.
-- A revocation that an earlier release stored begins no era, so its signer can still plant values through a liar. The owner's first charter must list those keys, and the changelog must say to revoke or rotate once after the upgrade.
-- An expired credential's signatures also count until it is revoked.
+- An expired credential's signatures count until it is revoked.
 - An honest laggard may hold a void record that the others have dropped. It is no candidate, so beside f silent members that key waits for an overwrite.
-- The register holds a `Rotation` today, and will hold a `Charter`. Set `serial` from the clock, above the last.
-- After a restore from before the previous rotation, a write's data key is older than the keyring. Only the owner can derive it.
+- The operator can't write, so a restore's era waits for a writer if a copy holds an undecided write.

@@ -1,5 +1,7 @@
 # Rival decrees
 
+This describes releases up to 0.3.0. [Eras](eras.md) have since replaced decrees, carries and checkpoints.
+
 ## Two copies of the owner's file
 
 The first release told owners to use one copy at a time, and locked only the local file. Two copies that rotated at once both exited with 0, and a

@@ -1,5 +1,7 @@
 # A rotation that a restore has undone
 
+This describes releases up to 0.3.0. [Eras](eras.md) have since replaced decrees, carries and checkpoints.
+
 ## Problem
 
 Copy every data directory, rotate, and restore the copies. A gateway that kept running, or the owner's next command, offered

@@ -1,5 +1,7 @@
 # Rotating a data key while a thief has liars on its side
 
+This describes releases up to 0.3.0. [Eras](eras.md) have since replaced decrees, carries and checkpoints.
+
 ## Problem
 
 Revoking a credential can't void its signatures, or the saved writes that it made would vanish. So a

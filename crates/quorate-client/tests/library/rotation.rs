@@ -182,7 +182,7 @@ fn a_rotation_keeps_versions_and_deadlines() {
     let cluster = TestCluster::start(1);
     let kept = cluster.owner.issue(Role::Writer, None);
     let client = cluster.client_with(&kept);
-    client.put_with_ttl("k", "v", Duration::from_secs(3600)).wait().unwrap();
+    pollster::block_on(client.put_expiring("k", "v", Duration::from_secs(3600))).unwrap();
     let look =
         || (client.get_versioned("k").wait().unwrap(), client.scan().wait_next().unwrap().unwrap());
     let before = look();

@@ -219,7 +219,7 @@ fn a_rotation_of_several_groups_resumes_and_loses_nothing() {
     };
     open().begin(&[reader.key.public()]).unwrap();
     let mut carry = open().reencryption(&ScanPosition::default());
-    (0..1000).for_each(|_| carry.wait_next().unwrap().unwrap());
+    (0..1000).for_each(|_| drop(carry.wait_next().unwrap().unwrap()));
     let position = carry.position();
     drop(carry);
     assert!((0.2..0.5).contains(&position.progress()), "{}", position.progress());

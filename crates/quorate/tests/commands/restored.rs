@@ -252,9 +252,11 @@ fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
     let later = put_as_a_new_writer(&dev);
     dev.stop();
     let open = |node: &NodeEntry| quorate_store::open(&node.data_dir, Default::default()).unwrap();
-    let held = |node: &NodeEntry| open(node).reader.entry(&saved.key).map(|it| it.fingerprint);
+    let held =
+        |node: &NodeEntry| open(node).reader.write(&saved.key).unwrap().map(|it| it.write.header);
     let mut nodes = dev.manifest().nodes;
-    let damaged = nodes.remove(nodes.iter().position(|it| held(it) == Some(later.stamp)).unwrap());
+    let damaged = nodes
+        .remove(nodes.iter().position(|it| held(it) == Some(later.chosen.header.clone())).unwrap());
     nodes.iter().for_each(restore_disk);
     let mut store = open(&damaged);
     let notes = store.reader.notes().unwrap().into_iter().map(|(name, _)| (name, None)).collect();
@@ -264,7 +266,7 @@ fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
     dev.resume("");
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     dev.stop();
-    assert_eq!(held(&damaged), Some(saved.stamp));
+    assert_eq!(held(&damaged), Some(saved.chosen.header));
 }
 
 fn update_all(dev: &Dev, value: &'static str) {
