@@ -224,7 +224,7 @@ fn a_certificate_verifies_with_the_cluster_gone() -> Result<(), Error> {
     for (name, mut certificate) in [("k", put), ("c", created)] {
         assert_eq!(certificate.key.id, client.id(name));
         assert_eq!(certificate.verify(&cluster.map), Ok(()));
-        certificate.stamp.version.counter += 1;
+        certificate.chosen.header.ballot.counter += 1;
         assert!(matches!(certificate.verify(&cluster.map), Err(CertificateError::BadVote(_))));
     }
     Ok(())

@@ -141,7 +141,7 @@ impl Meddler for Busy {
     fn handle(&mut self, replica: &mut Replica, now: Now, mut event: Event) {
         // The busy key gets no answer in a column, so that it is prepared alone.
         if let Event::Request(_, Request::Lookup { request, lookup, .. }) = &mut event
-            && lookup.prepares.is_some()
+            && lookup.prepare.is_some()
         {
             self.others.lock().unwrap().extend(lookup.reads.iter().filter(|id| **id != self.key));
             if let Some(number) = lookup.reads.iter().position(|id| *id == self.key) {
@@ -149,11 +149,15 @@ impl Meddler for Busy {
                 self.spoiled.push((*request, number));
             }
         }
-        if let Event::Request(_, Request::Prepare { prepare, .. }) = &event {
-            if prepare.id == self.key {
+        if let Event::Request(
+            _,
+            Request::Ask(id, quorate_protocol::formats::messages::Ask::Prepare(_)),
+        ) = &event
+        {
+            if *id == self.key {
                 return self.held.push(event);
             }
-            self.others.lock().unwrap().insert(prepare.id);
+            self.others.lock().unwrap().insert(*id);
         }
         replica.handle(now, event);
     }

@@ -109,7 +109,7 @@ async fn a_hot_key_takes_merged_transactions_beside_updates() -> Result<(), Erro
     let shop = clients[1].get_versioned("shop").await?;
     assert_eq!(number(&shop.value), 620);
     let writes = clients[0].settle("shop").await.and(clients[0].update("shop", add).await)?;
-    assert!(writes.certificate.unwrap().stamp.version.step < 600, "nothing was merged");
+    assert!(writes.certificate.unwrap().chosen.header.ballot.step < 600, "nothing was merged");
     Ok(())
 }
 
@@ -185,6 +185,6 @@ async fn a_key_that_changed_and_came_back_fails_the_attempt() -> Result<(), Erro
         Ok::<_, Error>(())
     };
     // The first attempt's lock and cleanup come before the lock that counts.
-    assert_eq!(client.transact(function).await?.certificates[0].stamp.version.step, 3);
+    assert_eq!(client.transact(function).await?.certificates[0].chosen.header.ballot.step, 3);
     Ok(())
 }

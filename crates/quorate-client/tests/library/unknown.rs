@@ -27,7 +27,7 @@ impl Meddler for Loses {
 
 /// Only the first server takes writes, and it passes none on.
 fn begin_outage(cluster: &mut TestCluster) {
-    let is_pull: fn(&Request) -> bool = |request| matches!(request, Request::Pull { .. });
+    let is_pull: fn(&Request) -> bool = |request| matches!(request, Request::Pass { .. });
     let is_write: fn(&Request) -> bool = |request| matches!(request, Request::Write { .. });
     for (index, server) in cluster.servers.iter_mut().enumerate() {
         server.start(move |r| Meddled(r, Loses(if index == 0 { is_pull } else { is_write })));

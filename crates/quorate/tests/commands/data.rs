@@ -55,7 +55,7 @@ fn settle_prints_the_value_and_writes_its_successor() {
     for (file, step) in [("first", 2), ("second", 3)] {
         let (certificate, _): (Certificate, SignedMap) =
             quorate_files::read_public(&dev.path(file), "certificate").unwrap();
-        assert_eq!(certificate.stamp.version.step, step);
+        assert_eq!(certificate.chosen.header.ballot.step, step);
     }
 }
 
@@ -84,7 +84,7 @@ fn a_certificate_is_checked_offline_against_any_map_of_its_cluster() {
     }
     let (mut certificate, map): (Certificate, SignedMap) =
         quorate_files::read_public(&dev.path("second"), "certificate").unwrap();
-    certificate.stamp.version.counter += 1;
+    certificate.chosen.header.ballot.counter += 1;
     quorate_files::write_public(&dev.path("forged"), "certificate", &(certificate, map)).unwrap();
     assert!(dev.run("verify forged").exits(1).contains("does not verify"));
 
