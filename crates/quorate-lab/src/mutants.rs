@@ -28,9 +28,9 @@ struct Mutant {
     /// The rule that it breaks.
     rule: String,
     edits: Vec<Edit>,
-    /// Whether it shows only in runs that rotate the data key.
+    /// Whether it shows only in runs that begin eras.
     #[serde(default)]
-    rotate: bool,
+    eras: bool,
     /// Whether to hunt it on the model of the cluster, with a hundred times the seeds.
     #[serde(default)]
     model: bool,
@@ -299,11 +299,11 @@ impl Args {
             Some(caught) => caught,
         };
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, rotate, model, test, .. }) in &mutants {
+        for (name, Mutant { rule, eras, model, test, .. }) in &mutants {
             let catch = match test {
                 Some(arguments) => copy.test(name, arguments)?,
                 None if *model => hunt(name, 100 * self.seeds, Some("--model"))?,
-                None => hunt(name, self.seeds, rotate.then_some("--rotate"))?,
+                None => hunt(name, self.seeds, eras.then_some("--eras"))?,
             };
             match catch {
                 Some(catch) => println!("caught   {name:<28} {catch}"),

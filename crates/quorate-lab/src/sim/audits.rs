@@ -21,8 +21,10 @@ impl World {
         }
         let index = self.env.below(self.oracle.certificates.len());
         let certificate = &self.oracle.certificates[index];
-        let Some(vote) = self.env.pick(&certificate.votes) else { return };
-        let challenges = vec![Challenge::new(certificate, &vote)];
+        let Some(vote) = self.env.pick(&Vec::from_iter(certificate.all_votes().cloned())) else {
+            return;
+        };
+        let challenges = vec![Challenge::new(&certificate.key, &vote)];
         let request = Request::Audit { request: FIRST_AUDIT + index as u64, challenges };
         self.network.send(&mut self.env, Host::User(user), vote.node, request);
     }
@@ -31,15 +33,20 @@ impl World {
         let index = request.wrapping_sub(FIRST_AUDIT) as usize;
         let Some(certificate) = self.oracle.certificates.get(index) else { return };
         let finding =
-            weigh(&self.operator.maps[certificate.epoch as usize - 1], certificate, given);
+            weigh(&self.operator.maps[certificate.epoch as usize - 1], certificate, given, &[]);
         self.env.count(match finding {
             Finding::Kept => "audit: kept",
+            Finding::Dropped => "audit: dropped",
             Finding::Excused => "audit: excused",
             Finding::Perjured => "audit: perjury proved",
             Finding::Invalid => "audit: invalid testimony",
         });
         let is_damning = matches!(finding, Finding::Perjured | Finding::Invalid);
-        if is_damning && !self.servers[&(node.0 as usize)].liar {
+        // A copy that has yet to hear of its restore can't excuse itself.
+        if is_damning
+            && !self.oracle.restores.is_under_way()
+            && !self.servers[&(node.0 as usize)].liar
+        {
             self.oracle.fail(Check::Unframed, format!("an audit finds honest {node} {finding:?}"));
         }
     }

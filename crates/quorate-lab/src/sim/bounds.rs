@@ -7,8 +7,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::limits::Limits;
-use quorate_protocol::map::NodeId;
+use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::{Id, Key};
+use quorate_protocol::replica::{acceptor, pass};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 use rand::RngExt;
@@ -16,12 +17,13 @@ use rand::RngExt;
 use super::env::{Env, Host, Task};
 use super::nemesis::Fault;
 use super::oracle::Check;
+use super::owner::Deed;
 use super::server::{Fate, Server};
 use super::user::{Kind, PATIENCE};
 use super::world::World;
 
-/// About what one of the simulator's proposals weighs.
-const PROPOSAL: usize = 700;
+/// About what one of the simulator's writes weighs.
+const WRITE: usize = 700;
 /// How many keys a run has for its bursts. Other operations leave those alone.
 const BURST_KEYS: usize = 8;
 /// What replicas keep for `proposal_memory`, so that only some runs wait for it.
@@ -30,32 +32,46 @@ const STAGED: &str = "staged bytes";
 const LONGEST_DRAIN: Micros = 2 * PATIENCE + 20 * SECOND;
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
-pub fn shrink(env: &mut Env, latency: Micros) -> Limits {
+pub fn shrink_limits(env: &mut Env) -> Limits {
     let usual = Limits::default();
-    let mut draw = |usual, small: [usize; 2]| {
-        let small = env.one_of(small);
-        env.one_of([usual, small])
-    };
+    let mut draw = |usual, small| draw(env, usual, small);
     Limits {
-        offer_bytes: draw(usual.offer_bytes, [1, 2 * PROPOSAL]),
-        chain_bytes: draw(usual.chain_bytes, [0, 2 * PROPOSAL]),
-        superseded_proposal_bytes: draw(usual.superseded_proposal_bytes, [0, 4 * PROPOSAL]),
-        session_prepares: draw(usual.session_prepares, [1, 2]),
-        namespace_prepares: draw(usual.namespace_prepares, [1, 3]),
-        idle_promises: draw(usual.idle_promises, [0, 2]),
-        batch_bytes_in_flight: draw(usual.batch_bytes_in_flight, [1, PROPOSAL]),
-        retained_reply_bytes: draw(usual.retained_reply_bytes, [1, PROPOSAL]),
-        total_proposal_bytes: draw(usual.total_proposal_bytes, [256 * PROPOSAL, 1024 * PROPOSAL]),
-        quota_overdraft_bytes: draw(usual.quota_overdraft_bytes as usize, [0, 2 * PROPOSAL]) as u64,
-        turn_record_bytes: draw(usual.turn_record_bytes, [8 * PROPOSAL, 16 * PROPOSAL]),
-        session_reply_bytes: draw(usual.session_reply_bytes, [1, PROPOSAL]),
+        batch_bytes_in_flight: draw(usual.batch_bytes_in_flight, [1, WRITE]),
+        retained_reply_bytes: draw(usual.retained_reply_bytes, [1, WRITE]),
+        quota_overdraft_bytes: draw(usual.quota_overdraft_bytes as usize, [0, 2 * WRITE]) as u64,
+        turn_record_bytes: draw(usual.turn_record_bytes, [8 * WRITE, 16 * WRITE]),
+        session_reply_bytes: draw(usual.session_reply_bytes, [1, WRITE]),
         cold_reads: draw(usual.cold_reads, [1, 2]),
         cold_bytes: draw(usual.cold_bytes, [8 << 10, 32 << 10]),
-        open_proposal_bytes: env.one_of([1, 1, 3 * PROPOSAL, usual.open_proposal_bytes]),
-        abandoned_after: env.one_of([10 * latency, 50 * latency, usual.abandoned_after]),
-        logged_batch_bytes: env.one_of([0, 2 * PROPOSAL, usual.logged_batch_bytes]),
         ..usual
     }
+}
+
+/// The same for the bounds of passes and acceptors.
+pub fn shrink_passes(env: &mut Env, usual: pass::Settings) -> pass::Settings {
+    let mut draw = |usual, small| draw(env, usual, small);
+    let acceptor = acceptor::Settings {
+        batch_bytes: draw(usual.acceptor.batch_bytes, [0, 2 * WRITE]),
+        headers: draw(usual.acceptor.headers, [0, 2]),
+        open_writes: draw(usual.acceptor.open_writes, [1, 3]),
+        waiters: draw(usual.acceptor.waiters, [2, 6]),
+        deferred_bytes: draw(usual.acceptor.deferred_bytes, [0, WRITE]),
+        ..usual.acceptor
+    };
+    pass::Settings {
+        acceptor,
+        hints: draw(usual.hints, [1, 3]),
+        unsent_receipts: draw(usual.unsent_receipts, [1, 4]),
+        tallied_writes: draw(usual.tallied_writes, [0, 6]),
+        reply_bytes: draw(usual.reply_bytes, [1, WRITE]),
+        unlanded_bytes: draw(usual.unlanded_bytes, [1, 2 * WRITE]),
+        ..usual
+    }
+}
+
+fn draw(env: &mut Env, usual: usize, small: [usize; 2]) -> usize {
+    let small = env.one_of(small);
+    env.one_of([usual, small])
 }
 
 /// Clients that die in the middle of their updates.
@@ -81,9 +97,7 @@ impl Abandoners {
     /// Whether a request leaves its user.
     pub fn lets_pass(&mut self, user: usize, node: NodeId, request: &Request) -> bool {
         let Some(reached) = self.doomed.get(&user) else { return true };
-        let is_accept = matches!(request, Request::Write { batch, .. }
-            if batch.items.iter().any(|item| item.bid.is_some()));
-        if is_accept && !self.dying.contains(&user) {
+        if matches!(request, Request::Write { .. }) && !self.dying.contains(&user) {
             self.dying.push(user);
         }
         !self.dying.contains(&user) || reached.contains(&node)
@@ -97,6 +111,17 @@ impl World {
         self.keys.len() - 1
     }
 
+    /// The index of a key of this group that no operation of the run writes.
+    pub fn untouched_key_in(&mut self, group: GroupId) -> usize {
+        let layout = &self.operator.map().layout;
+        let mut ids = (0..=u8::MAX).map(|byte| Id([byte; 16]));
+        let id = ids.rfind(|id| layout.group_of(id) == group).expect("a group has many slots");
+        self.keys.iter().position(|key| key.id == id).unwrap_or_else(|| {
+            self.keys.push(Key { id, ..self.keys[0] });
+            self.keys.len() - 1
+        })
+    }
+
     /// Schedules the storm's abandoned bursts.
     pub fn plan_abandonments(&mut self) {
         if self.plan.abandonments > 0 {
@@ -108,7 +133,7 @@ impl World {
         }
     }
 
-    /// Dooms a user, which most often begins a burst of updates. Otherwise it may die as an adopter.
+    /// Dooms a user, which most often begins a burst of updates. Otherwise it may die deciding an offered key.
     pub fn abandon_a_burst(&mut self) {
         let user = self.env.below(self.users.len());
         if !self.nemesis.storming || self.process(Host::User(user)).paused_until > self.env.now {
@@ -227,8 +252,9 @@ impl World {
             self.let_liars_help(false);
             self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
         }
-        if was_strained {
-            self.rotate_again();
+        if was_strained && self.thief.is_some() {
+            self.ask_owner(Deed::Rotate);
+            self.demand("a last rotation ends", |world| world.owner.is_done());
             self.demand("operations end", Self::is_idle);
         }
         let fresh = self.add_key();

@@ -20,7 +20,9 @@ pub struct Unmounted {
 impl World {
     /// Restarts most honest members of `group` on empty directories, for up to `duration`.
     pub fn unmount_group(&mut self, group: GroupId, duration: Micros) -> bool {
-        if self.members(group).any(|server| server.amnesia == Amnesia::Hidden) {
+        if self.oracle.restores.is_under_way()
+            || self.members(group).any(|server| server.amnesia == Amnesia::Hidden)
+        {
             return false;
         }
         let is_candidate = |server: &&Server| {
@@ -47,7 +49,6 @@ impl World {
             Some(Unmounted { image: server.store.image.take(), amnesia, ever_harmed });
         (server.amnesia, server.ever_harmed) = (Amnesia::Evident, true);
         server.ever_unmounted = true;
-        self.nemesis.harms += 1;
     }
 
     /// Restarts a server on its real disk, unless it has rebuilt on the empty directory.
@@ -78,6 +79,7 @@ impl World {
         let removed = self.servers.range(..TWIN).map(|(_, server)| server).filter(is_candidate);
         let removed: Vec<_> = removed.map(|server| (server.node, server.group)).collect();
         if self.nemesis.storming
+            && !self.oracle.restores.is_under_way()
             && let Some((node, group)) = self.env.pick(&removed)
             && let Some(leaving) = self.env.pick(placement::target(&map).members(group))
         {
@@ -108,7 +110,6 @@ impl World {
         (newcomer.marker, newcomer.liar) = (old.marker, false);
         (newcomer.amnesia, newcomer.ever_harmed) = (Amnesia::Evident, true);
         newcomer.is_relisted = true;
-        self.oracle.passes.hand_over(index, newcomer.node.0 as usize);
     }
 
     /// Switches off some of the honest servers that the newest map drops, so that they keep their keys.

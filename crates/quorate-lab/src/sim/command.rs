@@ -27,11 +27,11 @@ pub struct Args {
     /// Print all that happens. Takes one seed or schedule.
     #[arg(long)]
     trace: bool,
-    /// Rotate the data key during the faults, against a thief whom the liars help.
+    /// Begin eras during the faults: revoke a thief whom the liars help, rotate, and restore groups.
     #[arg(long)]
-    rotate: bool,
+    eras: bool,
     /// Run only transactions, on a model of the cluster. A seed is a hundred times cheaper.
-    #[arg(long, conflicts_with_all = ["faults", "directed", "rotate"])]
+    #[arg(long, conflicts_with_all = ["faults", "directed", "eras"])]
     model: bool,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value = "10")]
@@ -50,7 +50,7 @@ fn seeds(text: &str) -> anyhow::Result<Range<u64>> {
 impl Args {
     /// Runs the seeds and prints the report. Fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
-        let Self { seeds, faults, threads, directed, trace, rotate, model, max_failures } = self;
+        let Self { seeds, faults, threads, directed, trace, eras, model, max_failures } = self;
         if let Some(only) = directed {
             let failed = run_directed(only.as_deref(), trace);
             println!("{failed} directed schedules failed");
@@ -64,7 +64,7 @@ impl Args {
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let began = Instant::now();
         let report =
-            run_all(seeds, Options { faults, trace, rotate, model }, threads, max_failures.get());
+            run_all(seeds, Options { faults, trace, eras, model }, threads, max_failures.get());
         for (what, times) in &report.coverage {
             println!("{times:>12}  {what}");
         }

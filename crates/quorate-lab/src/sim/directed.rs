@@ -1,24 +1,23 @@
 //! Schedules written out step by step, for rules that chance is too slow to test.
 //!
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
-//! with the calm and every check. Background repair is all but off.
+//! with the calm and every check. Voters' passes are held up, unless a schedule lets them run.
 
-mod adoption;
 mod damage;
+mod eras;
+mod offers;
+mod restores;
 mod slips;
 mod turns;
 mod unknown;
 
 use quorate_protocol::map::NodeId;
-use quorate_protocol::record::Stamp;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use self::Loss::{RolledBack, Wiped};
-pub use self::unknown::put_in_doubt;
+use self::restores::Witness::{HoldsAnother, HoldsIt};
 use super::env::Host;
-use super::rotation::restores::Witness::{HoldsAHigherOne, HoldsIt};
-use super::rotation::{carries, leftovers, old_record_resurfaces, restores, revoked};
-use super::user::Kind::{Carry, Get, Put, Update};
+use super::user::Kind::{Compare, Get, Put, Update};
 use super::user::PATIENCE;
 use super::world::World;
 
@@ -66,40 +65,38 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("accepted-by-too-few", turns::accepted_by_too_few),
     on_four("accept-dies-with-its-commit", turns::accept_dies_with_its_commit),
     on_four("chosen-and-never-stored", turns::chosen_and_never_stored),
-    on_four("full-of-different-proposals", adoption::full_of_different_proposals),
-    on_four("accepts-past-the-room", adoption::accepts_past_the_room),
-    on_four("adopters-die", adoption::adopters_die),
-    on_four("liar-fills-the-reserve", adoption::liar_fills_the_reserve),
-    on_four("offered-by-all", adoption::offered_by_all),
-    on_four("liar-offers-first", adoption::liar_offers_first),
-    on_four("offers-from-before-a-restart", adoption::offers_from_before_a_restart),
-    on_four("offers-outlive-a-restart", adoption::offers_outlive_a_restart),
-    on_four("base-that-nobody-holds", adoption::base_that_nobody_holds),
-    on_four("chosen-long-ago", adoption::chosen_long_ago),
-    on_four("invented-offer", adoption::invented_offer),
-    on_four("offer-that-has-lost", adoption::offer_that_has_lost),
-    on_four("offer-that-lost-long-ago", adoption::offer_that_lost_long_ago),
+    on_four("full-of-different-proposals", offers::full_of_different_proposals),
+    on_four("accepts-past-the-room", offers::accepts_past_the_room),
+    on_four("adopters-die", offers::adopters_die),
+    on_four("liar-fills-the-reserve", offers::liar_fills_the_reserve),
+    on_four("offered-by-all", offers::offered_by_all),
+    on_four("liar-offers-first", offers::liar_offers_first),
+    on_four("offers-from-before-a-restart", offers::offers_from_before_a_restart),
+    on_four("offers-outlive-a-restart", offers::offers_outlive_a_restart),
+    on_four("base-that-nobody-holds", offers::base_that_nobody_holds),
+    on_four("chosen-long-ago", offers::chosen_long_ago),
+    on_four("invented-offer", offers::invented_offer),
+    on_four("offer-that-has-lost", offers::offer_that_has_lost),
+    on_four("offer-that-lost-long-ago", offers::offer_that_lost_long_ago),
     on_four("outbid-while-one-is-down", outbid_while_one_is_down),
     on_four("lone-promise-far-ahead", lone_promise_far_ahead),
-    on_four("ballots-run-ahead", leftovers::ballots_run_ahead),
+    on_four("ballots-run-ahead", eras::ballots_run_ahead),
     on_four("settle", |world| unknown::proposal_outlives_its_client(world, false)),
     on_four("settle-absent", |world| unknown::proposal_outlives_its_client(world, true)),
     on_four("put-after-unknown-put", |world| unknown::write_after_unknown_put(world, Put)),
     on_four("update-after-unknown-put", |world| unknown::write_after_unknown_put(world, Update)),
     on_four("put-after-anothers-unknown-put", unknown::put_follows_anothers_unknown_put),
     on_four("unknown-put-is-finished", unknown::put_is_finished),
-    on_four("unknown-put-is-carried", leftovers::unknown_put_is_carried),
-    on_four(
-        "adopted-loser-meets-a-rotation",
-        super::rotation::adopters::adopted_loser_meets_a_rotation,
-    ),
-    on_four("carry-offered-after-the-end", carries::abandoned_until_after_the_end),
-    on_four("void-put-outlives-a-rotation", carries::unknown_put_outlives_its_rotation),
-    on_four("lost-carry-meets-a-rotation", carries::loser_meets_the_next_rotation),
-    on_four("carry-spreads-after-the-sweep", carries::spread_after_the_sweep),
-    on_four("carry-beside-a-silent-server", carries::shown_beside_a_silent_server),
-    on_four("carry-chosen-before-the-sweep", carries::chosen_before_the_sweep),
-    on_four("carry-proposed-after-the-sweep", carries::proposed_after_the_sweep),
+    on_four("unknown-put-meets-the-owner", eras::unknown_put_meets_the_owner),
+    on_four("offered-loser-meets-a-rotation", eras::offered_loser_meets_a_rotation),
+    on_four("repeat-offered-after-the-end", eras::offered_after_the_end),
+    on_four("void-put-outlives-a-rotation", eras::unknown_put_outlives_its_rotation),
+    on_four("lost-repeat-meets-a-rotation", eras::loser_meets_the_next_rotation),
+    on_four("repeat-spreads-after-the-end", eras::spread_after_the_end),
+    on_four("repeat-beside-a-silent-server", eras::shown_beside_a_silent_server),
+    on_four("repeat-chosen-before-the-end", eras::chosen_before_the_end),
+    on_four("repeat-sent-after-the-end", eras::sent_after_the_end),
+    on_four("liar-keeps-an-old-put", eras::liar_keeps_an_old_put),
     on_four("put-with-a-slow-clock", put_with_a_slow_clock),
     on_four("room-comes-back", room_comes_back),
     on_four("ceiling-never-written", ceiling_never_written),
@@ -137,23 +134,27 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("volumes-unmounted", |world| slips::volumes_unmounted(world, false)),
     on_four("volumes-unmounted-at-boot", |world| slips::volumes_unmounted(world, true)),
     on_four("volume-mounted-too-late", slips::volume_mounted_too_late),
-    on_four("old-record-repaired", |world| old_record_resurfaces(world, false)),
-    on_four("old-record-merged", |world| old_record_resurfaces(world, true)),
+    on_four("old-record-repaired", |world| eras::old_record_resurfaces(world, false)),
+    on_four("old-record-merged", |world| eras::old_record_resurfaces(world, true)),
     on_four("restored-after-a-rotation", restores::restored_after_the_end),
-    on_four("get-before-a-repair", |world| restores::answered_before_the_repair(world, Get)),
-    on_four("comparison-before-a-repair", |world| {
-        restores::answered_before_the_repair(world, Carry)
+    on_four("get-before-a-rotation", |world| {
+        restores::answered_before_the_next_rotation(world, Get)
+    }),
+    on_four("comparison-before-a-rotation", |world| {
+        restores::answered_before_the_next_rotation(world, Compare)
     }),
     on_four("restored-in-turn", restores::restored_in_turn),
-    on_four("restored-during-a-rotation", restores::restored_before_the_report),
+    on_four("restored-during-a-rotation", restores::restored_before_the_end),
     on_four("forged-after-a-rotation", |world| restores::forged_after_the_end(world, false)),
     on_four("forged-over-a-saved-record", |world| restores::forged_after_the_end(world, true)),
-    on_seven("thief-reaches-a-laggard", |world| restores::checkpoint_lost(world, HoldsIt)),
-    on_seven("forged-under-a-put", |world| restores::checkpoint_lost(world, HoldsAHigherOne)),
-    on_four("restored-under-an-accept", |world| restores::restored_under_a_carry(world, 1)),
-    on_four("restored-under-a-store", |world| restores::restored_under_a_carry(world, 2)),
-    on_four("old-record-left-over", restores::leftover_record),
-    on_four("saved-then-revoked", revoked::saved_then_revoked),
+    on_seven("thief-reaches-a-laggard", |world| restores::thief_reaches_a_laggard(world, HoldsIt)),
+    on_seven("forged-beside-a-put", |world| restores::thief_reaches_a_laggard(world, HoldsAnother)),
+    on_four("restored-under-an-accept", |world| restores::restored_under_a_write(world, false)),
+    on_four("restored-under-its-votes", |world| restores::restored_under_a_write(world, true)),
+    on_four("update-outlives-a-restore", restores::update_outlives_a_restore),
+    on_four("old-record-left-over", |world| eras::leftover_record(world, false)),
+    on_four("old-record-meets-an-old-disk", |world| eras::leftover_record(world, true)),
+    on_four("saved-then-revoked", eras::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
     on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),
     on_seven("old-disks-fences-forgotten", |world| fences_forgotten(world, RolledBack, false)),
@@ -199,7 +200,7 @@ fn pursuit(world: &mut World, rival: bool) {
 
 /// A proposer that lost comes back after the winner is forgotten, though the key stayed busy.
 fn pursuit_after_forgetting(world: &mut World) {
-    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.plan.replica.passes.acceptor.memory = 300 * MILLISECOND;
     world.kill(ALL);
     world.pause();
     world.begin(0, Update, 0);
@@ -247,9 +248,7 @@ fn lone_promise_far_ahead(world: &mut World) {
 
 /// C and D tell a client that they are full. C then gets room, and is the last to answer a prepare.
 fn room_comes_back(world: &mut World) {
-    let has_key = |world: &World| {
-        world.servers[&A].store.image.borrow().stamp(&world.keys[0]) != Stamp::ABSENT
-    };
+    let has_key = |world: &World| !world.top(A, 0).is_absent();
     world.perform(0, Update, 1, ALL);
     world.servers[&C].fill_disk(world.env.now + SECOND, 20_000);
     world.servers[&D].fill_disk(Micros::MAX, 20_000);
@@ -391,13 +390,13 @@ fn old_disk_presses_to_vote(world: &mut World) {
     world.vouch(A, ticket);
 }
 
-/// Has every server pull every feed, and put its cursors on disk.
-fn settle_cursors(world: &mut World, servers: &[usize]) {
+/// Has these servers begin their passes anew, and every server catch up with its peers.
+fn catch_up(world: &mut World, servers: &[usize]) {
     world.kill(servers);
-    world.run_for(2 * SECOND);
+    world.with_passes(|world| world.run_for(2 * SECOND));
 }
 
-/// A's feed grows past B's old cursor again. Then B needs a write that lies before that cursor.
+/// A's feed grows past where B had listed it. Then B needs a write that lies before that place.
 fn reuse_positions(world: &mut World) {
     world.pause();
     let before = world.snapshot(B);
@@ -410,7 +409,7 @@ fn feed_begins_again(world: &mut World) {
     world.turn_liar(L, "amnesiac");
     (0..3).for_each(|_| world.perform(0, Put, 0, ALL));
     // A stays up, since its cursors would not advance between a restart and its next commit.
-    settle_cursors(world, &[B]);
+    catch_up(world, &[B]);
     world.deafen(&[B], A);
     world.replace_disk(A, None);
     reuse_positions(world);
@@ -420,10 +419,10 @@ fn feed_begins_again(world: &mut World) {
 fn feed_moves_undone(world: &mut World) {
     world.turn_liar(L, "amnesiac");
     world.perform(0, Put, 0, ALL);
-    settle_cursors(world, ALL);
+    catch_up(world, ALL);
     let before = world.snapshot(A);
     (0..6).for_each(|_| world.servers[&A].store.image.borrow_mut().shuffle(&mut world.env.rng));
-    settle_cursors(world, &[B]);
+    catch_up(world, &[B]);
     world.deafen(&[B], A);
     let marker = world.servers[&A].marker;
     world.replace_disk(A, Some(before));
@@ -459,12 +458,12 @@ fn pursuit_across_a_move(world: &mut World, attack: Option<&str>) {
     world.join(C, NEWCOMERS);
     world.pause();
     world.talk(0, &[ALL, NEWCOMERS].concat());
-    world.expect(!world.users[0].was_told_forgotten, "the new owners had forgotten");
+    world.expect(world.users[0].is_idle(), "the update did not learn that it had lost");
 }
 
 /// The old owners have forgotten the winner, and a liar says that it has forgotten nothing.
 fn move_after_forgetting(world: &mut World) {
-    world.plan.replica.proposal_memory = 100 * MILLISECOND;
+    world.plan.replica.passes.acceptor.memory = 100 * MILLISECOND;
     world.kill(ALL);
     world.turn_liar(L, "amnesiac");
     lose_then_move(world);

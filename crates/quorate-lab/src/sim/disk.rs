@@ -1,55 +1,47 @@
-//! A store in memory, with a change feed that compacts.
+//! A store in memory that can be cold, full or damaged.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::Poll;
 
-use quorate_protocol::map::{SlotSet, slot};
-use quorate_protocol::record::{Fingerprint, Height, Key, Namespace, Record, Stamp};
-use quorate_protocol::storage::{
-    self, Commit, Damaged, FeedPage, Held, Position, Retain, Space, Storage, Usage,
-};
-use rand::{Rng, RngExt};
-
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::record::{Key, Namespace};
+use quorate_protocol::storage::memory::MemoryStore;
+use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
+use quorate_protocol::storage::{Commit, Damaged, Note, Position, Space, Storage, Usage};
 use quorate_protocol::time::Micros;
+use rand::{Rng, RngExt};
 
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
 pub struct Image {
-    records: BTreeMap<Key, (Position, Held)>,
-    feed: BTreeMap<Position, (Key, Fingerprint)>,
-    end: Position,
-    notes: BTreeMap<Vec<u8>, Rc<[u8]>>,
-    keep_only: Option<SlotSet>,
-    rules: BTreeMap<Namespace, Retain>,
-    /// A record whose damage the store can't tell the extent of.
+    /// As they were written, whatever damage they have suffered since.
+    pub contents: MemoryStore,
+    /// A top whose damage the store can't tell the extent of.
     pub rotten: Option<Key>,
-    /// Records in damaged blocks, and whether the store has found that out since it opened.
+    /// Tops in damaged blocks, and whether the store has found that out since it opened.
     bad_blocks: BTreeMap<Key, Cell<bool>>,
-    /// Discarded records, which a restart may bring back until the next compaction.
-    discarded: Vec<Held>,
     /// Whether damage has been dropped since the last commit.
     salvaged: bool,
 }
 
 impl Image {
-    pub fn stamp(&self, key: &Key) -> Stamp {
-        self.records.get(key).map_or(Stamp::ABSENT, |(_, record)| *record.stamp())
+    pub fn rank(&self, key: &Key) -> Rank {
+        self.contents.top(key).map_or(Rank::ABSENT, |(write, _)| write.rank())
     }
 
-    /// The record as it was written, whatever damage it has suffered since.
-    pub fn record(&self, key: &Key) -> Option<Record> {
-        self.records.get(key).map(|(_, held)| held.record())
+    /// In the feed's order.
+    pub fn keys(&self) -> Vec<Key> {
+        self.contents.tops().map(|(write, _)| *write.key()).collect()
     }
 
-    /// Damages the block that holds `key`, and up to `more` records after it.
+    /// Damages the block that holds `key`, and up to `more` tops after it.
     pub fn damage_block(&mut self, key: Key, more: usize) {
-        let after = self.feed.range(self.records[&key].0..);
-        let current =
-            after.filter(|(at, (key, _))| self.records.get(key).map(|r| r.0) == Some(**at));
-        for (_, (key, _)) in current.take(1 + more) {
-            self.bad_blocks.entry(*key).or_default();
+        for key in self.keys().into_iter().skip_while(|other| *other != key).take(1 + more) {
+            self.bad_blocks.entry(key).or_default();
         }
     }
 
@@ -68,115 +60,65 @@ impl Image {
 
     /// A copy from before any damage.
     pub fn undamaged(&self) -> Self {
-        Self { rotten: None, bad_blocks: BTreeMap::new(), discarded: Vec::new(), ..self.clone() }
-    }
-
-    fn is_unreadable(&self, key: &Key) -> bool {
-        self.bad_blocks.get(key).is_some_and(Cell::get)
+        Self { rotten: None, bad_blocks: BTreeMap::new(), ..self.clone() }
     }
 
     pub fn has_note(&self, value: &[u8]) -> bool {
-        self.notes.values().any(|note| **note == *value)
+        self.contents.notes.values().any(|note| note[..] == *value)
     }
 
     /// How many notes have `bytes` in their name.
     pub fn notes_naming(&self, bytes: &[u8]) -> usize {
-        self.notes.keys().filter(|name| name.windows(bytes.len()).any(|part| part == bytes)).count()
-    }
-
-    pub fn keys(&self) -> Vec<Key> {
-        self.records.keys().copied().collect()
-    }
-
-    fn append(&mut self, record: Held) {
-        self.bad_blocks.remove(&record.key());
-        self.feed.insert(self.end, (record.key(), record.fingerprint()));
-        self.records.insert(record.key(), (self.end, record));
-        self.end += 1;
+        let names = self.contents.notes.keys();
+        names.filter(|name| name.windows(bytes.len()).any(|part| part == bytes)).count()
     }
 
     pub fn apply(&mut self, commit: &Commit) {
+        let before =
+            Vec::from_iter(self.bad_blocks.keys().filter_map(|it| self.contents.entry(it)));
         self.salvaged = false;
-        for (name, value) in &commit.notes {
-            match value {
-                Some(value) => self.notes.insert(name.clone(), value[..].into()),
-                None => self.notes.remove(name),
-            };
-        }
-        if commit.keep_only.is_some() {
-            self.keep_only.clone_from(&commit.keep_only);
-        }
-        for &(namespace, mut rule) in &commit.retain {
-            match (rule, self.rules.get(&namespace)) {
-                (Retain::From(new), Some(Retain::From(old))) => rule = Retain::From(new.max(*old)),
-                (Retain::Nothing, _) => self.records.retain(|key, _| key.namespace != namespace),
-                _ => {}
-            }
-            self.rules.insert(namespace, rule);
-        }
-        for key in &commit.discard {
-            if self.is_unreadable(key) {
-                self.discarded.extend(self.records.remove(key).map(|(_, record)| record));
-                self.feed.retain(|_, (listed, _)| listed != key);
+        self.contents.apply(commit);
+        for Entry { key, position, .. } in before {
+            if self.contents.entry(&key).is_none_or(|now| now.position != position) {
+                self.bad_blocks.remove(&key);
             }
         }
-        commit.records.iter().for_each(|record| self.append(record.clone()));
-        // Only old generations stay until the next compaction.
-        let is_hidden = |key: &Key| {
-            self.keep_only.as_ref().is_some_and(|slots| !slots.contains(slot(&key.id)))
-                || self.rules.get(&key.namespace) == Some(&Retain::Nothing)
-        };
-        self.records.retain(|key, _| !is_hidden(key));
-        self.feed.retain(|_, (key, _)| !is_hidden(key));
-        self.discarded.retain(|held| !is_hidden(&held.key()));
-        self.bad_blocks.retain(|key, _| self.records.contains_key(key));
     }
 
-    /// Drops the records of old generations.
-    fn sweep(&mut self) {
-        self.records.retain(|key, (_, held)| match self.rules.get(&key.namespace) {
-            Some(Retain::From(oldest)) => held.stamp().version.generation >= *oldest,
-            _ => true,
-        });
-        self.bad_blocks.retain(|key, _| self.records.contains_key(key));
-    }
-
-    /// Drops records that are no longer needed, and the feed's superseded entries.
-    pub fn compact(&mut self) {
-        self.sweep();
-        self.discarded.clear();
-        self.feed.retain(|at, (key, _)| self.records.get(key).is_some_and(|(now, _)| now == at));
-    }
-
-    /// Moves some records to the feed's end, as reclaiming space does.
+    /// Moves some tops to the feed's end, as reclaiming space does.
     pub fn shuffle(&mut self, rng: &mut impl Rng) {
         for key in self.keys().into_iter().filter(|_| rng.random_bool(0.5)) {
             match self.bad_blocks.get(&key) {
                 Some(is_found) => is_found.set(true),
-                None => self.append(self.records[&key].1.clone()),
+                None => self.contents.relocate(&key),
             }
         }
-        self.compact();
     }
 
     /// Opens the store after a stop. Returns whether it has dropped damage since its last commit.
-    /// That takes the rotten record and whatever lay near it.
+    /// That takes the rotten top, any open one that can't be read, and whatever lay near them.
     pub fn reopen(&mut self, rng: &mut impl Rng) -> bool {
-        for record in std::mem::take(&mut self.discarded) {
-            let key = record.key();
-            if !self.records.contains_key(&key) {
-                self.append(record);
-                self.bad_blocks.insert(key, Cell::default());
-            }
-        }
         self.bad_blocks.values().for_each(|is_found| is_found.set(false));
-        self.sweep();
-        let Some(rotten) = self.rotten.take() else { return self.salvaged };
+        let is_open = |key: &Key| self.contents.top(key).is_some_and(|top| top.1 != State::Final);
+        let mut lost = Vec::from_iter(self.bad_blocks.keys().copied().filter(is_open));
+        lost.extend(self.rotten.take());
+        if lost.is_empty() {
+            return self.salvaged;
+        }
         self.salvaged = true;
         let spread = if rng.random() { 0.3 } else { 0.0 };
-        self.records.retain(|key, _| *key != rotten && !rng.random_bool(spread));
-        self.notes.retain(|_, _| !rng.random_bool(spread));
-        self.compact();
+        for key in self.keys() {
+            if lost.contains(&key) || rng.random_bool(spread) {
+                self.contents.erase(&key);
+                self.bad_blocks.remove(&key);
+            } else if rng.random_bool(spread)
+                && let Some((write, _)) = self.contents.erase(&key)
+            {
+                // A top whose state is lost reads as final.
+                self.contents.store(write, State::Final);
+            }
+        }
+        self.contents.notes.retain(|_, _| !rng.random_bool(spread));
         true
     }
 
@@ -184,29 +126,12 @@ impl Image {
         let is_intact = self.rotten != Some(*key);
         is_intact.then_some(()).ok_or_else(|| Damaged::Store("a checksum failed".into()))
     }
-
-    /// Reads a record, which finds any damage to its block.
-    fn read(&self, key: &Key) -> Result<Option<&Held>, Damaged> {
-        self.bad_blocks.get(key).inspect(|is_found| is_found.set(true));
-        self.look_up(key)
-    }
-
-    /// Finds a record in the index.
-    fn look_up(&self, key: &Key) -> Result<Option<&Held>, Damaged> {
-        self.check_intact(key)?;
-        if self.is_unreadable(key) {
-            return Err(Damaged::Record(*key));
-        }
-        Ok(self.records.get(key).map(|(_, record)| record))
-    }
 }
 
 /// What a replica can see of its disk.
 #[derive(Clone, Default)]
 pub struct Store {
     pub image: Rc<RefCell<Image>>,
-    /// Whether [`Storage::is_surely_below`] ever says yes, and [`Storage::skip_to`] skips.
-    pub shortcuts: bool,
     /// Present if the cache can be cold. Each try stirs it, to pick those that find it so.
     pub cache: Option<Cell<u64>>,
     pub shortage: Rc<Cell<Option<Shortage>>>,
@@ -222,91 +147,89 @@ impl Store {
     }
 }
 
-impl Storage for Store {
-    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        Ok(self.image.borrow().look_up(key)?.map(|held| held.fingerprint()))
+impl WriteStore for Store {
+    fn entry(&self, key: &Key) -> Option<Entry> {
+        self.image.borrow().contents.entry(key)
     }
 
-    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
-        let image = self.image.borrow();
-        let found = image.bad_blocks.keys().filter(|key| image.is_unreadable(key));
-        found.map(|key| (*key, image.records[key].1.fingerprint())).collect()
-    }
-
-    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        Ok(self.image.borrow().read(key)?.map(|held| held.record()))
-    }
-
-    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        let Some(eighth) = self.stir() else { return self.record(key).map(Poll::Ready) };
-        // Some keys are so slow to load that later messages often overtake, and some never come.
-        let cold_in_eight = match key.id.0[15] % 16 {
-            0 => 8,
-            1..4 => 7,
-            _ => 2,
+    fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {
+        let write = self.write(key)?;
+        // Some keys are so slow to load that later messages often overtake.
+        let (cold_in_eight, tries) = match key.id.0[15] % 16 {
+            0 => (7, 2),
+            1..4 => (7, 1),
+            _ => (2, 1),
         };
-        let record = self.record(key)?;
-        let is_cold = record.is_some() && eighth < cold_in_eight;
-        Ok(if is_cold { Poll::Pending } else { Poll::Ready(record) })
+        let is_cold = (0..tries).any(|_| self.stir().is_some_and(|eighth| eighth < cold_in_eight));
+        Ok(if is_cold && write.is_some() { Poll::Pending } else { Poll::Ready(write) })
     }
 
-    fn is_surely_below(&self, key: &Key, height: Height) -> bool {
+    fn try_entries(
+        &self,
+        wanted: &BTreeMap<Namespace, Ballot>,
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
         let image = self.image.borrow();
-        let held = image.records.get(key);
-        self.shortcuts && held.is_none_or(|(_, held)| held.stamp().version.height() < height)
+        let listed = image.contents.try_entries(wanted, from, limit)?;
+        let Poll::Ready(Listing { entries, .. }) = &listed else { return Ok(listed) };
+        entries.iter().try_for_each(|entry| image.check_intact(&entry.key))?;
+        let is_cold = !entries.is_empty() && self.stir().is_some_and(|eighth| eighth < 2);
+        Ok(if is_cold { Poll::Pending } else { listed })
     }
 
-    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
+    fn is_empty(&self, namespace: &Namespace) -> bool {
+        self.image.borrow().contents.is_empty(namespace)
+    }
+
+    fn unreadable_tops(&self) -> Vec<Key> {
+        let bad_blocks = &self.image.borrow().bad_blocks;
+        bad_blocks.iter().filter(|(_, is_found)| is_found.get()).map(|(key, _)| *key).collect()
+    }
+
+    fn open_tops(&self) -> Result<Vec<(Key, Rank, State)>, Damaged> {
         let image = self.image.borrow();
-        let mut rest = image.feed.range(from..);
-        let entries: Vec<_> = rest.by_ref().take(limit.max(1)).map(|(_, entry)| *entry).collect();
-        entries.iter().try_for_each(|(key, _)| image.check_intact(key))?;
-        Ok(FeedPage { entries, next: rest.next().map_or(image.end, |(at, _)| *at), end: image.end })
+        let open = image.contents.open_tops()?;
+        match open.iter().any(|(key, ..)| image.is_bad(key)) {
+            true => Err(Damaged::Store("an open top can't be read".into())),
+            false => Ok(open),
+        }
     }
+}
 
-    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
-        let page = self.feed(from, limit)?;
-        let is_cold = !page.entries.is_empty() && self.stir().is_some_and(|eighth| eighth < 2);
-        Ok(if is_cold { Poll::Pending } else { Poll::Ready(page) })
-    }
-
-    fn skip_to(&self, namespace: &Namespace, from: Position) -> Position {
+impl Storage for Store {
+    fn write(&self, key: &Key) -> Result<Option<SignedWrite>, Damaged> {
         let image = self.image.borrow();
-        let next = image.feed.range(from..).find(|(_, (key, _))| key.namespace == *namespace);
-        if self.shortcuts { next.map_or(image.end, |(at, _)| *at).max(from) } else { from }
+        image.check_intact(key)?;
+        if let Some(is_found) = image.bad_blocks.get(key) {
+            is_found.set(true);
+            return Err(Damaged::Record(*key));
+        }
+        image.contents.write(key)
     }
 
     fn feed_end(&self) -> Position {
-        self.image.borrow().end
+        self.image.borrow().contents.feed_end()
     }
 
     fn size(&self, key: &Key) -> Option<u64> {
-        let image = self.image.borrow();
-        image.records.get(key).map(|(_, held)| storage::size(held.ciphertext().len()))
+        self.image.borrow().contents.size(key)
     }
 
     fn usage(&self, namespace: &Namespace) -> Usage {
-        let found = self.usages().into_iter().find(|(other, _)| other == namespace);
-        found.map_or_else(Usage::default, |(_, usage)| usage)
+        self.image.borrow().contents.usage(namespace)
     }
 
     fn usages(&self) -> Vec<(Namespace, Usage)> {
-        let mut usages = BTreeMap::<_, Usage>::new();
-        for key in self.image.borrow().records.keys() {
-            let usage = usages.entry(key.namespace).or_default();
-            usage.keys += 1;
-            usage.bytes += self.size(key).unwrap_or(0);
-        }
-        usages.into_iter().collect()
+        self.image.borrow().contents.usages()
     }
 
     fn space(&self) -> Space {
         self.shortage.get().map_or(Space::UNLIMITED, |shortage| shortage.space(self))
     }
 
-    fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
-        let notes = &self.image.borrow().notes;
-        Ok(notes.iter().map(|(name, value)| (name.clone(), value.to_vec())).collect())
+    fn notes(&self) -> Result<Vec<Note>, Damaged> {
+        self.image.borrow().contents.notes()
     }
 }
 

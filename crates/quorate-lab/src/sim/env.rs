@@ -62,8 +62,14 @@ pub enum Task {
     Mount(usize),
     /// The operator lists a removed server again.
     Relist,
-    /// The owner goes on with its rotation.
-    Rotate,
+    /// The owner sets out to revoke or rotate.
+    Deed,
+    /// It takes its next step.
+    Owner,
+    /// The operator takes the next step of a restore.
+    Restore,
+    /// The thief writes.
+    Thief,
     /// The hostile namespace makes a call.
     Tenant,
 }

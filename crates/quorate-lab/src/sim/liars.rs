@@ -2,8 +2,9 @@
 
 use quorate_protocol::replica::{Machine, Replica};
 use quorate_protocol::time::MILLISECOND;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
+use super::accomplice::Accomplice;
 use super::disk::Store;
 use super::env::Host;
 use super::world::World;
@@ -11,7 +12,7 @@ use crate::attack::{AttackId, Clients, Liar, Plot, Script, Step};
 
 /// Liars are honest before the storm, and honest with their peers while a merge needs them.
 pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<dyn Machine> {
-    let World { env, plan, nemesis, servers, .. } = world;
+    let World { env, plan, nemesis, servers, thief, .. } = world;
     let millis = |micros| u32::try_from(micros / MILLISECOND).unwrap_or(u32::MAX).max(1);
     let every: Vec<AttackId> = AttackId::all().collect();
     let mut script = match plan.amnesiac_liars {
@@ -39,5 +40,10 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
     let mut liar =
         Liar::new(replica, servers[&index].key.clone(), Plot { script, seed, rank: index });
     liar.attack_peers_now();
-    Box::new(liar)
+    if thief.is_none() && !plan.is_upgraded {
+        return Box::new(liar);
+    }
+    let lies_to_peers = (nemesis.storming || nemesis.over) && !nemesis.liars_help;
+    let rng = SeedableRng::from_rng(&mut env.rng);
+    Box::new(Accomplice::new(Box::new(liar), nemesis.hoard.clone(), lies_to_peers, rng))
 }

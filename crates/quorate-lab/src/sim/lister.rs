@@ -1,7 +1,6 @@
 //! Scans the namespace again and again, with the real scan and the real listing.
 //!
-//! Each listing and each scan must find every key that was saved before it began. In a run that
-//! rotates, the owner carries the keys with such a scan, so one that it missed is lost.
+//! Each listing and each scan must find every key that was saved before it began.
 
 mod runtime;
 
@@ -16,13 +15,12 @@ use quorate_protocol::error::Reason;
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::map::{Map, slot};
 use quorate_protocol::record::{Id, Key};
-use quorate_protocol::rotation::Decree;
 
 use self::runtime::{Answer, Simulated};
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
-use super::rotation::OWNER;
+use super::owner::OWNER;
 use super::user::Kind;
 use super::values::number;
 use super::world::World;
@@ -38,15 +36,12 @@ pub struct Lister {
 struct Scanning {
     scan: Scan<Simulated>,
     runtime: Simulated,
-    purpose: Purpose,
     map: Map,
-    decree: Option<Decree>,
     /// The listing that is under way. The scan's others wait for it.
     pass: Option<Running>,
     /// The scan's operations, which the owner's client runs.
     calls: BTreeMap<Token, (Id, Answer)>,
-    /// The keys that were saved when it began.
-    saved: Vec<Key>,
+    saved: Saved,
     /// Whether each key had a value when it was last read, and the names of the entries given.
     read: BTreeMap<Id, bool>,
     given: BTreeSet<Vec<u8>>,
@@ -57,12 +52,15 @@ struct Scanning {
 struct Running {
     listing: Listing,
     roll: BTreeMap<Id, Witnesses>,
-    saved: Vec<Key>,
+    saved: Saved,
 }
 
-fn scan_from(map: &Map, position: &ScanPosition, purpose: Purpose) -> (Scan<Simulated>, Simulated) {
+/// When something began, on the history's clock, and the keys that were saved by then.
+type Saved = (u64, Vec<Key>);
+
+fn scan_from(map: &Map, position: &ScanPosition) -> (Scan<Simulated>, Simulated) {
     let runtime = Simulated::default();
-    (Scan::new(map, position, (purpose, 8), |_| runtime.clone()), runtime)
+    (Scan::new(map, position, (Purpose::Read, 8), |_| runtime.clone()), runtime)
 }
 
 impl World {
@@ -91,32 +89,15 @@ impl World {
 
     /// Begins a scan, or goes on with one.
     pub fn start_lister(&mut self) {
-        let (map, saved) = (self.some_map(), self.oracle.saved_keys());
-        let rotator = self.rotator.as_ref();
-        let is_rotating = rotator.is_some_and(|rotator| !rotator.is_done());
-        let decree = rotator.and_then(|rotator| rotator.decree.clone());
-        let carries = rotator.is_some_and(|rotator| rotator.is_listing());
+        let (map, saved) = (self.some_map(), (self.oracle.tick(), self.saved_keys()));
         let Some(lister) = &mut self.lister else { return };
-        if !(self.nemesis.storming || is_rotating || lister.is_owed) {
+        if !(self.nemesis.storming || lister.is_owed) {
             return;
         }
         let scanning = lister.scanning.get_or_insert_with(|| {
-            let purpose = if carries { Purpose::Carry } else { Purpose::Read };
-            let (scan, runtime) = scan_from(&map, &ScanPosition::default(), purpose);
+            let (scan, runtime) = scan_from(&map, &ScanPosition::default());
             let (pass, calls, read, given, is_paused) = Default::default();
-            Scanning {
-                scan,
-                runtime,
-                purpose,
-                map,
-                decree,
-                pass,
-                calls,
-                saved,
-                read,
-                given,
-                is_paused,
-            }
+            Scanning { scan, runtime, map, pass, calls, saved, read, given, is_paused }
         });
         scanning.is_paused = false;
         self.poll_soon(Host::Lister);
@@ -131,6 +112,7 @@ impl World {
     /// Begins the first of the listings that the scan has asked for.
     fn begin_pass(&mut self) {
         let now = self.clock(Host::Lister).steady;
+        let saved = (self.oracle.tick(), self.saved_keys());
         let Some(Lister { credential, scanning: Some(scan), .. }) = &mut self.lister else {
             return;
         };
@@ -138,7 +120,6 @@ impl World {
         let Some((first, wanted)) = next else { return };
         let pass = Pass {
             credential: credential.clone(),
-            rotation: scan.decree.clone(),
             first,
             wanted,
             slack: self.env.one_of([2, 100]),
@@ -150,7 +131,6 @@ impl World {
         for node in listing.members() {
             self.network.connect(&mut self.env, Host::Lister, node);
         }
-        let saved = self.oracle.saved_keys();
         scan.pass = Some(Running { listing, roll: BTreeMap::new(), saved });
     }
 
@@ -192,36 +172,30 @@ impl World {
                 Poll::Ready(Some(Err(_))) => return self.pause_lister(),
                 Poll::Ready(Some(Ok(entry))) => entry,
             };
-            if scanning.purpose == Purpose::Read && !scanning.given.insert(entry.name) {
+            if !scanning.given.insert(entry.name) {
                 self.oracle.fail(Check::Listed, "a scan gave a key twice".into());
             }
             if self.env.chance(0.2) {
                 self.env.count("scan: resumed");
                 self.halt(Host::Lister);
                 let Some(old) = self.scanning() else { return };
-                (old.scan, old.runtime) = scan_from(&old.map, &old.scan.position(), old.purpose);
+                (old.scan, old.runtime) = scan_from(&old.map, &old.scan.position());
                 old.pass = None;
             }
         }
     }
 
     fn start_calls(&mut self) {
-        let Some(Scanning { runtime, decree, .. }) = self.scanning() else { return };
-        let (calls, decree) = (runtime.take_calls(), decree.clone());
-        for (id, kind, answer) in calls {
+        let Some(Scanning { runtime, .. }) = self.scanning() else { return };
+        for (id, answer) in runtime.take_calls() {
             let Some(key) = self.keys.iter().position(|key| key.id == id) else {
                 // Only a liar lists such an id, and nobody has written it.
                 _ = answer.send(Ok(Success::default()));
                 self.poll_soon(Host::Lister);
                 continue;
             };
-            let client = self.users[OWNER].client.as_mut().filter(|_| kind == Kind::Carry);
-            client.zip(decree.as_ref()).map(|(client, decree)| client.learn_rotation(decree));
             let patience = 4 * self.plan.storm + self.env.now / 8;
-            let token = self.try_submit(OWNER, key, kind, patience);
-            if let (Some(token), Kind::Get) = (token, kind) {
-                self.users[OWNER].lend(token);
-            }
+            let token = self.try_submit(OWNER, key, Kind::Get, patience);
             match (token, self.scanning()) {
                 (Some(token), Some(scanning)) => _ = scanning.calls.insert(token, (id, answer)),
                 _ => self.poll_soon(Host::Lister),
@@ -283,7 +257,9 @@ impl World {
         self.env.count("listing: complete");
         let is_missed =
             |key: &&Key| census.slots.contains(slot(&key.id)) && !roll.contains_key(&key.id);
-        if let Some(key) = saved.iter().find(is_missed) {
+        if let Some(key) =
+            saved.1.iter().filter(is_missed).find(|key| !self.may_have_vanished(key, saved.0))
+        {
             self.oracle.fail(Check::Listed, format!("a listing lacks {key:?}"));
         }
         roll.into_keys().collect()
@@ -291,23 +267,20 @@ impl World {
 
     fn judge_scan(&mut self) {
         let Some(lister) = &mut self.lister else { return };
-        let Some(Scanning { purpose, decree, saved, read, given, .. }) = lister.scanning.take()
-        else {
+        let Some(Scanning { saved, read, given, .. }) = lister.scanning.take() else {
             return;
         };
         lister.is_owed = false;
         let is_missed = |key: &&Key| match read.get(&key.id) {
-            Some(true) => purpose == Purpose::Read && !given.contains(&key.id.0[..]),
+            Some(true) => !given.contains(&key.id.0[..]),
             has_value => has_value.is_none(),
         };
-        if let Some(key) = saved.iter().find(is_missed) {
+        if let Some(key) =
+            saved.1.iter().filter(is_missed).find(|key| !self.may_have_vanished(key, saved.0))
+        {
             self.oracle.fail(Check::Listed, format!("a scan lacks {key:?}"));
         }
         self.env.count("scan: complete");
-        if let (Some(rotator), Some(decree), Purpose::Carry) = (&mut self.rotator, decree, purpose)
-        {
-            rotator.scanned(&decree);
-        }
         self.pause_lister();
     }
 }

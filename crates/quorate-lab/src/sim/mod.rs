@@ -3,6 +3,7 @@
 //! A run starts a cluster, batters it within the threat model while users work on a few keys, lets
 //! it recover, and judges what happened. The seed decides everything, so a failure replays.
 
+mod accomplice;
 mod audits;
 mod bank;
 mod bounds;
@@ -16,13 +17,12 @@ mod liars;
 mod lister;
 mod nemesis;
 mod network;
-mod old_puts;
 mod operator;
 mod oracle;
 mod orphans;
+mod owner;
 mod plan;
-mod promises;
-mod rotation;
+mod restore;
 mod run;
 mod server;
 mod space;
@@ -33,6 +33,7 @@ mod tests;
 mod thief;
 mod trace;
 pub mod trial;
+mod upgrade;
 mod user;
 mod values;
 mod visits;
@@ -41,8 +42,6 @@ mod world;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
-
-use quorate_protocol::rotation::FIRST_GENERATION;
 
 pub use self::command::Args;
 use self::directed::{SCHEDULES, Schedule};
@@ -62,8 +61,8 @@ pub struct Options {
     pub faults: Option<u8>,
     /// Whether to print all that happens.
     pub trace: bool,
-    /// Whether the owner rotates the data key, to lock out a thief whom the liars help.
-    pub rotate: bool,
+    /// Whether eras begin: the owner locks out a thief whom the liars help, or a group is restored.
+    pub eras: bool,
     /// Whether to run only transactions, on a model of the cluster.
     pub model: bool,
 }
@@ -85,9 +84,8 @@ pub fn run(seed: u64, options: Options) -> Run {
         return bank::model::run(seed, options.trace);
     }
     let plan = |env: &mut Env| Plan::draw(env, options.faults);
-    if options.rotate {
-        let plan = |env: &mut Env| Plan { generation: FIRST_GENERATION, ..plan(env) };
-        return simulate(seed, options.trace, plan, World::storm_with_rotations);
+    if options.eras {
+        return simulate(seed, options.trace, |env| plan(env).for_eras(env), World::storm);
     }
     simulate(seed, options.trace, plan, World::storm)
 }

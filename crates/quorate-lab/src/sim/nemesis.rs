@@ -4,8 +4,11 @@
 //! stall, and whoever answers first is struck. That leaves votes in flight across a recovery far
 //! more often than chance would.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
+use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, NodeId, Phase};
 use quorate_protocol::placement;
@@ -14,6 +17,7 @@ use quorate_protocol::record::Namespace;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
+use super::accomplice::Hoard;
 use super::env::{Host, Task};
 use super::server::{Amnesia, Fate, Server, TWIN};
 use super::world::World;
@@ -125,8 +129,11 @@ pub struct Nemesis {
     pub script: Option<Script>,
     /// The groups with so many lost disks that they may never answer again.
     pub overwhelmed: BTreeSet<GroupId>,
-    /// How often a disk has been harmed.
-    pub harms: usize,
+    /// Those that have been restored, and have yet to merge.
+    pub restored: BTreeSet<GroupId>,
+    pub hoard: Rc<RefCell<Hoard>>,
+    /// Whether some disk has been given a write that nobody can check.
+    pub has_planted: bool,
     pub has_filled_disks: bool,
     /// The orders that the operator owes once the faults are over.
     pub last_terms: BTreeMap<Namespace, Terms>,
@@ -145,12 +152,11 @@ impl Nemesis {
     pub fn springs(&mut self, to: Host, reply: &Reply) -> bool {
         let is_vote = matches!(
             reply,
-            Reply::Written { .. }
-                | Reply::Holds { .. }
+            Reply::Voted(_)
+                | Reply::Tell { .. }
                 | Reply::Found { .. }
-                | Reply::Promised { .. }
                 | Reply::Done { .. }
-                | Reply::Page { .. }
+                | Reply::Pass { .. }
         );
         self.trap.take_if(|host| *host == to && is_vote).is_some() && self.storming
     }
@@ -187,9 +193,10 @@ impl World {
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
         let f = usize::from(self.plan.faults);
         let is_safe = harms.len() + faulty <= 2 * f || !harms.contains(&Amnesia::Hidden);
-        let allowed = harms.len() <= f || (self.plan.reckless && is_safe);
+        let is_restored =
+            self.nemesis.restored.contains(&group) || self.oracle.restores.is_under_way();
+        let allowed = !is_restored && (harms.len() <= f || (self.plan.reckless && is_safe));
         if allowed {
-            self.nemesis.harms += 1;
             let server = self.server(index);
             (server.amnesia, server.ever_harmed, server.unmounted) = (harm, true, None);
         }
@@ -222,6 +229,7 @@ impl World {
             self.nemesis.overwhelmed.insert(group);
         } else if self.listed(group).all(|server| server.is_faulty() || server.is_sound()) {
             self.nemesis.overwhelmed.remove(&group);
+            self.nemesis.restored.remove(&group);
         }
     }
 
@@ -252,7 +260,9 @@ impl World {
     pub fn has_honest_copies(&self, group: GroupId) -> bool {
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
         let is_harmed = |server: &&Server| !server.is_faulty() && server.amnesia != Amnesia::None;
-        faulty + self.listed(group).filter(is_harmed).count() <= 2 * usize::from(self.plan.faults)
+        self.nemesis.restored.contains(&group)
+            || faulty + self.listed(group).filter(is_harmed).count()
+                <= 2 * usize::from(self.plan.faults)
     }
 
     fn hosts(&self) -> Vec<Host> {
@@ -308,9 +318,9 @@ impl World {
 
     pub fn maybe_set_trap(&mut self, host: Host, request: &Request) {
         let weight = match request {
-            Request::Fence { .. } | Request::WriteBack { .. } => 1.0,
+            Request::Fence { .. } => 1.0,
             Request::Write { .. } => 0.3,
-            Request::Prepare { .. } | Request::Read { .. } | Request::Lookup { .. } => 0.1,
+            Request::Ask(..) | Request::Lookup { .. } => 0.1,
             _ => return,
         };
         let ready = self.nemesis.storming && self.nemesis.traps_set < MAX_TRAPS;
@@ -329,20 +339,18 @@ impl World {
         }
     }
 
-    /// When a follower begins a feed, its other links stall and that feed's records move. When it asks
-    /// for a later page, the feed is rolled back.
+    /// When a follower begins a listing, its other links stall and that peer's tops move. When it asks
+    /// for a later page, the peer is rolled back.
     pub fn maybe_trap_follower(&mut self, host: Host, peer: NodeId, request: &Request) {
-        let Request::Pull { cursor, .. } = request else { return };
+        let Request::Pass { message, .. } = request else { return };
+        let pass::Request::Pull { list, wants_entries: true, .. } = &**message else { return };
         if !self.nemesis.storming || self.plan.feed_traps == 0.0 {
             return;
         }
         let (peer, latency) = (peer.0 as usize, self.plan.weather.latency);
         let has_records = self.servers[&peer].store.image.borrow().keys().len() > 2;
         match self.nemesis.sole_peers.get(&host) {
-            None if cursor.position == 0
-                && has_records
-                && self.env.chance(self.plan.feed_traps) =>
-            {
+            None if !list.is_empty() && has_records && self.env.chance(self.plan.feed_traps) => {
                 self.nemesis.sole_peers.insert(host, (peer, self.snapshot(peer)));
                 let until = self.env.now + self.env.between(60 * latency, self.plan.storm);
                 for other in self.hosts().into_iter().filter(|it| *it != Host::Server(peer)) {
@@ -350,9 +358,7 @@ impl World {
                 }
                 self.strike(Host::Server(peer), Fault::Compaction, 0);
             }
-            Some(&(sole, before))
-                if sole == peer && cursor.position > 0 && self.env.chance(0.5) =>
-            {
+            Some(&(sole, before)) if sole == peer && list.is_empty() && self.env.chance(0.5) => {
                 self.nemesis.sole_peers.remove(&host);
                 if self.servers[&peer].fate == Fate::Serving
                     && self.may_forget(peer, Amnesia::Hidden)
@@ -427,7 +433,7 @@ impl World {
 
     fn strike_server(&mut self, index: usize, fault: Fault, duration: Micros) -> bool {
         let Server { group, liar, .. } = self.servers[&index];
-        let keeps_marker = self.env.chance(0.5);
+        let (keeps_marker, some_key) = (self.env.chance(0.5), self.env.below(self.plan.keys));
         match fault {
             Fault::Kill => self.restart_server(index, duration),
             Fault::Reboot => self.reboot(index, duration),
@@ -450,7 +456,8 @@ impl World {
                 self.roll_back(index, snapshot);
                 self.server(index).marker.take_if(|_| !keeps_marker);
             }
-            Fault::Damage if self.env.chance(0.3) && self.plant_orphan(index, duration) => {}
+            Fault::Damage
+                if self.env.chance(0.3) && self.plant_orphan(index, some_key, duration) => {}
             Fault::Damage => {
                 let held = self.servers[&index].store.image.borrow().keys();
                 let Some(key) = self.env.pick(&held) else { return false };

@@ -158,6 +158,11 @@ impl Network {
         }
     }
 
+    /// Whether `host` keeps a session open to `node`, or tries to.
+    pub fn is_linked(&self, host: Host, node: NodeId) -> bool {
+        self.links.contains_key(&(host, node))
+    }
+
     pub fn disconnect(&mut self, env: &mut Env, host: Host, node: NodeId) {
         if let Some(Some(wire)) = self.links.remove(&(host, node)) {
             self.close(env, wire, End::Dialer);

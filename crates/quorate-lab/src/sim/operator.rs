@@ -3,16 +3,16 @@
 //! It tells the truth in its overrides: it vouches only for an intact disk, declares only liars and
 //! dead servers faulty, and salvages only where an honest copy of each write is left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::credential::{Admission, Credential, Grant, Holder, Revocation, Role};
 use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
 use quorate_protocol::fact::Fact;
-use quorate_protocol::incarnation::{Override, Remedy};
-use quorate_protocol::map::{Map, MapBody, Node, NodeId, Phase};
+use quorate_protocol::formats::era::{Charter, EraCertificate};
+use quorate_protocol::incarnation::{Emergency, Override, Remedy};
+use quorate_protocol::map::{GroupId, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
 use quorate_protocol::record::Namespace;
-use quorate_protocol::rotation::{Decree, Rotation};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
@@ -33,12 +33,16 @@ pub struct Operator {
     admission: Signed<Admission>,
     /// Every map so far, oldest first.
     pub maps: Vec<Map>,
+    /// When it signed each, on the history's clock.
+    pub signed_at: Vec<u64>,
     /// The key of every server that was ever listed.
     server_keys: Vec<SecretKey>,
     dialled: BTreeSet<NodeId>,
     reports: Reports,
     /// Overrides that it has signed, which anybody may replay.
     orders: Vec<Signed<Override>>,
+    /// Its last word on each group, and the certificate of a salvage that is part of that emergency.
+    emergencies: BTreeMap<GroupId, (Signed<Emergency>, Option<EraCertificate>)>,
 }
 
 fn enlist(env: &mut Env, keys: &mut Vec<SecretKey>) -> Node {
@@ -61,12 +65,14 @@ impl Operator {
         Self {
             admission: Signed::new(&cluster, &key, admission),
             maps: vec![Map::sign(body, &key).expect("placement makes valid maps")],
+            signed_at: vec![0],
             key,
             owner,
             server_keys,
             dialled: BTreeSet::new(),
             reports: Reports::new(),
             orders: Vec::new(),
+            emergencies: BTreeMap::new(),
         }
     }
 
@@ -74,9 +80,9 @@ impl Operator {
         self.maps.last().expect("there is a first map")
     }
 
-    pub fn decree(&self, rotation: Rotation) -> Decree {
-        let rotation = Signed::new(&self.map().cluster, &self.owner, rotation);
-        Decree((self.admission.clone(), rotation).into())
+    pub fn charter(&self, charter: Charter) -> EraCertificate {
+        let charter = Signed::new(&self.map().cluster, &self.owner, charter);
+        EraCertificate::Charter((self.admission.clone(), charter).into())
     }
 
     pub fn revoke(&self, key: PublicKey) -> Fact {
@@ -134,6 +140,7 @@ impl World {
         self.env.trace(Host::Operator, line);
         self.env.count(phase);
         self.operator.maps.push(map);
+        self.operator.signed_at.push(self.oracle.tick());
         if self.plan.careless && self.nemesis.storming {
             self.switch_off_leavers();
         }
@@ -172,6 +179,7 @@ impl World {
         let members = self.env.pick(&groups).unwrap_or_default();
         let gainers: Vec<NodeId> = placement::gainers(&map).into_values().flatten().collect();
         let changed = match (&map.phase, self.env.below(8)) {
+            _ if self.oracle.restores.is_under_way() => false,
             (Phase::Settled, 0..3) if groups.len() == 1 => {
                 self.revise(&[], members.len(), "change: grow")
             }
@@ -297,8 +305,14 @@ impl World {
             Remedy::Declare(_) => DECLARE,
             Remedy::Salvage => SALVAGE,
         };
-        if let Remedy::Declare(faulty) = &remedy {
-            self.note_declared(node.0 as usize, ticket, faulty);
+        if remedy != Remedy::Vouch {
+            let group = self.server(node.0 as usize).group;
+            self.set_emergency(group, true);
+            if remedy == Remedy::Salvage && self.operator.emergencies[&group].1.is_none() {
+                let certificate = self.sign_salvage(group);
+                self.operator.emergencies.entry(group).and_modify(|it| it.1 = Some(certificate));
+            }
+            self.tell_emergencies(node);
         }
         self.server(node.0 as usize).vouched |= request == VOUCH;
         let Operator { key, maps, orders, .. } = &mut self.operator;
@@ -309,11 +323,29 @@ impl World {
         self.instruct(node, Request::Override { request, order });
     }
 
+    fn set_emergency(&mut self, group: GroupId, is_on: bool) {
+        let Operator { key, maps, emergencies, .. } = &mut self.operator;
+        if emergencies.get(&group).is_some_and(|(signed, _)| signed.body.is_on) != is_on {
+            let emergency = Emergency { group, serial: self.oracle.tick(), is_on };
+            self.env.trace(Host::Operator, format_args!("signs {emergency:?}"));
+            let salvage = emergencies.remove(&group).and_then(|it| it.1).filter(|_| !is_on);
+            emergencies.insert(group, (Signed::new(&maps[0].cluster, key, emergency), salvage));
+        }
+    }
+
+    fn tell_emergencies(&mut self, node: NodeId) {
+        for (emergency, salvage) in self.operator.emergencies.clone().into_values() {
+            self.instruct(node, Request::Learn(Fact::Emergency(emergency)));
+            salvage.into_iter().for_each(|it| self.instruct(node, Request::Era(it)));
+        }
+    }
+
     pub fn poll_operator(&mut self) {
         let pause = 6 * self.plan.weather.latency + self.env.now / 64;
         self.poll_by(Host::Operator, self.env.now + pause);
         let is_needed = self.operator.maps.len() > 1
             || self.plan.impatient
+            || !self.operator.emergencies.is_empty()
             || self.servers.values().any(|s| {
                 let may_be_stuck = (s.liar || s.ever_harmed) && s.serves().is_none();
                 s.fate == Fate::Dead || self.nemesis.over && may_be_stuck
@@ -323,6 +355,11 @@ impl World {
         }
         if !self.plan.directed || self.nemesis.over {
             self.advance_change();
+        }
+        for group in Vec::from_iter(self.operator.emergencies.keys().copied()) {
+            if self.honest_members().all(|it| it.group != group || it.serves().is_some()) {
+                self.set_emergency(group, false);
+            }
         }
         let map = self.operator.map().clone();
         let known = self.operator.maps.iter().flat_map(|map| map.nodes.keys().copied());
@@ -337,6 +374,7 @@ impl World {
             if self.operator.reports.get(&node).is_some_and(|r| r.standing.epoch < map.epoch()) {
                 self.instruct(node, Request::Map(map.signed().clone()));
             }
+            self.tell_emergencies(node);
             self.instruct(node, Request::Status { request: 0 });
         }
     }

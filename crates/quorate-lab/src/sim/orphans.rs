@@ -1,56 +1,41 @@
-//! Damage that takes the only copy of a writer's credential, and leaves its record.
+//! Damage that takes the only copy of a writer's credential, and leaves its write.
 //!
 //! The simulator's clients put their credentials on 2f+1 disks before they sign, so no merge fails to
 //! bring one back. A store of 0.1.0, or a writer that skips its prepares, gives no such assurance.
 
-use quorate_protocol::batch::{Batch, Item};
-use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::record::{Id, Key, Proof, Record, Version};
-use quorate_protocol::storage::{Commit, Held};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::record::{Id, Key};
 use quorate_protocol::time::Micros;
-use quorate_protocol::verifier::Verifier;
 use rand::RngExt;
 
 use super::server::Amnesia;
 use super::world::World;
 
 impl World {
-    /// A record of `key` by a writer whose credential no server has.
-    fn sign_as_a_stranger(&mut self, key: Key, version: Version) -> Held {
-        let (cluster, writer) =
-            (self.operator.map().cluster, SecretKey::generate(&mut self.env.rng));
-        let item = Item { id: key.id, version, bid: None, ciphertext: "orphan".into() };
-        let (batch, tree) = Batch::sign(&cluster, &writer, key.namespace, vec![item.clone()]);
-        let proof =
-            Proof { signer: writer.public(), signature: batch.signature, path: tree.path(0) };
-        let mut verifier = Verifier::new(cluster, 0);
-        verifier.learn_writer(&self.operator.grant(writer.public(), Role::Writer));
-        let record = Record { key, version, ciphertext: item.ciphertext, proof };
-        let verified = verifier.records(vec![record], &mut self.env.rng);
-        verified.expect("it is signed").remove(0).into()
-    }
-
-    /// Restarts a server on a damaged store that has such a record over a saved one. Returns whether
-    /// it could. It happens once in a run, and only where the saved record is sure to have another copy.
-    pub fn plant_orphan(&mut self, index: usize, downtime: Micros) -> bool {
-        let Some(key) = self.env.pick(&self.keys) else { return false };
-        let may_plant = self.oracle.planted.is_none()
-            && self.rotator.is_none()
+    /// Restarts a server on a damaged store that has such a write over a saved one. Returns whether
+    /// it could. It happens once in a run, and only where the saved write is sure to have another copy.
+    pub fn plant_orphan(&mut self, index: usize, key: usize, downtime: Micros) -> bool {
+        let saved = self.oracle.writes.last_decided(&self.keys[key], |_, _| true);
+        let may_plant = !self.nemesis.has_planted
             && !self.plan.reckless
             && !self.servers[&index].liar
-            && self.oracle.is_saved(&key, &self.servers[&index].store.image.borrow().stamp(&key));
+            && self.servers[&index].in_flight.is_none()
+            && !saved.is_absent()
+            && saved == self.servers[&index].store.image.borrow().rank(&self.keys[key]);
         if !may_plant || !self.may_forget(index, Amnesia::Hidden) {
             return false;
         }
         self.restart_server(index, downtime);
-        let held = self.servers[&index].store.image.borrow().stamp(&key).version;
-        let record =
-            self.sign_as_a_stranger(key, Version { counter: held.counter + 1, step: 0, ..held });
-        self.oracle.planted = Some(*record.stamp());
+        let stranger = SecretKey::generate(&mut self.env.rng);
+        let ballot = Ballot { writer: saved.ballot.writer.saturating_add(1), ..saved.ballot };
+        let orphan = self.sign_alone(&stranger, key, ballot);
+        self.oracle.note_foreign(key, &orphan, false);
+        self.nemesis.has_planted = true;
         let mut image = self.servers[&index].store.image.borrow_mut();
-        image.apply(&Commit { records: vec![record], ..Commit::default() });
-        image.rotten = Some(Key { id: Id(self.env.rng.random()), ..key });
+        image.contents.store(orphan, State::Accepted);
+        image.rotten = Some(Key { id: Id(self.env.rng.random()), ..self.keys[key] });
         self.env.count("fault: credential lost for good");
         true
     }

@@ -1,6 +1,7 @@
 //! The shape of one run. Each seed turns on its own few kinds of trouble, so that no kind hides
 //! another.
 
+use quorate_protocol::replica::{acceptor, pass};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{client, replica};
 
@@ -19,7 +20,12 @@ pub struct Plan {
     pub liars: usize,
     pub keys: usize,
     pub users: usize,
-    pub generation: u32,
+    /// Whether the disks start with the records of an earlier release.
+    pub is_upgraded: bool,
+    /// How many times the owner revokes or rotates, against a thief.
+    pub deeds: usize,
+    /// How many times a whole group is restored.
+    pub restores: usize,
     /// How long faults go on.
     pub storm: Micros,
     /// Whether they begin before the cluster has first come up.
@@ -57,8 +63,8 @@ pub struct Plan {
     pub overrides_switches: bool,
     /// Whether the operator lists removed servers again.
     pub careless: bool,
-    /// Whether stores drop what they may at once.
-    pub eager_compaction: bool,
+    /// A store's segment has two to this power of tops, which share one bound on their ballots.
+    pub segment_bits: u32,
     /// Whether a disk's thread is often preempted before it reports a commit that clients can see.
     pub late_reports: bool,
     /// Wall clocks tick this coarsely, so that counters and ballots tie.
@@ -71,8 +77,38 @@ pub struct Plan {
     pub amnesiac_liars: bool,
     /// Whether a schedule, and not the operator, takes the steps of a change.
     pub directed: bool,
+    /// Whether voters' passes are held up, so that only merges spread writes.
+    pub holds_passes: bool,
     pub client: client::Tuning,
     pub replica: replica::Tuning,
+}
+
+/// The same settings, for passes that rest only this long.
+fn brisk(settings: pass::Settings, period: Micros) -> pass::Settings {
+    let period = period.max(4 * MILLISECOND);
+    let (patience, lateness, longest_pause) = (period / 2, 4 * period, 64 * period);
+    pass::Settings { period, patience, lateness, longest_pause, ..settings }
+}
+
+/// In most runs, watermarks and horizons move within the storm.
+fn draw_passes(env: &mut Env, latency: Micros, storm: Micros) -> pass::Settings {
+    let usual = pass::Settings::default();
+    let quick = [5, 20].map(|latencies| brisk(usual, latencies * latency));
+    let settings = env.one_of([usual, quick[0], quick[1], quick[1]]);
+    let acceptor = acceptor::Settings {
+        minimum_lag: env.one_of([60 * latency, 60 * latency, 200 * latency, 40 * settings.period]),
+        memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
+        shortest_turn: env.one_of([latency, usual.acceptor.shortest_turn]),
+        ..usual.acceptor
+    };
+    pass::Settings {
+        acceptor,
+        grace: env.one_of([8 * settings.period, 8 * settings.period, usual.grace]),
+        drops_dead_keys: env.chance(0.3),
+        comparison_pause: 40 * settings.period,
+        page: env.one_of([1, 2, 3, usual.page, usual.page]),
+        ..settings
+    }
 }
 
 impl Plan {
@@ -90,9 +126,50 @@ impl Plan {
         if env.chance(0.3) { plan.within_small_bounds(env) } else { plan }
     }
 
-    /// The run reaches the bounds, and clients leave proposals behind to fill them.
+    /// Adds eras, and makes the storm long enough for several.
+    pub fn for_eras(self, env: &mut Env) -> Self {
+        let (deeds, restores) =
+            env.one_of([(1, 0), (1, 0), (3, 0), (0, 1), (0, 2), (1, 1), (2, 2)]);
+        let (latency, own) = (self.weather.latency, self.replica.passes);
+        let passes = pass::Settings {
+            hurried_wait: env.one_of([0, 40 * latency]),
+            ..brisk(own, 8 * latency)
+        };
+        Self {
+            deeds,
+            restores,
+            storm: 1500 * latency,
+            bursts: 16,
+            operations: 32,
+            strikes: env.one_of([self.strikes, self.strikes.min(2)]),
+            holds_passes: false,
+            replica: replica::Tuning { passes, ..self.replica },
+            ..self
+        }
+    }
+
+    /// Whether replicas drop dead keys.
+    pub fn drops(&self) -> bool {
+        self.replica.passes.drops_dead_keys
+    }
+
+    /// Whether replicas may forget the headers that tell a preempted call its outcome, while that runs.
+    pub fn has_short_memory(&self) -> bool {
+        let (own, usual) = (self.replica.passes.acceptor, acceptor::Settings::default());
+        own.memory < usual.memory
+            || own.headers < usual.headers
+            || own.batch_bytes < usual.batch_bytes
+    }
+
+    /// A coarse clock adds its grain to a ballot's lead each time that a client learns that.
+    pub fn keeps_ballots_near_clocks(&self) -> bool {
+        self.clock_grain == 1
+    }
+
+    /// The run reaches the bounds, and clients leave open writes behind to fill them.
     fn within_small_bounds(mut self, env: &mut Env) -> Self {
-        let limits = bounds::shrink(env, self.weather.latency);
+        let limits = bounds::shrink_limits(env);
+        self.replica.passes = bounds::shrink_passes(env, self.replica.passes);
         (self.client.limits, self.replica.limits) = (limits, limits);
         Self { abandonments: env.one_of([0, 2, 6, 12]), ..self }
     }
@@ -120,12 +197,13 @@ impl Plan {
             strikes: env.one_of([3, 6]) * usize::from(self.faults),
             rewirings: env.one_of([3, 6, 12]),
             map_changes: env.one_of([0, 0, 1, 2]),
-            replica: replica::Tuning { pull_interval: 4 * storm, ..self.replica },
+            holds_passes: env.chance(0.6),
+            replica: replica::Tuning { passes: draw_passes(env, latency, storm), ..self.replica },
             ..self
         }
     }
 
-    /// New servers read feeds a record at a time from peers that are rolled back, and the operator
+    /// New servers list a key at a time from peers that are rolled back, and the operator
     /// overrides their waits.
     fn for_newcomers(self, env: &mut Env) -> Self {
         let plan = self.for_recovery(env);
@@ -138,7 +216,10 @@ impl Plan {
             impatient: true,
             overrides_switches: false,
             feed_traps: env.one_of([0.0, 1.0]),
-            replica: replica::Tuning { page_records: 1, ..plan.replica },
+            replica: replica::Tuning {
+                passes: pass::Settings { page: 1, ..plan.replica.passes },
+                ..plan.replica
+            },
             ..plan
         }
     }
@@ -186,7 +267,9 @@ impl Plan {
             liars: env.one_of([0, some_liars, f, f]),
             keys: env.one_of([1, 1, 2, 3, 6]),
             users: env.one_of([2, 2, 3, 4]),
-            generation: env.one_of([0, 1]),
+            is_upgraded: env.chance(0.2),
+            deeds: 0,
+            restores: 0,
             storm,
             rough_start: env.chance(0.05),
             operations: env.one_of([10, 16, 28]),
@@ -211,13 +294,14 @@ impl Plan {
             impatient: env.chance(0.2),
             overrides_switches: true,
             careless: env.chance(0.5),
-            eager_compaction: env.chance(0.6),
+            segment_bits: env.one_of([0, 2, 16]),
             late_reports: false,
             clock_grain: env.one_of([1, 1, 1, storm / 4]),
             short_turns: env.chance(0.5),
             rewirings: env.one_of([0, 0, 0, 6]),
             amnesiac_liars: env.chance(0.3),
             directed: false,
+            holds_passes: false,
             client: client::Tuning {
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
                 batch_items: env.one_of([1, 2, 64, 256]),
@@ -226,9 +310,8 @@ impl Plan {
             },
             replica: replica::Tuning {
                 commit_interval: env.one_of([0, latency, MILLISECOND]),
-                pull_interval: env.one_of([storm / 8, storm, 4 * storm]).max(20 * MILLISECOND),
                 page_records: env.one_of([1, 1, 2, 3, 2048]),
-                proposal_memory: env.one_of([20 * latency, storm / 2, 10 * SECOND, 10 * SECOND]),
+                passes: draw_passes(env, latency, storm),
                 max_staged_bytes: env.one_of([2 << 10, 16 << 10, 1 << 27, 1 << 27]),
                 value_cache_bytes: env.one_of([0, 0, 2 << 10]),
                 limits: Default::default(),
@@ -258,10 +341,15 @@ impl Plan {
             impatient: false,
             careless: false,
             directed: true,
+            holds_passes: true,
+            is_upgraded: false,
             clock_grain: 1,
             short_turns: true,
             client: client::Tuning::default(),
-            replica: replica::Tuning { pull_interval: 60 * SECOND, ..Default::default() },
+            replica: replica::Tuning {
+                passes: brisk(Default::default(), 20 * MILLISECOND),
+                ..Default::default()
+            },
             ..Self::any(env, Some(faults))
         }
     }

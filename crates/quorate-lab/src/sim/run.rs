@@ -2,13 +2,16 @@
 
 use std::fmt::Write;
 
+use quorate_protocol::credential::Role;
+use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::map::Phase;
+use quorate_protocol::record::Key;
 use quorate_protocol::time::{Micros, SECOND};
 
 use super::env::{Host, Task};
 use super::network::Weather;
 use super::oracle::Check;
-use super::rotation::Rotator;
 use super::server::{Fate, Server, TWIN};
 use super::trace;
 use super::user::{Kind, PATIENCE, User};
@@ -26,19 +29,23 @@ impl World {
         for (index, server) in &self.servers {
             let Server { liar, fate, amnesia, .. } = server;
             let status = server.machine.as_ref().map(|machine| machine.status());
-            let state = status.map(|s| format!("{}, {:?}", trace::standing(&s.standing), s.wait));
+            let state = status
+                .map(|s| format!("{}, {:?} {:?}", trace::standing(&s.standing), s.wait, s.stuck));
             let _ = write!(detail, "\n  s{index} liar {liar}, {fate:?}, {amnesia:?}: {state:?}");
         }
         self.oracle.fail(Check::Liveness, detail);
     }
 
     pub fn start(&mut self) {
-        if !self.plan.rough_start {
+        if !self.plan.rough_start || self.plan.is_upgraded {
             let storm_weather =
                 std::mem::replace(&mut self.network.weather, self.plan.weather.fair());
             self.demand("the cluster starts", |world| {
                 world.servers.values().all(|s| s.serves().is_some())
             });
+            if self.plan.is_upgraded {
+                self.upgrade();
+            }
             self.network.weather = storm_weather;
         }
     }
@@ -46,6 +53,12 @@ impl World {
     pub fn storm(&mut self) {
         self.env.trace(Host::Operator, format_args!("the storm begins"));
         self.nemesis.storming = true;
+        if self.plan.deeds > 0 {
+            self.enter_thief();
+            let ambushes = self.env.one_of([0, 0, 6]);
+            self.thief.iter_mut().for_each(|thief| thief.ambushes = ambushes);
+        }
+        self.restorer.left = self.plan.restores;
         self.restart_liars();
         if self.env.chance(0.3) {
             self.enter_lister();
@@ -66,15 +79,17 @@ impl World {
             let (delay, user) = (near_a_burst(self, 30), self.env.below(self.users.len()));
             self.env.after(delay, Task::Submit(user));
         }
-        for _ in 0..self.enter_bank() {
+        for _ in 0..if self.plan.restores == 0 { self.enter_bank() } else { 0 } {
             let (delay, user) = (near_a_burst(self, 60), self.env.below(self.users.len()));
             self.env.after(delay, Task::Bank(user));
         }
         for (task, count) in [
             (Task::Strike, self.plan.strikes),
-            (Task::OldPut, self.env.one_of([0, 0, 1, 4])),
+            (Task::OldPut, self.env.one_of([0, 1, 4]) * usize::from(self.plan.is_upgraded)),
             (Task::Start(Host::Operator), self.plan.map_changes),
-            (Task::Rotate, self.rotator.is_some().into()),
+            (Task::Deed, self.plan.deeds),
+            (Task::Thief, self.env.one_of([2, 8]) * self.plan.deeds.min(1)),
+            (Task::Restore, self.plan.restores.min(1)),
         ] {
             for _ in 0..count {
                 let times = [near_a_burst(self, 60), self.env.up_to(storm)];
@@ -101,6 +116,8 @@ impl World {
         self.nemesis.storming = false;
         self.nemesis.over = true;
         self.abandoners.spare_all();
+        self.owner.unreachable.clear();
+        self.wake_owner();
         self.mend_clocks();
         self.network.weather = self.plan.weather.fair();
         self.network.release(&mut self.env, |_, _| true);
@@ -133,16 +150,42 @@ impl World {
             && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
     }
 
-    fn has_converged(&self) -> bool {
-        self.keys.iter().all(|key| {
-            let group = self.operator.map().layout.group_of(&key.id);
-            let holders = self.honest_members().filter(|server| server.group == group);
-            let mut stamps = holders.map(|server| {
-                let stamp = server.store.image.borrow().stamp(key);
-                self.rotator.as_ref().map_or(stamp, |rotator| rotator.worth(stamp))
-            });
-            stamps.next().is_none_or(|first| stamps.all(|stamp| stamp == first))
-        })
+    /// Whether the key's honest owners show one top, which they know to be final.
+    pub fn has_converged(&self, key: &Key) -> bool {
+        let group = self.operator.map().layout.group_of(&key.id);
+        let owners = self.honest_members().filter(|server| server.group == group);
+        let mut tops = owners.map(|server| {
+            let (top, _) = server.machine.as_ref()?.answer(key)?;
+            (top.state == State::Final).then_some(top.rank.fingerprint)
+        });
+        tops.next().is_none_or(|first| first.is_some() && tops.all(|top| top == first))
+    }
+
+    /// That takes a connected writer, but no read of a key that was ever written.
+    pub fn demand_convergence(&mut self) {
+        self.connect_writer();
+        for key in self.keys.clone() {
+            self.demand(&format!("replicas converge on {:?}", key.id), |it| it.has_converged(&key));
+        }
+    }
+
+    fn connect_writer(&mut self) {
+        for _ in 0..self.operator.map().layout.groups.len() {
+            self.keep_writer_connected(4 * self.plan.storm);
+            self.run_until(4 * self.plan.storm, |world| !world.users[0].runs(Kind::Dial));
+        }
+    }
+
+    /// With no write unfinished, a read-only client's gets need no writer.
+    fn read_without_writers(&mut self) {
+        self.demand_convergence();
+        let key = SecretKey::generate(&mut self.env.rng);
+        let credential = self.operator.grant(key.public(), Role::Reader);
+        self.share_keys(key.public());
+        (0..self.users.len()).for_each(|user| self.stop_user(user));
+        let reader = self.add_user_with(key, credential);
+        (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
+        self.demand("a reader's gets end", Self::is_idle);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -171,18 +214,18 @@ impl World {
         self.demand("commits that found no room are tried again", |world| {
             world.honest_members().all(|server| !server.awaits_room)
         });
-        self.demand("rotations end", |w| w.rotator.as_ref().is_none_or(Rotator::is_done));
+        self.demand("restores end", |world| world.restorer.left == 0);
+        self.demand("eras are complete", |world| world.owner.is_done());
         self.demand("operations end", Self::is_idle);
-        self.demand("replicas converge", Self::has_converged);
+        self.demand_convergence();
+        if self.thief.is_some() {
+            (0..self.plan.keys).for_each(|_| _ = self.forge_any());
+        }
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.
         let lull = if self.env.chance(0.05) { 12 * SECOND } else { 0 };
         self.run_for(lull + self.plan.weather.worst * 4 + self.env.now / 8);
         for index in 0..self.users.len() {
-            let client = self.users[index].client.as_ref();
-            if !client.is_some_and(|client| self.leads_to_the_cluster(client.map())) {
-                self.stop_user(index);
-                self.start_user(index);
-            }
+            self.renew_client(index);
             if let Some((key, kind)) = self.draw_operation() {
                 self.submit(index, key, kind, PATIENCE);
             }
@@ -194,6 +237,7 @@ impl World {
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("the last reads end", Self::is_idle);
         self.demand_listing();
+        self.read_without_writers();
     }
 
     pub fn judge(&mut self) {
@@ -201,7 +245,7 @@ impl World {
         Vec::from_iter(self.servers.keys().copied())
             .into_iter()
             .for_each(|i| self.retire_machine(i));
-        self.oracle.judge_history(self.rotator.is_some());
+        self.oracle.judge_history();
         self.judge_bank();
     }
 }

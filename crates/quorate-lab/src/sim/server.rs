@@ -5,8 +5,9 @@ use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
-use quorate_protocol::storage::{Commit, DiskFull};
+use quorate_protocol::storage::{Commit, DiskFull, Storage};
 use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
 use super::careless::Unmounted;
@@ -14,6 +15,7 @@ use super::disk::{Image, Store};
 use super::env::{Host, Task};
 use super::network::{Arrival, End, Packet};
 use super::oracle::Check;
+use super::restore::SURVEY;
 use super::world::World;
 use super::{liars, trace};
 
@@ -81,7 +83,12 @@ pub struct Server {
     pub full_until: Micros,
     /// Whether its last commit found no room, and has yet to be tried again.
     pub awaits_room: bool,
-    /// Since when it has voted with an unreadable record, beside a dead member.
+    /// When its last merge began, on the history's clock.
+    pub merge_began: u64,
+    has_merged: bool,
+    /// The requests of its passes that a run holds up, by peer.
+    held_back: Vec<(NodeId, Request)>,
+    /// Since when it has voted with an unreadable top, beside a dead member.
     stuck_since: Option<Micros>,
     pub machine: Option<Box<dyn Machine>>,
     /// As of its last poll, while it is up.
@@ -117,6 +124,9 @@ impl Server {
             keeps_snapshots: true,
             full_until: 0,
             awaits_room: false,
+            merge_began: 0,
+            has_merged: true,
+            held_back: Vec::new(),
             stuck_since: None,
             machine: None,
             standing: None,
@@ -142,13 +152,10 @@ impl Server {
         (standing.condition == Condition::Voting && !standing.adopting).then_some(standing.epoch)
     }
 
-    fn apply(&mut self, commit: &Commit, compact: bool) {
+    fn apply(&mut self, commit: &Commit) {
         let mut image = self.store.image.borrow_mut();
         let was_damaged = image.is_damaged();
         image.apply(commit);
-        if compact {
-            image.compact();
-        }
         if was_damaged && !image.is_damaged() && self.serves().is_some() {
             self.amnesia = Amnesia::None;
         }
@@ -176,7 +183,9 @@ impl World {
             server.map = self.operator.map().clone();
         }
         let damaged = server.store.image.borrow_mut().reopen(&mut self.env.rng);
-        server.store.shortcuts = self.env.chance(0.5);
+        if server.store.feed_end() == 0 {
+            server.store.image.borrow_mut().contents.segment_bits = self.plan.segment_bits;
+        }
         if !self.plan.directed {
             server.store.cache = self.env.chance(0.5).then(Default::default);
         }
@@ -195,10 +204,7 @@ impl World {
         });
         server.marker = Some(marker);
         let machine = match server.liar {
-            true => {
-                let liar = liars::corrupt(self, index, replica);
-                self.recruit_accomplice(liar)
-            }
+            true => liars::corrupt(self, index, replica),
             false => Box::new(replica),
         };
         self.server(index).machine = Some(machine);
@@ -213,9 +219,10 @@ impl World {
         let server = self.server(index);
         (server.standing, server.awaits_room) = (None, false);
         server.checks.clear();
+        server.held_back.clear();
         let Some(InFlight { commit, stage, .. }) = server.in_flight.take() else { return };
         if matches!(stage, Stage::Durable | Stage::Marked) || (stage == Stage::Issued && kept) {
-            server.apply(&commit, false);
+            server.apply(&commit);
         }
         self.env.count(match stage {
             Stage::Issued if kept => "crash: before durable, commit kept",
@@ -274,14 +281,11 @@ impl World {
             (Packet::Open, End::Dialer) => Event::PeerConnected(node),
             (Packet::Close, End::Acceptor) => Event::Closed(wire),
             (Packet::Close, End::Dialer) => Event::PeerDisconnected(node),
-            (Packet::Request(request), _) => {
-                self.oracle.promises.arrived(wire, &request);
-                Event::Request(wire, request)
-            }
+            (Packet::Request(request), _) => Event::Request(wire, request),
             (Packet::Reply(reply), _) => Event::PeerReply(node, reply),
         };
-        if self.trial.is_none() {
-            self.observe_event(index, &event);
+        if matches!(event, Event::PeerConnected(_) | Event::PeerDisconnected(_)) {
+            self.server(index).held_back.retain(|(peer, _)| *peer != node);
         }
         self.tell_server(index, event);
     }
@@ -304,6 +308,19 @@ impl World {
                 self.obey_server(index, output);
             }
         }
+        if !self.servers[&index].held_back.is_empty() && !self.holds_passes_of(index) {
+            for (peer, request) in std::mem::take(&mut self.server(index).held_back) {
+                self.network.send(&mut self.env, host, peer, request);
+            }
+        }
+    }
+
+    fn holds_passes_of(&self, index: usize) -> bool {
+        let server = &self.servers[&index];
+        let votes = |key| server.machine.as_ref().is_some_and(|it| it.answer(key).is_some());
+        (self.plan.holds_passes && self.nemesis.storming && server.serves().is_some())
+            && (server.liar || self.keys.iter().any(votes))
+            && !server.store.image.borrow().is_damaged()
     }
 
     /// In the calm the scrub finds every damaged block. A replica that can neither mend one nor hear
@@ -325,13 +342,13 @@ impl World {
         }
     }
 
-    /// Whether an honest peer can read each of the server's damaged records, or a later one.
+    /// Whether an honest peer can read each of the server's damaged tops, or a later one.
     fn can_mend(&self, server: &Server) -> bool {
         let image = server.store.image.borrow();
         let is_elsewhere = |key: &Key| {
             self.honest_members().filter(|peer| peer.group == server.group).any(|peer| {
                 let theirs = peer.store.image.borrow();
-                !theirs.is_bad(key) && theirs.stamp(key) >= image.stamp(key)
+                !theirs.is_bad(key) && theirs.rank(key) >= image.rank(key)
             })
         };
         image.rotten.is_none()
@@ -339,7 +356,6 @@ impl World {
     }
 
     fn note_standing(&mut self, index: usize, standing: Standing) {
-        self.check_adoption(index, &standing);
         let server = self.servers.get_mut(&index).expect("the server exists");
         if server.standing.as_ref() == Some(&standing) {
             return;
@@ -356,6 +372,10 @@ impl World {
         if standing.condition == Condition::Lost && !server.ever_harmed && !server.liar {
             self.oracle.fail(Check::Unframed, format!("s{index} takes its sound disk for lost"));
         }
+        if !standing.is_voting() && server.has_merged {
+            (server.merge_began, server.has_merged) = (self.oracle.tick(), false);
+        }
+        server.has_merged |= standing.is_voting();
         server.standing = Some(standing);
         if server.serves().is_some() && !server.store.image.borrow().is_damaged() {
             server.amnesia = Amnesia::None;
@@ -369,8 +389,7 @@ impl World {
             self.let_liars_help(true);
         }
         self.count_losses(group);
-        self.check_quorums();
-        self.check_merge(index);
+        self.check_all_tops();
     }
 
     fn obey_server(&mut self, index: usize, output: Output) {
@@ -379,6 +398,7 @@ impl World {
             Output::Reply(wire, reply) => {
                 if !self.servers[&index].liar && self.trial.is_none() {
                     self.observe_reply(index, wire, &reply);
+                    self.hear_survey(index, &reply);
                 }
                 self.network.reply(&mut self.env, wire, reply);
             }
@@ -386,8 +406,10 @@ impl World {
             Output::Close(wire) => drop(self.network.close(&mut self.env, wire, End::Acceptor)),
             Output::Connect(node, _) => self.network.connect(&mut self.env, host, node),
             Output::Disconnect(node) => self.network.disconnect(&mut self.env, host, node),
+            Output::Send(node, request @ Request::Pass { .. }) if self.holds_passes_of(index) => {
+                self.server(index).held_back.push((node, request));
+            }
             Output::Send(node, request) => {
-                self.observe_peer_request(index, &request);
                 self.maybe_set_trap(host, &request);
                 self.maybe_trap_follower(host, node, &request);
                 self.network.send(&mut self.env, host, node, request);
@@ -419,6 +441,18 @@ impl World {
                 self.stop_server(index);
                 self.server(index).fate = Fate::Retired;
             }
+        }
+    }
+
+    /// Passes on an honest server's answer to a visit of the owner or the operator.
+    fn hear_survey(&mut self, index: usize, reply: &Reply) {
+        let epoch = self.servers[&index].standing.as_ref().map_or(0, |standing| standing.epoch);
+        match reply {
+            Reply::Survey { request: SURVEY, reports, .. } => self.restorer.hear(index, reports),
+            Reply::Survey { reports, .. } => {
+                self.owner.reports.extend(reports.iter().map(|it| (index, (epoch, it.clone()))));
+            }
+            _ => {}
         }
     }
 
@@ -465,15 +499,18 @@ impl World {
                 Stage::Marked
             }
             Stage::Marked => {
-                server.apply(&flight.commit, self.plan.eager_compaction);
-                let Commit { records, notes, .. } = &flight.commit;
-                let stamps = records.iter().map(|r| (r.key().id, r.fingerprint()));
-                let line =
-                    format_args!("commits {:?}, {} notes", Vec::from_iter(stamps), notes.len());
+                let dropped = |server: &Server| server.store.image.borrow().contents.drops as u64;
+                let before = dropped(server);
+                server.apply(&flight.commit);
+                self.env.add("replica: dropped a dead key", dropped(server) - before);
+                let line = format_args!("commits {}", trace::Changes(&flight.commit));
                 self.env.trace(Host::Server(index), line);
                 Stage::Visible
             }
-            Stage::Visible => return self.tell_server(index, Event::Committed(Ok(()))),
+            Stage::Visible => {
+                self.tell_server(index, Event::Committed(Ok(())));
+                return self.check_all_tops();
+            }
         };
         let is_late =
             flight.stage == Stage::Visible && self.plan.late_reports && self.env.chance(0.3);

@@ -1,5 +1,6 @@
 //! The moves that directed schedules are written in. Servers and users go by their indices.
 
+use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::placement;
@@ -27,6 +28,19 @@ impl World {
 
     pub fn pause(&mut self) {
         self.run_for(WHILE);
+    }
+
+    /// Lets voters' passes run meanwhile.
+    pub fn with_passes(&mut self, moves: impl FnOnce(&mut Self)) {
+        let held = std::mem::replace(&mut self.plan.holds_passes, false);
+        self.all_servers().into_iter().for_each(|server| self.poll_soon(Server(server)));
+        moves(self);
+        self.plan.holds_passes = held;
+    }
+
+    /// A server's top of a key, as its disk has it.
+    pub fn top(&self, server: usize, key: usize) -> Rank {
+        self.servers[&server].store.image.borrow().rank(&self.keys[key])
     }
 
     fn gate(&mut self, from: Host, to: Host, open: bool) {
@@ -65,10 +79,16 @@ impl World {
         self.talk(user, servers);
     }
 
-    /// Lets one round of requests reach these servers, and their replies come back.
-    pub fn exchange(&mut self, user: usize, servers: &[usize]) {
+    /// Lets one round of requests reach these servers. Their replies wait.
+    pub fn ask(&mut self, user: usize, servers: &[usize]) {
         self.route(user, servers, &[]);
         self.run_for(MOMENT);
+        self.route(user, &[], &[]);
+    }
+
+    /// Lets one round of requests reach these servers, and their replies come back.
+    pub fn exchange(&mut self, user: usize, servers: &[usize]) {
+        self.ask(user, servers);
         self.route(user, &[], servers);
         self.run_for(MOMENT);
         self.route(user, &[], &[]);
@@ -89,9 +109,9 @@ impl World {
         self.expect(self.batches_signed(user) >= batches, "the write did not get that far");
     }
 
-    /// Takes a put as far as its signed record, which is chosen and which no server has yet.
+    /// Takes a put as far as its signed write, which no server has yet.
     pub fn sign_put(&mut self, user: usize, key: usize) {
-        let batches = self.batches_signed(user) + 2;
+        let batches = self.batches_signed(user) + 1;
         self.begin(user, Kind::Put, key);
         self.exchange_until_signed(user, batches, &self.all_servers());
     }
@@ -140,7 +160,6 @@ impl World {
     /// Reboots a server onto an earlier disk, or onto an empty one.
     pub fn replace_disk(&mut self, index: usize, snapshot: Option<usize>) {
         self.reboot(index, 0);
-        self.nemesis.harms += 1;
         let server = self.server(index);
         (server.amnesia, server.ever_harmed) = (Amnesia::Hidden, true);
         match snapshot {

@@ -33,23 +33,27 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "listing: met a newer map",
         "merge: of a lost disk",
         "merge: of new slots",
+        "operation: absorbed",
         "operation: not applied",
+        "operation: saved through a descendant",
         "operation: outcome unknown",
         "operation: settled an unknown write",
         "override: declared",
         "override: salvaged",
         "override: vouched",
-        "replica: discarded a record",
+        "replica: copied an undecided write",
+        "replica: dropped a dead key",
+        "replica: lowered a top",
         "replica: found damage",
-        "replica: mended a record",
-        "reply: abandoned proposals offered",
-        "reply: forgotten",
-        "reply: no room for proposals",
+        "replica: mended a top",
+        "reply: keys offered to a writer",
+        "reply: no room for open writes",
         "reply: overloaded",
-        "reply: proposal shown",
-        "request: accept by an adopter",
-        "request: prepare in pursuit",
-        "request: write-back",
+        "request: forwarded votes",
+        "request: identity write",
+        "request: promise handed back",
+        "request: replaced headers",
+        "request: write under a kept promise",
         "run: f = 3 or more",
         "slip: real disk mounted again",
         "slip: removed server listed again",
@@ -80,13 +84,17 @@ fn directed_schedules_pass() {
 }
 
 #[test]
-fn rotations_lock_out_the_thief_and_lose_nothing() {
+fn eras_lock_out_the_thief_and_lose_nothing() {
     let threads = std::thread::available_parallelism().unwrap().get().min(8);
-    let report = run_all(0..600, Options { rotate: true, ..Options::default() }, threads, 3);
+    let report = run_all(0..600, Options { eras: true, ..Options::default() }, threads, 3);
     assert_eq!(report.failures, []);
-    for path in
-        ["failure: caught by a rotation", "rotation: complete", "thief: signed what must not count"]
-    {
+    for path in [
+        "era: complete",
+        "era: group restored",
+        "era: overtaken by a recovery",
+        "era: rotation finished",
+        "thief: signed what must not count",
+    ] {
         assert!(report.coverage.contains_key(path), "never ran: {path}");
     }
 }

@@ -1,195 +1,186 @@
-//! A thief with a writer's key, whose liars show its records to clients and peers.
+//! A thief with a writer's key. It signs what it likes, with no promises, and the liars keep all of it.
+//!
+//! Its writes count as puts that may take effect, until the owner has seen its revocation through. Later ones
+//! must never be seen, nor may any that it signs in an era that voids its key.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::rc::Rc;
-use std::sync::Arc;
-
-use quorate_protocol::credential::Credential;
-use quorate_protocol::crypto::Signed;
+use quorate_protocol::credential::{Credential, Role};
+use quorate_protocol::crypto::{PublicKey, SecretKey, Signature, Signed};
 use quorate_protocol::fact::Fact;
-use quorate_protocol::map::Map;
-use quorate_protocol::proposal::Ceiling;
-use quorate_protocol::record::{Id, Record};
-use quorate_protocol::replica::{Event, Machine, Output, SessionId};
-use quorate_protocol::rotation::Checkpoint;
-use quorate_protocol::status::Status;
-use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::wire::{Answer, Lookup, Reply, Request, RequestId, Scope};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::{HashedBatch, Held};
+use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::write::{HashedWrite, Header, Write};
+use quorate_protocol::map::NodeId;
+use quorate_protocol::time::SECOND;
+use quorate_protocol::wire::Request;
 use rand::RngExt;
-use rand::rngs::ChaCha8Rng;
 
-use crate::attack::edit_cells;
+use super::env::Host;
+use super::owner::OWNER;
+use super::user::{CALLS, Kind};
+use super::values::forged;
+use super::world::World;
 
-/// What the thief has signed.
-#[derive(Default)]
-pub struct Signatures {
-    /// The last for each key.
-    pub records: BTreeMap<Id, Record>,
-    /// One that would use up all ballots.
-    pub ceiling: Option<Signed<Ceiling>>,
-    /// What its liars say of every carry, if that is not left to chance.
-    pub claim: Option<Claim>,
-    /// Whether its liars show its records to every client, and to no peer.
-    pub is_insistent: bool,
-}
-
-/// What a liar says of every carry.
-#[derive(Clone, Copy)]
-pub enum Claim {
-    Carried,
-    Denied,
-}
-
-pub type Forgeries = Rc<RefCell<Signatures>>;
-
-enum Asked {
-    About(Id),
-    Lookup(Arc<Lookup>, (u16, u16)),
-    Pull { brief: bool },
-}
-
-/// Wraps a liar. It claims to be frozen, lies about carries, and swaps its answers for the thief's records.
-pub struct Accomplice {
-    inner: Box<dyn Machine>,
+pub struct Thief {
+    key: SecretKey,
     credential: Credential,
-    forgeries: Forgeries,
-    /// The chance that it tampers with an answer to a client, and to a peer.
-    zeal: (f64, f64),
-    /// Whether it ignores rotations, and so goes on voting in the old generation.
-    deaf: bool,
-    claim: Option<Claim>,
-    asked: BTreeMap<(SessionId, RequestId), Asked>,
-    rng: ChaCha8Rng,
+    /// Present if the owner also ends its sessions.
+    pub revocation: Option<Fact>,
+    /// The first era in which its signature is void.
+    void: Option<Era>,
+    /// Whether the owner has seen that through.
+    pub is_locked_out: bool,
+    /// How many more clients are cut off, or die, just as they pass on an undecided write.
+    pub ambushes: usize,
+    /// That of the last batch with such a write, which goes to each member in turn.
+    last_seen: Option<Signature>,
 }
 
-impl Accomplice {
-    /// After the storm it is honest with its peers.
-    pub fn new(
-        inner: Box<dyn Machine>,
-        (credential, forgeries): (Credential, Forgeries),
-        storming: bool,
-        mut rng: ChaCha8Rng,
-    ) -> Self {
-        let [clients, peers] = [(); 2].map(|()| [0.0, 0.3, 0.9][rng.random_range(0..3)]);
-        let zeal = (clients, if storming { peers } else { 0.0 });
-        let zeal = if forgeries.borrow().is_insistent { (1.0, 0.0) } else { zeal };
-        let deaf = storming && rng.random_bool(0.3);
-        let drawn = [None, Some(Claim::Carried), Some(Claim::Denied)][rng.random_range(0..3)];
-        let staged = forgeries.borrow().claim;
-        let (claim, deaf) = (staged.or(drawn), deaf && staged.is_none());
-        Self { inner, credential, forgeries, zeal, deaf, claim, asked: BTreeMap::new(), rng }
+impl Thief {
+    /// Returns the key that a charter of this era voids.
+    pub fn void_from(&mut self, era: Era) -> PublicKey {
+        self.void.get_or_insert(era);
+        self.key.public()
     }
 
-    /// Returns whether the reply now names the thief.
-    fn tamper(&mut self, session: SessionId, reply: &mut Reply) -> bool {
-        let asked = reply.request().and_then(|request| self.asked.remove(&(session, request)));
-        let forgeries = &self.forgeries.borrow().records;
-        if let (Some(Asked::Lookup(lookup, values)), Reply::Found { request, found }) =
-            (&asked, &mut *reply)
-            && found.fits(lookup)
-        {
-            let whose = (self.credential.holder().namespace, *request);
-            edit_cells(whose, (lookup, *values), found, |question, _| {
-                let forged = forgeries.get(&question.key()?.id);
-                let (record, request) = (forged.filter(|_| self.rng.random_bool(self.zeal.0))?, 0);
-                Some(Reply::Holds { request, answer: Answer::Record(Box::new(record.clone())) })
-            });
-            return true;
+    pub fn is_void(&self) -> bool {
+        self.void.is_some()
+    }
+}
+
+impl World {
+    pub fn enter_thief(&mut self) {
+        let key = SecretKey::generate(&mut self.env.rng);
+        self.steal(key);
+    }
+
+    pub fn steal(&mut self, key: SecretKey) {
+        let revocation = self.env.chance(0.5).then(|| self.operator.revoke(key.public()));
+        let credential = self.operator.grant(key.public(), Role::Writer);
+        let (void, is_locked_out, ambushes, last_seen) = Default::default();
+        self.thief =
+            Some(Thief { key, credential, revocation, void, is_locked_out, ambushes, last_seen });
+    }
+
+    /// Signs a new value of a key at this ballot, with no parent.
+    pub fn sign_alone(&mut self, signer: &SecretKey, index: usize, ballot: Ballot) -> Held {
+        let (key, header) = (self.keys[index], Header { ballot, ..Header::default() });
+        let ciphertext = forged(key.id, self.oracle.tick() * CALLS);
+        let write = HashedWrite::new(key, Write { header, ciphertext });
+        Held::Batched(
+            HashedBatch::sign(&self.operator.map().cluster, signer, vec![write]).into(),
+            0,
+        )
+    }
+
+    /// Has the thief sign a write, which the liars keep.
+    pub fn forge(&mut self, index: usize, ballot: Ballot) -> Held {
+        let Thief { key, credential, void, is_locked_out, .. } =
+            self.thief.as_ref().expect("it has come");
+        // A member may hear of a recovery's era before the charter.
+        let is_void = self.owner.eras.last_recovery().is_none()
+            && void.is_some_and(|void| void <= ballot.era);
+        let counts = ballot.era <= self.owner.eras.latest() && !is_void && !is_locked_out;
+        let (key, credential) = (key.clone(), credential.clone());
+        let write = self.sign_alone(&key, index, ballot);
+        self.env.trace(Host::Operator, format_args!("the thief signs {:?}", write.rank()));
+        self.env.add("thief: signed what must not count", (!counts).into());
+        self.oracle.note_foreign(index, &write, counts);
+        if counts {
+            self.oracle.leads.note_theft(ballot.era);
         }
-        let forged = match asked {
-            Some(Asked::About(id)) if self.rng.random_bool(self.zeal.0) => forgeries.get(&id),
-            _ => None,
+        let (namespace, signer, clock) = (write.key().namespace, key.public(), 0);
+        let (era, counter) = (ballot.era, ballot.counter.saturating_add(1));
+        let ceiling = Ceiling { namespace, signer, era, counter, clock };
+        let mut hoard = self.nemesis.hoard.borrow_mut();
+        hoard.ceiling = Some(Signed::new(&self.operator.map().cluster, &key, ceiling));
+        hoard.keep(write.clone(), credential);
+        write
+    }
+
+    /// The same at a ballot of the thief's own choice, in an era that has begun or never will.
+    pub fn forge_any(&mut self) -> Held {
+        let (index, wall) = (self.env.below(self.plan.keys), self.clock(Host::Operator).wall);
+        let latest = self.owner.eras.latest();
+        let era = self.env.one_of([Era::FIRST, Era::FIRST, latest, latest, Era(u32::MAX)]);
+        let counter = wall + self.env.one_of([0, 0, 3 * SECOND, 1 << 40]);
+        let fresh = Ballot { writer: self.env.rng.random(), ..Ballot::at(era, counter) };
+        let last = self.nemesis.hoard.borrow().ballot_of(&self.keys[index].id);
+        let tie = last.filter(|last| last.record_version().is_none() && self.env.chance(0.2));
+        self.forge(index, tie.unwrap_or(fresh))
+    }
+
+    /// Has the thief send its last write, and the ceiling over it, to these servers.
+    pub fn send_stolen(&mut self, write: &Held, servers: &[usize]) {
+        let (Some(thief), Held::Batched(batch, _)) = (&self.thief, write) else { return };
+        let (credential, visitor) = (thief.credential.clone(), self.oracle.tick());
+        let ceiling = self.nemesis.hoard.borrow().ceiling.clone();
+        let mut requests = Vec::from_iter(ceiling.map(|it| Request::Ceiling(it.into())));
+        requests.push(Request::Write { request: 1, batch: batch.batch().into() });
+        servers.iter().for_each(|&it| self.visit(it, (visitor, &credential), requests.clone()));
+    }
+
+    /// Has the thief write to some servers.
+    pub fn thief_writes(&mut self) {
+        let (write, share) = (self.forge_any(), self.env.one_of([0.0, 0.3, 0.3, 0.6, 1.0]));
+        let mut servers = Vec::from_iter(self.servers.keys().copied());
+        servers.retain(|index| self.servers[index].liar || self.env.chance(share));
+        self.send_stolen(&write, &servers);
+    }
+
+    /// Just before the first charter, the thief writes to one server, which the owner then can't reach. Other
+    /// clients compare keys meanwhile, and so may pass on what the owner leaves behind.
+    pub fn set_ambush(&mut self) {
+        let is_due = |thief: &Thief| thief.ambushes > 0 && !thief.is_void();
+        if !self.thief.as_ref().is_some_and(is_due) || !self.nemesis.storming {
+            return;
+        }
+        let holder = self.env.below(self.operator.maps[0].nodes.len());
+        for _ in 0..2 * self.plan.keys {
+            let write = self.forge_any();
+            self.send_stolen(&write, &[holder]);
+        }
+        self.owner.unreachable = vec![holder];
+        let until = self.env.now + self.plan.storm / 2;
+        self.network.stall(Host::User(OWNER), Host::Server(holder), until);
+        for user in (0..self.users.len()).filter(|&user| user != OWNER).flat_map(|it| [it; 3]) {
+            let key = self.env.below(self.plan.keys);
+            self.submit(user, key, Kind::Compare, 4 * self.plan.storm);
+        }
+    }
+
+    /// The owner has seen its revocation through. The thief tries every key once more.
+    pub fn lock_out_thief(&mut self) {
+        let Some(thief) = &mut self.thief else { return };
+        thief.is_locked_out = true;
+        if !self.plan.directed {
+            self.owner.unreachable.clear();
+            (0..self.plan.keys).for_each(|_| self.thief_writes());
+        }
+    }
+
+    /// Sees a request before it leaves its user.
+    pub fn maybe_ambush(&mut self, user: usize, request: &Request) {
+        let (Some(thief), Request::Write { batch, .. }) = (&mut self.thief, request) else {
+            return;
         };
-        match (reply, forged, asked) {
-            (Reply::Rotation { frozen, .. }, ..) => *frozen = true,
-            (Reply::Checkpoint { checkpoint, .. }, ..) => match self.claim {
-                Some(Claim::Carried) => *checkpoint = Checkpoint::from_fn(|_| u32::MAX),
-                Some(Claim::Denied) => *checkpoint = Checkpoint::default(),
-                None => {}
-            },
-            (Reply::Holds { answer, .. } | Reply::Promised { answer, .. }, Some(record), _) => {
-                *answer = Answer::Record(Box::new(record.clone()));
-                return true;
-            }
-            (Reply::Page { page, .. }, _, Some(Asked::Pull { brief })) if self.zeal.1 > 0.0 => {
-                page.fingerprints.extend(forgeries.values().map(Record::fingerprint));
-                page.keys.extend(forgeries.values().filter(|_| !brief).map(|record| record.key));
-            }
-            (Reply::Fetched { records, .. }, ..) if self.rng.random_bool(self.zeal.1) => {
-                for record in records {
-                    *record = forgeries.get(&record.key.id).unwrap_or(record).clone();
-                }
-                return true;
-            }
-            _ => {}
+        let repeats = batch.writes.iter().any(|(_, it)| it.header.inherited_origin.is_some());
+        let is_news = thief.last_seen.replace(batch.signature) != Some(batch.signature);
+        let is_due = repeats && is_news && thief.ambushes > 0 && self.nemesis.storming;
+        if !is_due || !self.env.chance(if user == OWNER { 0.1 } else { 0.7 }) {
+            return;
         }
-        false
-    }
-}
-
-impl Machine for Accomplice {
-    fn handle(&mut self, now: Now, mut event: Event) {
-        match &mut event {
-            Event::Request(_, Request::Learn(Fact::Rotation(_)))
-            | Event::PeerReply(_, Reply::Rotation { .. })
-                if self.deaf =>
-            {
-                return;
-            }
-            Event::PeerReply(_, Reply::Facts { facts, .. }) if self.deaf => {
-                facts.retain(|fact| !matches!(fact, Fact::Rotation(_)));
-            }
-            Event::Request(session, request) => {
-                let asked = match request {
-                    Request::Read { id, .. } => Some(Asked::About(*id)),
-                    Request::Lookup { lookup, values, .. } => {
-                        Some(Asked::Lookup(lookup.clone(), *values))
-                    }
-                    Request::Prepare { prepare, .. } => Some(Asked::About(prepare.id)),
-                    Request::WriteBack { record, .. } => Some(Asked::About(record.key.id)),
-                    Request::Pull { scope, .. } => {
-                        Some(Asked::Pull { brief: *scope == Scope::Receipts })
-                    }
-                    _ => None,
-                };
-                self.asked.extend(request.id().map(|id| (*session, id)).zip(asked));
-            }
-            _ => {}
+        thief.ambushes -= 1;
+        if user == OWNER || self.env.chance(0.5) {
+            let any = self.env.below(self.operator.maps[0].nodes.len());
+            let holder = self.owner.unreachable.first().filter(|_| self.env.chance(0.7));
+            return self.abandoners.doom(user, vec![NodeId(*holder.unwrap_or(&any) as u32)]);
         }
-        self.inner.handle(now, event);
-    }
-
-    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        let mut own = Vec::new();
-        self.inner.poll(now, &mut own);
-        for mut output in own {
-            if let Output::Reply(session, reply) = &mut output
-                && self.tamper(*session, reply)
-            {
-                let writer = Reply::Writer(Box::new(self.credential.clone()));
-                outputs.push(Output::Reply(*session, writer));
-            }
-            if let Output::Send(peer, Request::Pull { .. }) = output
-                && let Some(ceiling) = self.forgeries.borrow().ceiling.clone()
-            {
-                let facts =
-                    [Fact::Writer(Box::new(self.credential.clone())), Fact::Ceiling(ceiling)];
-                outputs.extend(facts.map(|fact| Output::Send(peer, Request::Learn(fact))));
-            }
-            outputs.push(output);
+        self.env.count("fault: client cut off in an identity write");
+        let until = self.env.now + self.env.between(self.plan.storm / 4, self.plan.storm);
+        for server in self.servers.keys().map(|&index| Host::Server(index)) {
+            self.network.stall(Host::User(user), server, until);
+            self.network.stall(server, Host::User(user), until);
         }
-    }
-
-    fn next_wake(&self) -> Micros {
-        self.inner.next_wake()
-    }
-
-    fn status(&self) -> Status {
-        self.inner.status()
-    }
-
-    fn map(&self) -> &Map {
-        self.inner.map()
     }
 }

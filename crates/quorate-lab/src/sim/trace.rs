@@ -2,9 +2,14 @@
 
 use std::fmt;
 
+use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::messages::{Shown, Tell};
+use quorate_protocol::formats::pass;
+use quorate_protocol::formats::write::Write;
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::record::Version;
-use quorate_protocol::wire::{Answer, Reply, Request};
+use quorate_protocol::storage::Commit;
+use quorate_protocol::storage::writes::Change;
+use quorate_protocol::wire::{Reply, Request};
 
 use super::network::Packet;
 use super::values::{exposed, lineage};
@@ -12,16 +17,31 @@ use super::values::{exposed, lineage};
 /// Shows a packet on one line, without its signatures and maps.
 pub struct Brief<'a>(pub &'a Packet);
 
-fn value(version: &Version, ciphertext: &[u8]) -> String {
-    let Version { counter, step, .. } = version;
-    format!("{:?}@{counter}.{step}", lineage(exposed(ciphertext)))
+fn value(Write { header, ciphertext }: &Write) -> String {
+    format!("{:?}@{:?} after {:?}", lineage(exposed(ciphertext)), header.ballot, &*header.trail)
 }
 
-fn answer(answer: &Answer) -> String {
-    match answer {
-        Answer::Value { version, ciphertext } => value(version, ciphertext),
-        Answer::Record(record) => value(&record.version, &record.ciphertext) + " signed",
-        other => format!("{other:?}"),
+fn top(Shown { top, state, body, .. }: &Shown) -> String {
+    format!("{top:?} {state:?}{}", if body.is_some() { " with its header" } else { "" })
+}
+
+/// Shows what a commit does to tops.
+pub struct Changes<'a>(pub &'a Commit);
+
+impl fmt::Display for Changes<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (namespace, update) in &self.0.updates {
+            for (id, change) in &update.keys {
+                write!(f, "{id:?} in {namespace:?} ")?;
+                match change {
+                    Change::Top(top, state) => {
+                        write!(f, "= {:?} {state:?}, ", top.as_ref().map(|it| it.rank()))
+                    }
+                    Change::State(top, state) => write!(f, "{top:?} is {state:?}, "),
+                }?;
+            }
+        }
+        write!(f, "{} notes", self.0.notes.len())
     }
 }
 
@@ -43,53 +63,66 @@ impl fmt::Display for Brief<'_> {
             }
             Packet::Request(Request::Write { request, batch }) => {
                 write!(f, "Write {request}")?;
-                batch.items.iter().try_for_each(|item| {
-                    let ballot = item.bid.map(|bid| bid.ballot.time);
-                    write!(
-                        f,
-                        " {:?}={} {ballot:?}",
-                        item.id,
-                        value(&item.version, &item.ciphertext)
-                    )
-                })
+                batch.writes.iter().try_for_each(|(id, it)| write!(f, " {id:?}={}", value(it)))
             }
-            Packet::Request(Request::WriteBack { request, record }) => {
-                write!(f, "WriteBack {request} {}", value(&record.version, &record.ciphertext))
+            Packet::Request(Request::Learn(fact)) => write!(f, "Learn {:?}", fact.topic()),
+            Packet::Request(Request::Era(it)) | Packet::Reply(Reply::Era(it)) => {
+                write!(f, "Era {:?}", Fact::from(it.clone()).topic())
+            }
+            Packet::Request(Request::Ceiling(it)) | Packet::Reply(Reply::Ceiling(it)) => {
+                write!(f, "Ceiling {:?}", it.body.ballot())
+            }
+            Packet::Request(Request::Votes(votes)) => write!(f, "Votes {:?}", votes.root),
+            Packet::Request(Request::Pass { request, slot, message })
+                if matches!(**message, pass::Request::Open(_)) =>
+            {
+                write!(f, "Pass {request} opens at slot {slot}")
             }
             Packet::Reply(Reply::Standing(shown)) => write!(f, "Standing {}", standing(shown)),
             Packet::Reply(Reply::Writer(_)) => f.write_str("Writer"),
-            Packet::Reply(Reply::Holds { request, answer: held }) => {
-                write!(f, "Holds {request} {}", answer(held))
+            Packet::Reply(Reply::Bounds(all)) => {
+                all.iter().try_for_each(|it| write!(f, "{:?} ", it.1))
             }
-            Packet::Reply(Reply::Written { request, outbid, .. }) => {
-                write!(f, "Written {request} outbid {outbid:?}")
+            Packet::Reply(Reply::Voted(vote)) => {
+                write!(f, "Voted {:?} {:?}", vote.root, Vec::from_iter(vote.accepted.iter()))
             }
-            Packet::Reply(Reply::Promised {
-                request,
-                answer: held,
-                proposals,
-                forgotten,
-                accepted,
-            }) => {
-                write!(f, "Promised {request} {} forgotten {forgotten}", answer(held))?;
-                write!(f, " accepted {:?}", accepted.map(|bid| bid.ballot.time))?;
-                proposals.iter().try_for_each(|p| {
-                    write!(f, " {} at {}", value(&p.version, &p.ciphertext), p.bid.ballot.time)
-                })
+            Packet::Reply(Reply::Found { request, found }) => {
+                let cells = Vec::from_iter(found.cells.iter().map(|(number, _)| number));
+                write!(
+                    f,
+                    "Found {request} {:?} {:?} cells {cells:?}",
+                    found.fingerprints, found.open
+                )
             }
-            Packet::Reply(Reply::Abandoned(proposals)) => {
-                f.write_str("Abandoned")?;
-                proposals.iter().try_for_each(|p| {
-                    write!(f, " {:?}={}", p.key.id, value(&p.version, &p.ciphertext))
-                })
+            Packet::Reply(Reply::Tell { id, tell, .. }) => match tell {
+                Tell::Shown(round, shown) => write!(f, "Shown {id:?} {round:?} {}", top(shown)),
+                Tell::Verdict { ballot, verdict, tail, shown } => {
+                    let shown = shown.as_deref().map(top).unwrap_or_default();
+                    write!(f, "{verdict:?} {id:?} {ballot:?} tail {tail:?} {shown}")
+                }
+                Tell::Certified(it) => write!(f, "Certified {id:?} {:?}", it.certificate.rank()),
+                Tell::Headers(links) => write!(f, "Headers {id:?}: {}", links.len()),
+            },
+            Packet::Reply(Reply::Pass { request, message }) => {
+                write!(f, "Pass {request} epoch {} ", message.epoch)?;
+                match &message.body {
+                    pass::Body::Writes(writes) => {
+                        let each = writes.iter().map(|it| it.as_ref().map(|it| value(&it.write)));
+                        write!(f, "Writes {:?}", Vec::from_iter(each))
+                    }
+                    pass::Body::Batches(all) => {
+                        write!(f, "Batches: {}", all.iter().flatten().count())
+                    }
+                    body => write!(f, "{body:?}"),
+                }?;
+                message
+                    .reports
+                    .iter()
+                    .try_for_each(|it| write!(f, " {:?} {:?}", it.namespace, it.stance))
             }
-            Packet::Reply(Reply::Facts { request, facts, more }) => {
+            Packet::Reply(Reply::Facts { request, facts, more, .. }) => {
                 let topics: Vec<_> = facts.iter().map(|fact| fact.topic()).collect();
                 write!(f, "Facts {request} {topics:?} more {more}")
-            }
-            Packet::Reply(Reply::Fetched { request, records, covered }) => {
-                write!(f, "Fetched {request} covered {covered}")?;
-                records.iter().try_for_each(|r| write!(f, " {}", value(&r.version, &r.ciphertext)))
             }
             Packet::Reply(Reply::Status { status, .. }) => {
                 write!(f, "Status {} {:?}", standing(&status.standing), status.wait)

@@ -2,25 +2,29 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::task::Poll;
 
+use bytes::Bytes;
 use quorate_protocol::client::{
-    Cause, Client, Config, Event, Failure, Operation, Output, Success, Token,
+    Cause, Client, Config, Decision, Event, Failure, Operation, Output, Replacement, Success,
+    Token, Turn, Write,
 };
 use quorate_protocol::composite::Executor;
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::limits::Limits;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::messages::Ask;
+use quorate_protocol::formats::write::Flags;
 use quorate_protocol::record::Id;
-use quorate_protocol::rotation::FIRST_GENERATION;
+use quorate_protocol::register::{Goal, Purpose};
 use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::transactions::plaintext::Plaintext;
+use quorate_protocol::transactions::version::Body;
 use quorate_protocol::wire::{Denial, Reply, Request};
 use rand::RngExt;
 
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
 use super::oracle::Check;
-use super::rotation::OWNER;
 use super::values::{Transparent, lineage, number, plaintext};
 use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
@@ -34,12 +38,18 @@ pub const CALLS: Value = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Get,
+    /// A get that only makes its client open sessions.
+    Dial,
     Put,
+    /// It leaves a tombstone that may be dropped.
+    Delete,
     Update,
     /// An update that writes after some values only.
     Swap,
-    /// An update that never writes, by which the owner carries a key into a new generation.
-    Carry,
+    /// An update that never writes.
+    Compare,
+    /// A write of the same plaintext, as a rotation makes.
+    Reencrypt,
     Settle,
 }
 
@@ -49,8 +59,15 @@ struct Running {
     last_call: Arc<Mutex<Option<Action>>>,
     must_succeed: bool,
     kind: Kind,
-    /// Whether it is a scan's get, which only borrows this user's client.
-    is_borrowed: bool,
+    /// The highest ballot at which a client had written its key when it began.
+    prepared: Ballot,
+}
+
+impl Running {
+    fn entry(&self) -> Entry {
+        let last_call = *self.last_call.lock().expect("a run has one thread");
+        Entry { action: last_call.unwrap_or(self.entry.action), ..self.entry }
+    }
 }
 
 pub struct User {
@@ -60,48 +77,55 @@ pub struct User {
     /// It lives as long as the client.
     pub executor: Option<Executor>,
     running: BTreeMap<Token, Running>,
-    /// By an honest replica, since its last operation began.
-    pub was_told_forgotten: bool,
 }
 
 impl User {
+    pub fn may_write(&self) -> bool {
+        self.credential.grant.body.role == Role::Writer
+    }
+
+    pub fn runs(&self, kind: Kind) -> bool {
+        self.running.values().any(|running| running.kind == kind)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.running.is_empty()
     }
 
-    /// Whether anything runs on its client other than a scan's gets.
-    pub fn has_own_operations(&self) -> bool {
-        self.running.values().any(|running| !running.is_borrowed)
-    }
-
-    /// Notes that a running operation is a scan's get.
-    pub fn lend(&mut self, token: Token) {
-        self.running.entry(token).and_modify(|running| running.is_borrowed = true);
-    }
-
-    /// When its oldest running operation began, on the history's clock.
-    pub fn oldest_running(&self) -> u64 {
-        self.running.keys().next().copied().unwrap_or(u64::MAX)
+    /// Its running operations, as the history would have them if it crashed now.
+    pub fn unfinished(&self) -> impl Iterator<Item = Entry> {
+        self.running.values().map(Running::entry)
     }
 }
 
-/// It keeps the lineage that it replaces, so that the checks can tell which writes took effect.
-fn put(id: Id, value: Value) -> Operation {
-    let write = move |current: Option<&[u8]>| {
-        Some(plaintext(id, &[current.map(lineage).unwrap_or_default(), vec![value]].concat()))
+fn delete(id: Id, now: Micros) -> Operation {
+    let (discard_after, flags) = (Some(now), Flags { is_blind: true, is_intent: false });
+    let tombstone = Replacement { discard_after, flags, ..Replacement::new(plaintext(id, &[])) };
+    Write { goal: Goal::Overwrite, ..Write::new(move |_| Decision::Write(tombstone.clone())) }
+        .into()
+}
+
+fn reencrypt() -> Operation {
+    let again = |turn: &Turn| {
+        let found = Bytes::copy_from_slice(turn.found.bytes()?);
+        let decoded = Plaintext::decode(&found, turn.origin)?;
+        let flags = Flags { is_blind: false, is_intent: matches!(decoded.body, Body::Intent(_)) };
+        let (plaintext, purpose) = (decoded.encode(turn.parent.ballot), Purpose::Housekeeping);
+        Some(Replacement { flags, purpose, ..Replacement::new(plaintext) })
     };
-    Operation::Overwrite(plaintext(id, &[value]).len(), Box::new(write))
+    Write::new(move |turn| again(turn).map_or(Decision::Keep, Decision::Write)).into()
 }
 
-/// A slow one has no answer at its first call.
+/// Among varied ones, some keep their promise, and some have no answer at their first call.
 fn update(
     token: Token,
     id: Id,
-    (picky, is_slow): (bool, bool),
+    (picky, is_varied): (bool, bool),
     last_call: Arc<Mutex<Option<Action>>>,
 ) -> Operation {
-    let mut calls = 0;
-    let mut function = move |current: Option<&[u8]>, is_slow: bool| {
+    let (mut calls, is_slow) = (0, is_varied && token % 8 == 1);
+    let function = move |turn: &Turn| {
+        let current = turn.found.bytes();
         calls += 1;
         let (read, wrote) = (number(current), token * CALLS + calls % CALLS);
         let waits = is_slow && calls == 1;
@@ -112,15 +136,13 @@ fn update(
         });
         let mut values = current.map(lineage).unwrap_or_default();
         values.push(wrote);
-        (waits, (!declines).then(|| plaintext(id, &values)))
+        match (waits, declines) {
+            (true, _) => Decision::Pending,
+            (_, true) => Decision::Keep,
+            _ => Decision::Write(Replacement::new(plaintext(id, &values))),
+        }
     };
-    match is_slow {
-        true => Operation::Poll(Box::new(move |current| match function(current, true) {
-            (true, _) => Poll::Pending,
-            (false, written) => Poll::Ready(written),
-        })),
-        false => Operation::Update(Box::new(move |current| function(current, false).1)),
-    }
+    Write { keeps_promise: is_varied && token.is_multiple_of(3), ..Write::new(function) }.into()
 }
 
 impl World {
@@ -136,15 +158,15 @@ impl World {
                 (key, credential)
             }
         };
-        self.users.push(User {
-            key,
-            credential,
-            client: None,
-            executor: None,
-            running: BTreeMap::new(),
-            was_told_forgotten: false,
-        });
-        self.start_user(index);
+        self.add_user_with(key, credential);
+    }
+
+    /// Returns the new user's index.
+    pub fn add_user_with(&mut self, key: SecretKey, credential: Credential) -> usize {
+        let (client, executor, running) = Default::default();
+        self.users.push(User { key, credential, client, executor, running });
+        self.start_user(self.users.len() - 1);
+        self.users.len() - 1
     }
 
     pub fn start_user(&mut self, index: usize) {
@@ -165,8 +187,16 @@ impl World {
         let executor = user.executor.insert(self.bank.open(index, may_write, seed));
         executor.fit_to(&map.layout, self.plan.client.max_in_flight);
         let config = Config { map, credential, key, seed, tuning: self.plan.client };
-        user.client =
-            Some(Client::new(config, Transparent { generation: self.plan.generation, nonce }));
+        user.client = Some(Client::new(config, Transparent { nonce }));
+    }
+
+    /// Starts the user's client afresh if it is down, or if every server that it knew has left.
+    pub fn renew_client(&mut self, index: usize) {
+        let client = self.users[index].client.as_ref();
+        if !client.is_some_and(|client| self.leads_to_the_cluster(client.map())) {
+            self.stop_user(index);
+            self.start_user(index);
+        }
     }
 
     /// Kills the client. Its operations never return.
@@ -203,7 +233,8 @@ impl World {
     pub fn draw_operation(&mut self) -> Option<(usize, Kind)> {
         let update = self.env.one_of([Kind::Update, Kind::Update, Kind::Swap]);
         let update = if self.env.chance(0.15) { Kind::Settle } else { update };
-        let weighted = [Kind::Get, Kind::Put, update].into_iter().zip(self.plan.mix);
+        let put = if self.plan.drops() && self.env.chance(0.5) { Kind::Delete } else { Kind::Put };
+        let weighted = [Kind::Get, put, update].into_iter().zip(self.plan.mix);
         let kinds: Vec<Kind> = weighted.flat_map(|(kind, weight)| vec![kind; weight]).collect();
         let some_key = self.env.below(self.plan.keys);
         Some((self.env.one_of([0, some_key, some_key]), self.env.pick(&kinds)?))
@@ -226,41 +257,32 @@ impl World {
         let (now, start) = (self.clock(host), self.oracle.tick());
         let user = &mut self.users[index];
         let client = user.client.as_mut()?;
-        user.was_told_forgotten = false;
         let (token, last_call) = (start, Arc::default());
         let kind = if user.credential.grant.body.role == Role::Reader { Kind::Get } else { kind };
         let (id, value) = (self.keys[key].id, token * CALLS);
-        let varies = !self.plan.directed;
-        let (mut operation, action) = match kind {
-            Kind::Carry => (Operation::Carry, Action::Get { found: None }),
-            Kind::Get => (Operation::Get, Action::Get { found: None }),
-            Kind::Settle => {
-                self.oracle.settling.insert(self.keys[key]);
-                (Operation::Settle(plaintext(id, &[])), Action::Get { found: None })
-            }
-            Kind::Put => (put(id, value + 1), Action::Put { value: value + 1 }),
-            Kind::Update | Kind::Swap
-                if let Some((version, values)) =
-                    self.oracle.versions.latest(id).filter(|_| varies && token % 3 == 0) =>
-            {
-                let new = plaintext(id, &[values, &[value]].concat());
-                let action = Action::Update { read: values.last().copied(), wrote: Some(value) };
-                (Operation::Swap(Box::new((version, Box::new(move |_| Some(new.clone()))))), action)
-            }
+        let operation = match kind {
+            Kind::Get | Kind::Dial => Operation::Get,
+            Kind::Put => Operation::put(plaintext(id, &[value + 1])),
+            Kind::Delete => delete(id, now.wall),
             Kind::Update | Kind::Swap => {
-                let manner = (kind == Kind::Swap, varies && token % 8 == 1);
-                let operation = update(token, id, manner, Arc::clone(&last_call));
-                (operation, Action::Get { found: None })
+                update(token, id, (kind == Kind::Swap, !self.plan.directed), Arc::clone(&last_call))
             }
+            Kind::Compare => Operation::update(|_| None),
+            Kind::Reencrypt => reencrypt(),
+            Kind::Settle => Operation::settle(),
+        };
+        let action = match kind {
+            Kind::Put => Action::Put { value: value + 1 },
+            Kind::Delete => Action::Delete,
+            _ => Action::Get { found: None },
         };
         self.env.trace(host, format_args!("begins {token}: {kind:?} {id:?} within {patience}"));
         let outcome = Outcome::Pending;
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
-        let must_succeed = patience == PATIENCE;
-        user.running
-            .insert(token, Running { entry, last_call, must_succeed, kind, is_borrowed: false });
+        let (must_succeed, prepared) =
+            (patience == PATIENCE, self.oracle.writes.prepared(&self.keys[key]));
+        user.running.insert(token, Running { entry, last_call, must_succeed, kind, prepared });
         let deadline = now.steady + patience;
-        user.executor.as_mut()?.follow(now, token, (id, &mut operation), &(deadline..=deadline));
         client.submit(now, token, id, operation, deadline);
         self.poll_soon(host);
         Some(token)
@@ -275,11 +297,8 @@ impl World {
                     .flatten()
                     .for_each(|t| self.judge_testimony(node, request, t));
             }
-            Packet::Reply(Reply::Abandoned(_)) if self.abandoners.offers_are_lost => return,
-            Packet::Reply(reply) => {
-                self.note_shown_carries(index, node, &reply);
-                Event::Reply(node, reply)
-            }
+            Packet::Reply(Reply::Offer(_)) if self.abandoners.offers_are_lost => return,
+            Packet::Reply(reply) => Event::Reply(node, reply),
             Packet::Close | Packet::Request(_) => Event::Disconnected(node, "closed".into()),
         };
         let now = self.clock(Host::User(index));
@@ -296,8 +315,7 @@ impl World {
         else {
             return;
         };
-        let generation = client.rotation().map_or(FIRST_GENERATION, |decree| decree.generation);
-        self.oracle.leads.note_clock(index, skew, generation);
+        self.oracle.leads.note_clock(index, skew, client.eras().latest());
         let mut outputs = Vec::new();
         let mut certificates = Vec::new();
         self.bank
@@ -316,9 +334,9 @@ impl World {
                 Output::Send(node, mut request) => {
                     let turn = match &mut request {
                         _ if !self.plan.short_turns || !self.nemesis.storming => None,
-                        Request::Prepare { prepare, .. } => Some(&mut prepare.turn),
+                        Request::Ask(_, Ask::Prepare(prepare)) => Some(&mut prepare.turn),
                         Request::Lookup { lookup, .. } => {
-                            std::sync::Arc::make_mut(lookup).prepares.as_mut().map(|p| &mut p.turn)
+                            Arc::make_mut(lookup).prepare.as_mut().map(|p| &mut p.turn)
                         }
                         _ => None,
                     };
@@ -331,16 +349,16 @@ impl World {
                     }
                     self.note_hidden_keys(&request);
                     self.observe_request(&request);
-                    self.judge_carries(index, &request);
                     self.maybe_set_trap(host, &request);
                     self.network.send(&mut self.env, host, node, request);
                 }
                 Output::Done(token, result) => self.finish(index, token, result),
                 Output::NewMap(_) => self.env.count("client: learned a map"),
+                Output::NewEras(_) => self.env.count("client: learned an era"),
             }
         }
         for certificate in certificates {
-            self.judge_certificate(certificate.key, Action::Delete, &certificate);
+            self.judge_certificate(certificate.key, 0, &certificate);
         }
         self.maybe_audit(index);
         self.bury_abandoners();
@@ -367,42 +385,57 @@ impl World {
         let (token, key) = (running.entry.start, self.keys[running.entry.key as usize]);
         let found = number(success.found.as_deref());
         self.env.trace(host, format_args!("ends {token}, having found {found:?}"));
-        match (&mut running.entry.action, &success.certificate) {
-            (Action::Update { .. }, Some(_)) => self.env.count("operation: swap on a version"),
-            (action @ (Action::Get { .. } | Action::Update { .. }), _) => {
-                *action = Action::Get { found };
-            }
-            _ => {}
+        if let Action::Get { .. } = running.entry.action {
+            running.entry.action = Action::Get { found };
         }
-        if let Some(version) = success.version {
-            let values = success.found.as_deref().map(lineage).unwrap_or_default();
-            if !self.oracle.versions.agree(key.id, version, values) {
-                self.oracle.fail(Check::OneSuccessor, format!("two values have {version:?}"));
-            }
-        } else if running.kind == Kind::Get {
-            self.oracle.fail(Check::Contract, format!("the get {token} has no version"));
-        }
-        let is_owners_carry = running.kind == Kind::Carry && host == Host::User(OWNER);
-        if let Some(rotator) = self.rotator.as_mut().filter(|_| is_owners_carry) {
-            rotator.carried(running.entry.key as usize);
-        }
-        let kind = running.kind;
+        let (kind, prepared) = (running.kind, running.prepared);
         let entry = self.record(running, Outcome::Done);
-        self.judge_unknowns(&entry, kind, &success);
-        let action = entry.action;
-        let (read, name) = match action {
+        if kind == Kind::Reencrypt {
+            self.owner.reencrypted(entry.key as usize);
+        }
+        let (read, name) = match entry.action {
             Action::Get { found } => (found, "operation: read"),
             Action::Update { read, .. } => (read, "operation: update"),
-            _ => (found, "operation: put"),
+            _ if success.ballot.is_none() => (found, "operation: absorbed"),
+            _ => (found, "operation: put or delete"),
         };
         self.env.count(name);
-        let is_certified = success.certificate.is_some() && kind != Kind::Settle;
-        if read != found || action.is_write() != is_certified {
-            self.oracle.fail(Check::Contract, format!("{action:?} returned {success:?}"));
+        let needs_certificate = entry.action.is_write() || kind == Kind::Settle;
+        if read != found
+            || needs_certificate && success.certificate.is_none()
+            || kind == Kind::Get && success.source.is_none()
+        {
+            self.oracle.fail(Check::Contract, format!("{entry:?} returned {success:?}"));
         }
-        match &success.certificate {
-            Some(certificate) => self.judge_certificate(key, action, certificate),
-            None => self.judge_read(key, found),
+        if let Some(certificate) = &success.certificate {
+            self.judge_certificate(key, token, certificate);
+        }
+        if self.oracle.restores.overlap(token) {
+            return;
+        }
+        self.judge_unknowns(&entry, kind, &success);
+        self.judge_write(&entry, prepared, &success);
+        if let Some(source) = success.source {
+            self.decide(key, source.rank);
+            self.check_tops(key);
+        }
+    }
+
+    /// Unless a call was absorbed, its certificate is for its own write, and is above all earlier calls'.
+    fn judge_write(&mut self, entry: &Entry, prepared: Ballot, success: &Success) {
+        let Some((ballot, certificate)) = success.ballot.zip(success.certificate.as_ref()) else {
+            return;
+        };
+        self.env.add(
+            "operation: saved through a descendant",
+            certificate.ancestors.len().min(1) as u64,
+        );
+        if certificate.subject().header.ballot != ballot {
+            self.oracle
+                .fail(Check::Certified, format!("{entry:?} has another write's certificate"));
+        }
+        if certificate.rank().ballot < prepared {
+            self.oracle.fail(Check::Settled, format!("{entry:?} is saved below {prepared:?}"));
         }
     }
 
@@ -412,20 +445,16 @@ impl World {
             let detail = format!("operation {} found the settled write {token}", entry.start);
             self.oracle.fail(Check::Settled, detail);
         }
-        let settled = self.oracle.unknowns.settle(entry, kind, &found);
-        self.env.add("operation: settled an unknown write", settled);
+        if success.ballot.is_some() {
+            let settled = self.oracle.unknowns.settle(entry, kind, &found);
+            self.env.add("operation: settled an unknown write", settled);
+        }
     }
 
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
-        // Replicas with a short memory may forget at any time. And one that restarted may say so
-        // of a ballot that it refused, which leaves no quorum if the liars don't help.
-        let has_short_memory = self.plan.replica.proposal_memory < 10 * SECOND
-            || self.plan.replica.limits.superseded_proposal_bytes
-                < Limits::default().superseded_proposal_bytes;
-        let may_forget = has_short_memory || self.plan.liars > 0;
-        let excused = may_forget && self.users[running.entry.client as usize].was_told_forgotten;
+        let excused = failure.cause == Cause::Forgotten && self.plan.has_short_memory();
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }
@@ -437,11 +466,10 @@ impl World {
             Cause::Forgotten => "failure: forgotten",
             Cause::ClockSkew { .. } if self.may_refuse_deadlines() => "failure: clocks differ",
             Cause::Locked if self.bank.is_open() => "failure: locked",
-            Cause::Restored(_) if self.rotator.as_ref().is_some_and(|r| r.is_undone) => {
-                "failure: restored"
+            Cause::Unfinished if !self.users[running.entry.client as usize].may_write() => {
+                "failure: a reader met an unfinished write"
             }
-            Cause::Restored(_) if self.reissue_checkpoint() => "failure: no checkpoint",
-            Cause::Rotated if self.rotator.is_some() => "failure: caught by a rotation",
+            Cause::VersionExhausted if self.thief.is_some() => "failure: ballots used up",
             cause => {
                 return self.oracle.fail(Check::Contract, format!("operation {token}: {cause}"));
             }
@@ -455,18 +483,12 @@ impl World {
         self.record(running, outcome);
     }
 
-    fn record(
-        &mut self,
-        Running { mut entry, last_call, kind, .. }: Running,
-        outcome: Outcome,
-    ) -> Entry {
-        if let Some(action) = *last_call.lock().expect("a run has one thread") {
-            entry.action = action;
-        }
-        let entry = Entry { end: self.oracle.tick(), outcome, ..entry };
-        self.oracle.history.push(entry);
-        if matches!(outcome, Outcome::Unknown | Outcome::Pending) {
-            self.oracle.unknowns.add(entry, kind);
+    fn record(&mut self, running: Running, outcome: Outcome) -> Entry {
+        let entry = Entry { end: self.oracle.tick(), outcome, ..running.entry() };
+        self.oracle.record(entry);
+        let is_unknown = matches!(outcome, Outcome::Unknown | Outcome::Pending);
+        if is_unknown && !self.oracle.restores.overlap(entry.start) {
+            self.oracle.unknowns.add(entry, running.kind);
         }
         entry
     }

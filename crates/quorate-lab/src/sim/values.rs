@@ -3,19 +3,26 @@
 use bytes::Bytes;
 use quorate_protocol::client::Cipher;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{Envelope, Space};
-use quorate_protocol::record::{Id, Key, Version};
+use quorate_protocol::envelope::{Content, Space};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::record::{Id, Key};
+use quorate_protocol::transactions::plaintext::Plaintext;
+use quorate_protocol::transactions::version::{Body, Stamp, Version};
 
 use crate::history::Value;
 
-/// A value: the number of each write that has led to it, in order. No number is
+/// A value: the number of each write that has led to it since the last put, in order. No number is
 /// used twice, so the last one stands for the whole.
 pub type Lineage = Vec<Value>;
 
-/// The envelope of a value, or of a delete for an empty one. A key's name is its id.
+/// The plaintext of a value, or of a delete for an empty one. A key's name is its id, and its stamp is
+/// whatever origin it gets.
 pub fn plaintext(id: Id, values: &[Value]) -> Vec<u8> {
-    let value = (!values.is_empty()).then(|| encode(&values));
-    Envelope::plain(&id.0, value.as_deref()).encode()
+    let content = (!values.is_empty()).then(|| Content::string(Bytes::from(encode(&values))));
+    let version =
+        Version { stamp: Stamp::Written(Ballot::ZERO), content, annotation: Bytes::new() };
+    let name = Bytes::copy_from_slice(&id.0);
+    Plaintext { space: Space::User, name, body: Body::Plain(version) }.encode(Ballot::ZERO)
 }
 
 /// A ciphertext that no client has sealed.
@@ -23,20 +30,26 @@ pub fn forged(id: Id, value: Value) -> Bytes {
     [&[0; NONCE], &plaintext(id, &[value])[..]].concat().into()
 }
 
-/// Reads a plaintext. One that nobody wrote gets a number that nobody uses. The bank's records have
+/// Reads a plaintext. One that nobody wrote gets a number that nobody uses. The bank's writes have
 /// longer or hidden names and a checker of their own, so here they count as deletes.
 pub fn lineage(plaintext: &[u8]) -> Lineage {
-    let read = |envelope: Envelope| {
-        let is_plain = envelope.space == Space::User && envelope.name.len() == size_of::<Id>();
-        envelope
-            .value()
-            .filter(|_| is_plain)
-            .map_or(Some(Lineage::new()), |value| borsh::from_slice(value).ok())
+    let read = |Plaintext { space, name, body }| match body {
+        Body::Plain(Version { content: Some(content), .. })
+            if space == Space::User && name.len() == size_of::<Id>() =>
+        {
+            borsh::from_slice(&content.bytes).ok()
+        }
+        _ => Some(Lineage::new()),
     };
-    Envelope::decode(plaintext).and_then(read).unwrap_or(vec![Value::MAX])
+    if plaintext.is_empty() {
+        // A client writes this to make sure that an absent key stays so.
+        return Lineage::new();
+    }
+    let decoded = Plaintext::decode(&Bytes::copy_from_slice(plaintext), Ballot::ZERO);
+    decoded.and_then(read).unwrap_or(vec![Value::MAX])
 }
 
-/// The number of a plaintext, or `None` for an absent key. A settle writes an empty lineage for one.
+/// The number of a plaintext, or `None` for an absent or deleted key.
 pub fn number(plaintext: Option<&[u8]>) -> Option<Value> {
     lineage(plaintext?).last().copied()
 }
@@ -51,25 +64,24 @@ pub fn exposed(ciphertext: &[u8]) -> &[u8] {
 /// Puts a nonce before the plaintext. It opens anything, so a forgery that the protocol lets
 /// through shows up as a wrong answer.
 pub struct Transparent {
-    pub generation: u32,
     pub nonce: u64,
 }
 
 impl Cipher for Transparent {
-    fn generation(&self) -> u32 {
-        self.generation
-    }
-
-    fn rekey(&mut self, [_, generation]: [u32; 2], _: &[u8]) {
-        self.generation = generation;
-    }
-
-    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+    fn seal(&mut self, _: &Key, _: Ballot, plaintext: &[u8]) -> Bytes {
         self.nonce = self.nonce.wrapping_add(1);
         [&encode(&self.nonce), plaintext].concat().into()
     }
 
-    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+    fn overhead(&self) -> usize {
+        NONCE
+    }
+
+    fn open(&mut self, _: &Key, _: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>> {
         Some(exposed(ciphertext).to_vec())
+    }
+
+    fn keyed_hash(&self, &[a, b, c, d, ..]: &[u8; 16]) -> u32 {
+        u32::from_le_bytes([a, b, c, d])
     }
 }

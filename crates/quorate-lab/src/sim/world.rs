@@ -15,10 +15,12 @@ use super::nemesis::Nemesis;
 use super::network::{Arrival, End, Network, Packet, Wire};
 use super::operator::Operator;
 use super::oracle::Oracle;
+use super::owner::{Deed, Owner};
 use super::plan::Plan;
-use super::rotation::Rotator;
+use super::restore::Restorer;
 use super::server::{Server, TWIN};
 use super::tenant::Tenant;
+use super::thief::Thief;
 use super::trial::Trial;
 use super::user::User;
 
@@ -56,7 +58,9 @@ pub struct World {
     pub operator: Operator,
     pub nemesis: Nemesis,
     pub abandoners: Abandoners,
-    pub rotator: Option<Rotator>,
+    pub owner: Owner,
+    pub restorer: Restorer,
+    pub thief: Option<Thief>,
     pub lister: Option<Lister>,
     pub tenant: Option<Tenant>,
     /// Present if the users carry a steady load, which the oracle does not follow.
@@ -80,7 +84,9 @@ impl World {
             operator: Operator::new(&mut env, &plan, namespace),
             nemesis: Nemesis::default(),
             abandoners: Abandoners::default(),
-            rotator: None,
+            owner: Owner::new(namespace),
+            restorer: Restorer::default(),
+            thief: None,
             lister: None,
             tenant: None,
             trial: None,
@@ -193,7 +199,13 @@ impl World {
                 }
             }
             Task::Abandon => self.abandon_a_burst(),
-            Task::Rotate => self.rotate(),
+            Task::Deed => {
+                let deed = self.env.one_of([Deed::Revoke, Deed::Rotate]);
+                self.ask_owner(deed);
+            }
+            Task::Owner => self.poll_owner(),
+            Task::Restore => self.poll_restorer(),
+            Task::Thief => self.thief_writes(),
             Task::Tenant => self.tenant_calls(),
             Task::OldPut => self.surface_old_put(),
             Task::Strike => self.strike_anywhere(),

@@ -143,10 +143,10 @@ impl World {
     /// Status records and receipts become keys of the run, so that rotations carry them too.
     pub fn note_hidden_keys(&mut self, request: &Request) {
         let Request::Write { batch, .. } = request else { return };
-        for item in batch.items.iter().filter(|_| !self.bank.accounts.is_empty()) {
-            if self.keys.iter().all(|key| key.id != item.id) {
-                self.keys.push(Key { id: item.id, ..self.keys[0] });
-                self.bank.hidden.insert(item.id);
+        for (id, _) in batch.writes.iter().filter(|_| !self.bank.accounts.is_empty()) {
+            if self.keys.iter().all(|key| key.id != *id) {
+                self.keys.push(Key { id: *id, ..self.keys[0] });
+                self.bank.hidden.insert(*id);
             }
         }
     }

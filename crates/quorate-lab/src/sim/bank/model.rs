@@ -268,13 +268,16 @@ impl Model {
     }
 
     fn succeed(&mut self, mut running: Running, (version, found): Record, wrote: Option<Version>) {
-        let certificate = wrote.map(|version| Certificate {
-            epoch: 0,
-            key: Key { namespace: Namespace([0; 8]), id: running.id },
-            stamp: Stamp { version, ..Stamp::ABSENT },
-            path: Default::default(),
-            votes: [].into(),
-            map: Default::default(),
+        let certificate = wrote.map(|version| {
+            let header = quorate_protocol::formats::write::Header::of_record(version);
+            let link =
+                quorate_protocol::formats::write::Link { header, digest: Stamp::ABSENT.digest };
+            Certificate::new(
+                0,
+                Key { namespace: Namespace([0; 8]), id: running.id },
+                link,
+                Vec::new(),
+            )
         });
         self.end(
             &mut running,
@@ -316,7 +319,7 @@ impl Model {
                 let read_at = [since.steady, self.env.now];
                 let (lag, ahead) = running.waiter.map_or((0, 0), |(user, ..)| self.clocks[user]);
                 let later = EPOCH + self.env.one_of(read_at) + ahead;
-                let times = Some(Box::new(Times { earlier: later - lag, later }));
+                let times = Some(Times { earlier: later - lag, later });
                 self.end(&mut running, Ok(Success { times, ..Success::default() }));
             }
             Operation::Overwrite(_, function) if self.env.chance(self.old_puts) => {

@@ -1,9 +1,8 @@
 //! Schedules in which a disk damages one record.
 
-use quorate_protocol::record::Stamp;
 use quorate_protocol::time::SECOND;
 
-use super::{A, ALL, B, C, D, L, NEWCOMERS, save_on_a_and_b, settle_cursors};
+use super::{A, ALL, B, C, D, L, NEWCOMERS, catch_up, save_on_a_and_b};
 use crate::sim::env::Host;
 use crate::sim::server::Amnesia;
 use crate::sim::user::Kind::{Get, Put, Update};
@@ -34,13 +33,9 @@ impl World {
         server.serves().and(server.standing.as_ref()).map(|standing| standing.number(server.node))
     }
 
-    fn stamp(&self, index: usize, key: usize) -> Stamp {
-        self.servers[&index].store.image.borrow().stamp(&self.keys[key])
-    }
-
     /// Lets a replica give up a record that nobody has, and merge.
     fn wait_for_giving_up(&mut self) {
-        self.run_for(4 * SECOND);
+        self.with_passes(|world| world.run_for(4 * SECOND));
     }
 
     /// Has A alone store a new record of a key, and vote for it.
@@ -85,38 +80,32 @@ pub fn vote_outlives_its_record(world: &mut World) {
     world.talk(0, &[B, C]);
 }
 
-/// A's cursors are past a saved record, which a record that only A holds has replaced there.
+/// A's watermark is past a saved record, which a record that only A holds has replaced there.
 pub fn saved_record_under_a_lost_one(world: &mut World, is_killed: bool) {
     world.perform(0, Put, 0, ALL);
-    // A cursor passes a record only after its peer has made one more commit.
-    (0..2).for_each(|_| settle_cursors(world, &[A]));
+    catch_up(world, ALL);
     world.write_only_on_a(0);
     world.stop_user(0);
     world.damage_in_sight(A, 0);
     if is_killed {
         world.part(A, &[B, C, D]);
         world.wait_for_giving_up();
-        world.servers[&A].store.image.borrow_mut().compact();
         world.kill(&[A]);
         world.join(A, &[B, C, D]);
     }
     world.wait_for_giving_up();
-    world.expect(world.stamp(A, 0) == world.stamp(B, 0), "A did not get the saved record back");
+    world.expect(world.top(A, 0) == world.top(B, 0), "A did not get the saved record back");
 }
 
-/// Only A has stored a chosen proposal, and so has dropped it. The other honest acceptor is slow.
+/// A loses a chosen write whose writer has died. The other honest acceptor is slow.
 pub fn successor_is_lost(world: &mut World) {
     world.turn_liar(L, "hidden-proposals");
     (1..3).for_each(|user| world.talk(user, &[]));
     world.begin(0, Update, 0);
-    for _ in 0..10 {
-        if !world.oracle.has_stored(world.plan.generation) {
-            world.exchange(0, &[A, B, L]);
-        }
-    }
-    world.exchange(0, &[A]);
+    world.exchange_until_signed(0, 1, &[A, B, L]);
+    world.ask(0, &[A, B, L]);
     world.stop_user(0);
-    world.expect(world.stamp(A, 0) != world.stamp(B, 0), "A did not store the successor alone");
+    world.expect(world.top(A, 0) != world.top(C, 0), "C has the write too");
     world.damage_in_sight(A, 0);
     world.wait_for_giving_up();
     world.perform(1, Update, 0, &[A, C, L]);
@@ -152,7 +141,7 @@ pub fn adopted_record_is_lost(world: &mut World) {
     world.perform(0, Put, 0, ALL);
     world.switch();
     world.run_for(SECOND);
-    world.expect(world.stamp(first, 0) == world.stamp(A, 0), "the record was not adopted");
+    world.expect(world.top(first, 0) == world.top(A, 0), "the record was not adopted");
     world.part(first, ALL);
     world.damage_in_sight(first, 0);
     world.wait_for_giving_up();
@@ -161,8 +150,7 @@ pub fn adopted_record_is_lost(world: &mut World) {
 /// A gets an orphan over a key that it is copying from a group that leaves. Its merge ends before that
 /// group answers. Calls on the key give right answers without A.
 #[test]
-#[should_panic(expected = "replicas converge")]
-fn known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining() {
+fn an_orphan_leaves_a_slot_that_its_replica_was_gaining() {
     let play = |world: &mut World| {
         world.set_stage();
         world.revise(&[], NEWCOMERS.len(), "change: grow");
@@ -180,9 +168,7 @@ fn known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining() {
         world.revise(&leaving, 0, "change: drain");
         world.run_for(SECOND);
         world.part(A, NEWCOMERS);
-        let others = world.keys.split_off(1);
-        assert!(world.plant_orphan(A, 0), "the key was not copied");
-        world.keys.extend(others);
+        assert!(world.plant_orphan(A, 0, 0), "the key was not copied");
         world.run_for(SECOND);
         world.join(A, NEWCOMERS);
         for _ in 0..2 {

@@ -3,7 +3,6 @@
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, D, L};
-use crate::history::Outcome;
 use crate::sim::user::Kind::{Get, Put, Swap, Update};
 use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
@@ -91,28 +90,23 @@ fn an_overtaken_update_and_those_behind_it_do_not_wait_for_its_deadline() {
     assert_eq!(run.finding, None);
 }
 
-/// A put of an earlier release names no successor, and nothing shows the proposer that D is the liar,
-/// so it waits. Other clients, and the proposer's own gets and other keys, must not wait with it.
+/// A thief's write names no parent, so the proposer may never learn its outcome. Nothing waits with it.
 pub fn overtaken_pursuit_without_a_quorum(world: &mut World) {
-    overtake_a_pursuit(world, |world| world.old_put(0, ALL));
-    for (user, kind, key) in [(1, Update, 0), (0, Get, 0), (0, Update, 1)] {
+    overtake_a_pursuit(world, |world| {
+        world.enter_thief();
+        let write = world.forge_old(0);
+        world.send_stolen(&write, ALL);
+    });
+    for (user, kind, key) in [(1, Update, 0), (0, Get, 0), (0, Update, 1), (0, Update, 0)] {
         world.submit(user, key, kind, PATIENCE);
     }
-    let before = world.oracle.history.len();
     world.run_for(3 * SECOND);
-    let have_ended = world.oracle.history.len() == before + 3;
-    world.expect(have_ended, "other operations waited for the pursuit");
-    world.expect(!world.users[0].is_idle(), "the pursuit ended without a quorum");
-    world.submit(0, 0, Update, PATIENCE);
-    world.run_for(3 * SECOND);
-    let outcomes = world.oracle.history.iter().skip(before + 3).map(|entry| entry.outcome);
-    let is_over = outcomes.eq([Outcome::Unknown, Outcome::Done]);
-    world.expect(is_over, "the key's next update did not run at the pursuit's deadline");
+    world.expect(world.is_idle(), "operations waited for the pursuit");
 }
 
 /// A proposer that lost comes back after the winner is forgotten, and the key's line with it.
 pub fn pursuit_on_an_idle_key(world: &mut World) {
-    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.plan.replica.passes.acceptor.memory = 300 * MILLISECOND;
     world.kill(ALL);
     world.pause();
     world.begin(0, Update, 0);

@@ -65,12 +65,10 @@ pub fn put_follows_anothers_unknown_put(world: &mut World) {
     world.perform(2, Settle, 0, &[A, B, D]);
 }
 
-/// The client never uses the key again, and D offers the proposal to a writer.
+/// The client never uses the key again, and the replicas must decide it.
 pub fn put_is_finished(world: &mut World) {
     put_in_doubt(world, 0);
     make_room(world);
-    world.run_for(10 * SECOND);
-    let has_put =
-        |server| world.servers[server].store.image.borrow().record(&world.keys[0]).is_some();
-    world.expect(ALL.iter().all(has_put), "the put is still in doubt");
+    world.with_passes(|world| world.run_for(10 * SECOND));
+    world.expect(world.has_converged(&world.keys[0]), "the put is still in doubt");
 }

@@ -13,14 +13,12 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
 
-use crate::sim::user::Kind;
-
 pub type Answer = oneshot::Sender<Result<Success, Error>>;
 
 #[derive(Default)]
 struct Queues {
     now: Micros,
-    calls: Vec<(Id, Kind, Answer)>,
+    calls: Vec<(Id, Answer)>,
     listings: VecDeque<(usize, SlotSet, mpsc::UnboundedSender<Listed>)>,
 }
 
@@ -32,7 +30,7 @@ impl Simulated {
         self.0.borrow_mut().now = now;
     }
 
-    pub fn take_calls(&self) -> Vec<(Id, Kind, Answer)> {
+    pub fn take_calls(&self) -> Vec<(Id, Answer)> {
         std::mem::take(&mut self.0.borrow_mut().calls)
     }
 
@@ -50,10 +48,9 @@ impl Simulated {
 impl Runtime for Simulated {
     type Call = LocalBoxFuture<'static, Result<Success, Error>>;
 
-    fn start(&mut self, id: Id, operation: Operation) -> Self::Call {
-        let kind = if matches!(operation, Operation::Get) { Kind::Get } else { Kind::Carry };
+    fn start(&mut self, id: Id, _: Operation) -> Self::Call {
         let (answer, call) = oneshot::channel();
-        self.0.borrow_mut().calls.push((id, kind, answer));
+        self.0.borrow_mut().calls.push((id, answer));
         call.map(|ended| ended.unwrap_or(Err(Error::NotApplied(Reason::Stopped)))).boxed_local()
     }
 

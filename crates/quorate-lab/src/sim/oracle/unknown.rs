@@ -2,11 +2,11 @@
 //!
 //! Linearizability lets such a write take effect at any later time. Quorate promises more: a saved
 //! write or settle ends every write of its key that had failed or crashed before it began, unless
-//! that built on a thief's record or a put of an earlier release.
+//! it was absorbed.
 
 use super::super::user::{CALLS, Kind};
 use super::super::values::Lineage;
-use crate::history::{Entry, Value};
+use crate::history::Entry;
 
 /// A write whose outcome its caller never learned.
 struct Unknown {
@@ -17,11 +17,6 @@ struct Unknown {
 
 #[derive(Default)]
 pub struct Unknowns(Vec<Unknown>);
-
-/// Whether a thief or an earlier release signed it, with no consensus.
-pub fn is_blind(value: &Value) -> bool {
-    value.is_multiple_of(CALLS)
-}
 
 impl Unknowns {
     pub fn add(&mut self, entry: Entry, kind: Kind) {
@@ -50,9 +45,7 @@ impl Unknowns {
         let has_returned = |unknown: &&Unknown| {
             let Some((at, then)) = &unknown.settled else { return false };
             let shows = |values: &Lineage| values.iter().any(|v| v / CALLS == unknown.entry.start);
-            let is_on_a_blind_one =
-                found.first().is_some_and(is_blind) && found.first() != then.first();
-            *at < reader.start && shows(found) && !shows(then) && !is_on_a_blind_one
+            *at < reader.start && shows(found) && !shows(then)
         };
         self.0.iter().find(has_returned).map(|unknown| unknown.entry.start)
     }

@@ -41,7 +41,7 @@ impl Load {
         let operation = match flight.kind {
             "get" => Operation::Get,
             "put" => Operation::put(value),
-            _ => Operation::Update(Box::new(move |_| Some(value.clone()))),
+            _ => Operation::update(move |_| Some(value.clone())),
         };
         let digest = Digest::of(HashDomain::Checked, &flight.key);
         let id = Id(*digest.0.first_chunk().expect("a digest is longer than an id"));

@@ -3,7 +3,6 @@
 use anyhow::ensure;
 use quorate_protocol::client::{Counters, Output};
 use quorate_protocol::replica;
-use quorate_protocol::rotation::FIRST_GENERATION;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::RngExt;
 
@@ -62,11 +61,10 @@ fn plan(env: &mut Env, args: &Args) -> Plan {
     };
     Plan {
         users: args.clients.into(),
-        generation: FIRST_GENERATION,
         weather: Weather { latency: 60, stragglers: 0.0, worst: 240 },
         capacity: Some(capacity),
         fsync: 500,
-        eager_compaction: false,
+        holds_passes: false,
         short_turns: false,
         amnesiac_liars: false,
         replica: replica::Tuning::default(),

@@ -1,13 +1,10 @@
-//! Directed schedules for abandoned proposals, and for the writers that adopt them.
+//! Directed schedules for abandoned writes, and for the writers to whom replicas offer their keys.
 //!
 //! In most, replicas' own offers get lost for a while, and the schedule makes them in their place.
 
 use quorate_protocol::client::Event;
-use quorate_protocol::limits::Limits;
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::proposal::Proposal;
-use quorate_protocol::replica::logged_proposals;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Reply;
 
@@ -15,18 +12,15 @@ use super::{A, ALL, B, C, D, L};
 use crate::sim::env::Host;
 use crate::sim::user::Kind::{Get, Put, Update};
 use crate::sim::user::PATIENCE;
-use crate::sim::values::forged;
 use crate::sim::world::World;
 
 /// Each honest member, and the one that its offer reaches before the adopter dies.
 const RING: [(usize, usize); 3] = [(A, B), (B, C), (C, A)];
 
 impl World {
-    /// Gives each replica room for one proposal, and has it offer one at a time. Keys are numbered
-    /// in the order of their ids.
+    /// Gives each replica room for one open write. Keys are numbered in the order of their ids.
     fn shrink_room(&mut self, keys: usize) {
-        let limits = Limits { open_proposal_bytes: 1, offer_bytes: 1, ..Limits::default() };
-        (self.plan.replica.limits, self.plan.client.limits) = (limits, limits);
+        self.plan.replica.passes.acceptor.open_writes = 1;
         (self.keys.len()..keys).for_each(|_| _ = self.add_key());
         self.keys.sort();
         (0..self.users.len()).for_each(|user| self.stop_user(user));
@@ -57,28 +51,20 @@ impl World {
         self.run_for(20 * MILLISECOND);
     }
 
-    /// The proposal on a key that a server has on its disk.
-    pub fn proposal_at(&self, server: usize, key: usize) -> Proposal {
-        let logged = logged_proposals(&self.servers[&server].store).expect("the disk is sound");
-        let found = logged.into_iter().find(|proposal| proposal.key == self.keys[key]);
-        found.expect("the server has accepted one")
-    }
-
-    /// Has `member` offer a proposal to a new writer, and returns that user.
-    pub fn offer(&mut self, member: usize, proposal: Proposal) -> usize {
+    /// Has `member` offer a key to a new writer, and returns that user.
+    pub fn offer(&mut self, member: usize, key: usize) -> usize {
         let user = self.newcomer();
-        self.offer_to(user, member, proposal);
+        self.offer_to(user, member, key);
         user
     }
 
-    pub fn offer_to(&mut self, user: usize, member: usize, proposal: Proposal) {
-        let signer = self.users.iter().find(|user| user.key.public() == proposal.proof.signer);
-        let credential = Box::new(signer.expect("a user signed it").credential.clone());
+    pub fn offer_to(&mut self, user: usize, member: usize, key: usize) {
         let now = self.clock(Host::User(user));
         let client = self.users[user].client.as_mut().expect("it has just started");
-        for reply in [Reply::Writer(credential), Reply::Abandoned(vec![proposal])] {
-            client.handle(now, Event::Reply(NodeId(member as u32), reply));
-        }
+        client.handle(
+            now,
+            Event::Reply(NodeId(member as u32), Reply::Offer(vec![self.keys[key].id])),
+        );
         self.poll_soon(Host::User(user));
     }
 
@@ -86,15 +72,21 @@ impl World {
     fn fill_the_liars_reserve(&mut self) {
         self.shrink_room(6);
         // A liar keeps to no limit.
-        let usual = std::mem::take(&mut self.plan.replica.limits);
+        let usual = std::mem::take(&mut self.plan.replica.passes.acceptor);
         self.kill(&[L]);
-        self.plan.replica.limits = usual;
+        self.plan.replica.passes.acceptor = usual;
         self.abandon(&[(0, &[A]), (1, &[B]), (2, &[C]), (3, &[L]), (4, &[L]), (5, &[L])]);
         for honest in [A, B, C] {
-            let user = self.offer(L, self.proposal_at(L, 3 + honest));
+            let user = self.offer(L, 3 + honest);
             self.doom(user, &[honest]);
             self.run_for(20 * MILLISECOND);
         }
+    }
+
+    fn has_open_writes(&self, servers: &[usize]) -> bool {
+        let machines = servers.iter().filter_map(|server| self.servers[server].machine.as_ref());
+        let mut answers = machines.flat_map(|it| self.keys.iter().filter_map(|key| it.answer(key)));
+        answers.any(|(top, _)| top.state != State::Final)
     }
 
     /// With no help from the fourth server, an update of a fresh key succeeds and no proposal stays open.
@@ -106,14 +98,14 @@ impl World {
     fn expect_no_jam_after(&mut self, delay: Micros) {
         self.restart_server(L, delay + 30 * SECOND);
         self.abandoners.spare_all();
+        self.plan.holds_passes = false;
         let (user, key) = (self.newcomer(), self.add_key());
         self.run_for(delay);
         let signed = self.users[user].client.as_ref().map_or(0, |client| client.counters().batches);
         self.expect(signed <= 10 * delay / SECOND, &format!("its adopter signed {signed} batches"));
         self.submit(user, key, Update, PATIENCE);
         self.run_for(20 * SECOND);
-        let left = self.backlog()["bytes of open proposals"];
-        self.expect(left == 0, &format!("{left} bytes of proposals are still open"));
+        self.expect(!self.has_open_writes(&[A, B, C]), "writes are still open");
         self.expect(self.users[user].is_idle(), "an update of a fresh key still waits");
     }
 }
@@ -138,7 +130,7 @@ pub fn adopters_die(world: &mut World) {
     world.shrink_room(3);
     world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
     for (member, next) in RING {
-        let user = world.offer(member, world.proposal_at(member, member));
+        let user = world.offer(member, member);
         world.doom(user, &[next]);
         world.run_for(20 * MILLISECOND);
     }
@@ -154,27 +146,26 @@ pub fn liar_fills_the_reserve(world: &mut World) {
 /// Every member offers one proposal to the same writer, which must not bid against itself.
 pub fn offered_by_all(world: &mut World) {
     world.shrink_room(1);
-    world.abandon(&[(0, ALL)]);
+    world.abandon(&[(0, &[A, D])]);
     let user = world.newcomer();
     world.talk(user, &[]);
-    ALL.iter().for_each(|&member| world.offer_to(user, member, world.proposal_at(member, 0)));
-    world.pause();
+    ALL.iter().for_each(|&member| world.offer_to(user, member, 0));
+    world.talk(user, &[A, B, C]);
+    world.run_for(2 * SECOND);
     let prepares = world.users[user].client.as_ref().map_or(0, |client| client.counters().prepares);
-    world.expect(prepares == 1, &format!("the writer has {prepares} ballots for one instance"));
-    world.talk(user, ALL);
-    world.expect(world.backlog()["bytes of open proposals"] == 0, "the proposal is still open");
+    world.expect(prepares == 1, &format!("the writer took {prepares} ballots for one key"));
+    world.with_passes(World::pause);
+    world.expect(!world.has_open_writes(ALL), "the write is still open");
 }
 
 /// A liar whose reserve is full is the first to offer A's proposal, and A's own offer comes second.
 pub fn liar_offers_first(world: &mut World) {
     world.fill_the_liars_reserve();
-    let proposal = world.proposal_at(A, 0);
-    let user = world.offer(L, proposal.clone());
+    let user = world.offer(L, 0);
     world.talk(user, &[A, B, C]);
-    world.offer_to(user, A, proposal);
+    world.offer_to(user, A, 0);
     world.run_for(5 * SECOND);
-    let stored = world.servers[&A].store.record(&world.keys[0]).expect("the disk is sound");
-    world.expect(stored.is_some(), "the liar's offer still holds up A's");
+    world.expect(world.top(A, 0) == world.top(B, 0), "the liar's offer still holds up A's");
 }
 
 /// Writers take offers, and then every replica restarts and finds another proposal to be its oldest.
@@ -189,7 +180,7 @@ pub fn offers_outlive_a_restart(world: &mut World) {
 
 fn restart_under_offers(world: &mut World, is_noticed: bool) {
     world.shrink_room(6);
-    let shrunk = std::mem::take(&mut world.plan.replica.limits);
+    let shrunk = std::mem::take(&mut world.plan.replica.passes.acceptor);
     world.kill(ALL);
     world.abandon(&[(3 + A, &[A]), (3 + B, &[B]), (3 + C, &[C])]);
     world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
@@ -198,10 +189,10 @@ fn restart_under_offers(world: &mut World, is_noticed: bool) {
     let (user, key) = (world.newcomer(), world.add_key());
     world.perform(user, Put, key, ALL);
     world.stop_user(user);
-    world.plan.replica.limits = shrunk;
+    world.plan.replica.passes.acceptor = shrunk;
     let mut adopters = Vec::new();
     for (member, next) in RING {
-        let user = world.offer(member, world.proposal_at(member, 3 + member));
+        let user = world.offer(member, 3 + member);
         world.exchange(user, &[]);
         world.doom(user, &[next]);
         adopters.push(user);
@@ -216,8 +207,8 @@ fn restart_under_offers(world: &mut World, is_noticed: bool) {
 
 /// The proposal's base is a put that only a liar has, so an update of the key would build below it.
 pub fn base_that_nobody_holds(world: &mut World) {
+    world.leave_old_put(L, false);
     world.part(L, &[A, B, C]);
-    world.leave_old_put(0, 0, L);
     world.doom(1, &[A]);
     world.perform(1, Update, 0, &[A, B, L]);
     world.replace_disk(L, None);
@@ -235,37 +226,33 @@ pub fn chosen_long_ago(world: &mut World) {
     world.perform(1, Update, 0, ALL);
 }
 
-/// A liar offers a proposal with a value that no writer signed.
+/// A liar offers a key that needs no writer.
 pub fn invented_offer(world: &mut World) {
     world.server(L).liar = true;
     world.abandon(&[(0, &[L])]);
-    let ciphertext = forged(world.keys[0].id, 7);
-    world.offer(L, Proposal { ciphertext, ..world.proposal_at(L, 0) });
-    world.pause();
+    let user = world.offer(L, 0);
+    world.run_for(2 * SECOND);
+    world.expect(world.batches_signed(user) == 0, "a false offer cost a write");
 }
 
 /// A offers a proposal that has lost to one which is chosen, and not yet stored.
 pub fn offer_that_has_lost(world: &mut World) {
     world.abandon(&[(0, &[A])]);
     world.begin(0, Update, 0);
-    for _ in 0..20 {
-        if !world.oracle.has_stored(world.plan.generation) {
-            world.exchange(0, &[B, C, D]);
-        }
-    }
-    world.offer(A, world.proposal_at(A, 0));
+    world.exchange_until_signed(0, 1, &[B, C, D]);
+    world.ask(0, &[B, C, D]);
+    world.offer(A, 0);
     world.pause();
 }
 
 /// A liar offers a proposal that lost, once the replicas have forgotten the winner.
 pub fn offer_that_lost_long_ago(world: &mut World) {
     world.abandon(&[(0, &[L])]);
-    let loser = world.proposal_at(L, 0);
-    world.plan.replica.proposal_memory = 300 * MILLISECOND;
+    world.plan.replica.passes.acceptor.memory = 300 * MILLISECOND;
     world.abandoners.offers_are_lost = true;
     world.kill(ALL);
     (0..2).for_each(|_| world.perform(1, Update, 0, &[A, B, C]));
     world.run_for(3 * SECOND);
-    world.offer(L, loser);
+    world.offer(L, 0);
     world.pause();
 }

@@ -1,0 +1,202 @@
+//! Directed schedules in which disks go back to before a rotation or a write.
+
+use quorate_protocol::time::SECOND;
+
+use super::{A, ALL, B, C, L};
+use crate::sim::env::{Host, Task};
+use crate::sim::owner::{Deed, OWNER, Stage};
+use crate::sim::user::Kind::{self, Get, Put, Reencrypt, Update};
+use crate::sim::user::PATIENCE;
+use crate::sim::world::World;
+
+impl World {
+    /// Makes the last f servers liars that show a thief's writes to every client, and are true to their peers.
+    fn stage_theft(&mut self) {
+        self.enter_thief();
+        (self.nemesis.hoard.borrow_mut().is_insistent, self.nemesis.liars_help) = (true, true);
+        let all = Vec::from_iter(self.servers.keys().copied());
+        all.iter().rev().take(self.plan.faults.into()).for_each(|&it| self.turn_liar(it, "stale"));
+    }
+
+    fn copy_disks(&mut self) {
+        ALL.iter().for_each(|&server| self.copy_disk(server));
+    }
+
+    fn rotate(&mut self) {
+        self.ask_owner(Deed::Rotate);
+        self.let_owner_finish(&[]);
+    }
+
+    /// The operator runs the command that follows a change of disks.
+    fn announce_the_restore(&mut self) {
+        self.restorer.left = 1;
+        self.env.after(0, Task::Restore);
+        self.demand("the restore ends", |world| world.restorer.left == 0);
+        self.run_for(SECOND);
+    }
+
+    fn restore(&mut self) {
+        self.restore_copies();
+        self.announce_the_restore();
+    }
+
+    fn insist(&mut self, user: usize, kind: Kind, key: usize) {
+        self.submit(user, key, kind, PATIENCE);
+        self.demand("the call ends", |world| world.users[user].is_idle());
+    }
+}
+
+/// The disks go back to before a finished rotation, and then each is rebuilt in turn.
+pub fn restored_after_the_end(world: &mut World) {
+    world.stage_theft();
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    world.rotate();
+    world.restore();
+    for server in [A, B, C] {
+        world.replace_disk(server, None);
+        world.with_passes(|world| world.run_for(SECOND));
+    }
+    [(Get, 0), (Update, 0), (Put, 1)]
+        .into_iter()
+        .for_each(|(kind, key)| world.insist(1, kind, key));
+}
+
+/// The disks go back when the owner has encrypted every key again, and has yet to say so.
+pub fn restored_before_the_end(world: &mut World) {
+    world.stage_theft();
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    world.ask_owner(Deed::Rotate);
+    let has_come = |world: &World| world.owner.stage == Stage::Reencrypting(Vec::new());
+    world.with_passes(|world| world.demand("the rotation goes on", has_come));
+    world.restore();
+    world.let_owner_finish(&[]);
+}
+
+/// The restore erases the rotation, and only the liar shows writes that the thief signed after that.
+pub fn forged_after_the_end(world: &mut World, is_over_saved_writes: bool) {
+    world.stage_theft();
+    (0..2).filter(|_| is_over_saved_writes).for_each(|key| world.perform(1, Put, key, ALL));
+    world.copy_disks();
+    world.rotate();
+    world.restore();
+    world.let_owner_finish(&[]);
+    for key in 0..2 {
+        world.forge_old(key);
+        world.talk(OWNER, &[A, B, L]);
+        world.submit(OWNER, key, Update, PATIENCE);
+        world.run_for(SECOND / 2);
+        world.talk(OWNER, ALL);
+        world.demand("the update ends", |world| world.users[OWNER].is_idle());
+    }
+}
+
+/// How an honest server comes to lend weight to a thief's write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Witness {
+    /// It accepted that write before it heard of the rotation.
+    HoldsIt,
+    /// It holds an unsaved put.
+    HoldsAnother,
+}
+
+/// Two servers of seven miss a whole rotation, and a third goes back to before it. The two liars and one witness
+/// then show what looks like a saved write.
+pub fn thief_reaches_a_laggard(world: &mut World, witness: Witness) {
+    let (quorum, all) = ([0, 1, 2, 5, 6], [0, 1, 2, 3, 4, 5, 6]);
+    let (rolled_back, laggard, holder) = (2, 3, 4);
+    if witness == Witness::HoldsAnother {
+        world.leave_old_put(holder, false);
+    }
+    world.stage_theft();
+    let snapshot = world.snapshot(rolled_back);
+    [laggard, holder].into_iter().for_each(|server| world.part(server, &all));
+    (0..world.users.len()).for_each(|user| world.talk(user, &quorum));
+    world.ask_owner(Deed::Rotate);
+    world.let_owner_finish(&[laggard, holder]);
+    let forged = world.forge_old(0);
+    if witness == Witness::HoldsIt {
+        world.send_stolen(&forged, &[holder]);
+        world.pause();
+        world.expect(world.top(holder, 0) == forged.rank(), "the thief's write was not accepted");
+    }
+
+    world.replace_disk(rolled_back, Some(snapshot));
+    world.join(laggard, &quorum);
+    world.run_for(SECOND);
+    world.join(holder, &all);
+    world.run_for(SECOND);
+    for (user, kind) in [(OWNER, Update), (2, Get)] {
+        world.talk(user, &all);
+        world.insist(user, kind, 0);
+    }
+}
+
+/// The disks go back to before the rotation while the owner's write, or else the votes for it, are on their way.
+/// A client that knows nothing of the rotation then writes.
+pub fn restored_under_a_write(world: &mut World, is_accepted: bool) {
+    world.stage_theft();
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    world.begin_deed(Deed::Rotate);
+    world.tell_charter();
+    world.pause();
+    world.begin(OWNER, Reencrypt, 0);
+    world.exchange_until_signed(OWNER, 1, ALL);
+    world.ask(OWNER, if is_accepted { ALL } else { &[] });
+
+    (1..world.users.len()).for_each(|user| world.stop_user(user));
+    world.owner.unreachable = ALL.to_vec();
+    world.restore();
+    world.start_user(1);
+    world.perform(1, Put, 0, ALL);
+    world.expect(world.users[1].is_idle(), "the put was not saved");
+    world.talk(OWNER, ALL);
+    world.demand("the owner's write ends", |world| world.users[OWNER].is_idle());
+    world.insist(1, Get, 0);
+}
+
+/// An update's write is on its way when a restore erases its parent. Another client's update is saved first.
+pub fn update_outlives_a_restore(world: &mut World) {
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    world.process(Host::User(1)).skew = 30 * SECOND as i64;
+    world.perform(1, Update, 0, ALL);
+    world.begin(1, Update, 0);
+    world.exchange_until_signed(1, 3, ALL);
+    world.restore();
+    world.insist(2, Update, 0);
+    world.talk(1, ALL);
+    world.insist(3, Get, 0);
+}
+
+/// After a restore, a call is answered with an old write. The answers wait while the owner rotates again.
+pub fn answered_before_the_next_rotation(world: &mut World, kind: Kind) {
+    world.stage_theft();
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    world.rotate();
+    world.restore();
+    world.insist(1, Get, 1);
+    world.submit(1, 0, kind, PATIENCE);
+    world.ask(1, ALL);
+    world.rotate();
+    for servers in [&[A][..], &[A, B], &[A, B, C], ALL] {
+        world.talk(1, servers);
+    }
+}
+
+/// Each server in turn goes back to before a rotation, as soon as the last votes again.
+pub fn restored_in_turn(world: &mut World) {
+    world.plan.replica.passes.page = 1;
+    world.kill(ALL);
+    (0..16).for_each(|_| _ = world.add_key());
+    (0..world.keys.len()).for_each(|key| world.perform(1, Put, key, ALL));
+    let snapshots = [A, B, C, L].map(|server| world.snapshot(server));
+    world.rotate();
+    for (server, snapshot) in snapshots.into_iter().enumerate() {
+        world.replace_disk(server, Some(snapshot));
+        world.demand("the merge ends", |world| world.servers[&server].serves().is_some());
+    }
+}

@@ -1,0 +1,227 @@
+//! The namespace's owner, who revokes the thief's credential and rotates the data key.
+//!
+//! It takes the liars to agree with it, so that it goes on with the fewest honest answers that a real owner might.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use quorate_protocol::crypto::{PublicKey, SecretKey};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::{Bounds, Horizon};
+use quorate_protocol::formats::era::{Charter, EraCertificate, EraReport};
+use quorate_protocol::map::{Epoch, NodeId};
+use quorate_protocol::record::Namespace;
+use quorate_protocol::rules::eras::{Eras, is_complete};
+use quorate_protocol::rules::quorum::Faults;
+use quorate_protocol::wire::Request;
+
+use super::env::{Host, Task};
+use super::user::Kind;
+use super::world::{EPOCH, World};
+
+/// The user whose client the owner works through.
+pub const OWNER: usize = 0;
+
+/// Either one shuts the thief out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    Revoke,
+    Rotate,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Stage {
+    Idle,
+    /// It waits for its charter's era to be complete. A second era ends the writes that passed on a thief's.
+    Completing {
+        is_second: bool,
+    },
+    /// These keys, by index.
+    Reencrypting(Vec<usize>),
+}
+
+pub struct Owner {
+    /// Every certificate that it or the operator has signed.
+    pub eras: Eras,
+    pub agenda: VecDeque<Deed>,
+    pub stage: Stage,
+    /// The servers that it never reaches.
+    pub unreachable: Vec<usize>,
+    /// What honest servers have said since its last charter, and in which epoch.
+    pub reports: BTreeMap<usize, (Epoch, EraReport)>,
+    is_scheduled: bool,
+}
+
+impl Owner {
+    pub fn new(namespace: Namespace) -> Self {
+        let (agenda, unreachable, reports, is_scheduled) = Default::default();
+        let (eras, stage) = (Eras::new(namespace), Stage::Idle);
+        Self { eras, agenda, stage, unreachable, reports, is_scheduled }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.agenda.is_empty() && self.stage == Stage::Idle
+    }
+
+    pub fn reencrypted(&mut self, key: usize) {
+        if let Stage::Reencrypting(keys) = &mut self.stage {
+            keys.retain(|other| *other != key);
+        }
+    }
+}
+
+impl World {
+    /// Has the owner do this after what it has yet to do.
+    pub fn ask_owner(&mut self, deed: Deed) {
+        self.owner.agenda.push_back(deed);
+        self.wake_owner();
+    }
+
+    pub fn wake_owner(&mut self) {
+        if !std::mem::replace(&mut self.owner.is_scheduled, true) {
+            self.env.after(0, Task::Owner);
+        }
+    }
+
+    pub fn next_era(&self) -> Era {
+        self.owner.eras.next(EPOCH + self.env.now).expect("eras last until 2106")
+    }
+
+    /// Notes a certificate of the users' namespace that has been signed.
+    pub fn note_certificate(&mut self, certificate: &EraCertificate) {
+        let verified = certificate.clone().verify(&self.operator.map().cluster);
+        self.owner.eras.learn(verified.expect("it is signed"));
+    }
+
+    fn sign_charter(&mut self, charter: Charter) {
+        let charter = Charter { serial: charter.serial + 1, ..charter };
+        self.env.trace(Host::Operator, format_args!("signs the charter {:?}", charter.edition()));
+        self.note_certificate(&self.operator.charter(charter));
+        self.owner.reports.clear();
+    }
+
+    /// Gives a credential the data keys, if it needs them.
+    pub fn share_keys(&mut self, member: PublicKey) {
+        let charter = self.owner.eras.charter().clone();
+        if charter.members_only_from.is_some() {
+            self.sign_charter(charter.add_member(member, "".into()).expect("it is not revoked"));
+            self.tell_charter();
+            self.run_for(4 * self.plan.weather.worst + 8 * self.plan.fsync);
+        }
+    }
+
+    /// Signs the charter of a new era.
+    pub fn begin_deed(&mut self, deed: Deed) {
+        self.set_ambush();
+        let (era, charter) = (self.next_era(), self.owner.eras.charter().clone());
+        let thief = Vec::from_iter(self.thief.as_mut().map(|thief| thief.void_from(era)));
+        let kept = self.users.iter().map(|it| &it.key).chain(self.lister.iter().map(|it| &it.key));
+        let charter = match deed {
+            Deed::Revoke => charter.revoke(era, &thief),
+            Deed::Rotate => {
+                charter.rotate(era, kept.map(|key: &SecretKey| (key.public(), "".into())).collect())
+            }
+        };
+        self.sign_charter(charter.expect("the last rotation has finished"));
+        self.owner.stage = Stage::Completing { is_second: false };
+    }
+
+    /// Offers the certificates to the servers that it reaches, and asks how far they have got.
+    pub fn tell_charter(&mut self) {
+        let (credential, visitor) = (self.users[OWNER].credential.clone(), self.oracle.tick());
+        let revocation = self.thief.as_ref().and_then(|thief| thief.revocation.clone());
+        let mut requests = Vec::from_iter(revocation.map(Request::Learn));
+        requests.extend(self.owner.eras.certificates().cloned().map(Request::Era));
+        requests.push(Request::Survey { request: 0, known: vec![self.owner.eras.summary()] });
+        for index in Vec::from_iter(self.servers.keys().copied()) {
+            let is_reached = self.plan.directed || self.nemesis.over || self.env.chance(0.8);
+            if is_reached && !self.owner.unreachable.contains(&index) {
+                self.visit(index, (visitor, &credential), requests.clone());
+            }
+        }
+    }
+
+    fn is_era_complete(&self) -> bool {
+        let (map, era) = (self.operator.map(), self.owner.eras.charter().era);
+        let first = Ballot::first_of(era);
+        let report = |(member, node): (usize, &NodeId)| {
+            if self.servers[&(node.0 as usize)].liar {
+                let horizon = Horizon { ballot: first, clock: 0 };
+                let bounds =
+                    Bounds { ceiling: first, watermark: first, horizon, ..Bounds::default() };
+                return Some((member, era, bounds));
+            }
+            let (epoch, report) = self.owner.reports.get(&(node.0 as usize))?;
+            let counts = *epoch == map.epoch() && report.is_voting;
+            Some((member, report.known.charter.0, report.bounds.filter(|_| counts)?))
+        };
+        map.layout.groups.values().all(|members| {
+            let reports = Vec::from_iter(members.iter().enumerate().filter_map(report));
+            is_complete(Faults(map.faults()), era, &reports)
+        })
+    }
+
+    /// Takes the owner's next step.
+    pub fn poll_owner(&mut self) {
+        self.owner.is_scheduled = !self.owner.is_done();
+        if self.owner.is_scheduled {
+            let latency = self.plan.weather.latency;
+            let pause = self.env.between(latency, 30 * latency) + self.env.now / 64;
+            self.env.after(pause, Task::Owner);
+        }
+        let (charter, patience) =
+            (self.owner.eras.charter().clone(), 4 * self.plan.storm + self.env.now / 8);
+        match &self.owner.stage {
+            Stage::Idle => {
+                self.owner.agenda.pop_front().into_iter().for_each(|it| self.begin_deed(it))
+            }
+            Stage::Completing { .. } if self.owner.eras.latest() > charter.era => {
+                self.env.count("era: overtaken by a recovery");
+                self.begin_deed(Deed::Revoke);
+            }
+            Stage::Completing { .. }
+                if !self.is_era_complete() || self.oracle.restores.is_under_way() =>
+            {
+                self.tell_charter();
+                self.keep_writer_connected(patience);
+            }
+            Stage::Completing { is_second: false } => {
+                self.begin_deed(Deed::Revoke);
+                self.owner.stage = Stage::Completing { is_second: true };
+            }
+            Stage::Completing { is_second: true } => {
+                self.env.count("era: complete");
+                self.lock_out_thief();
+                self.owner.stage = match charter.keyring.is_rotating {
+                    true => Stage::Reencrypting((0..self.keys.len()).collect()),
+                    false => Stage::Idle,
+                };
+            }
+            Stage::Reencrypting(keys) if keys.is_empty() => {
+                self.env.count("era: rotation finished");
+                self.sign_charter(charter.finish_rotation());
+                self.tell_charter();
+                self.owner.stage = Stage::Idle;
+            }
+            Stage::Reencrypting(keys) => {
+                let key = keys[0];
+                self.renew_client(OWNER);
+                if !self.users[OWNER].runs(Kind::Reencrypt) {
+                    self.submit(OWNER, key, Kind::Reencrypt, patience);
+                }
+            }
+        }
+    }
+
+    /// Has the owner's client dial every group, so that replicas can offer it their undecided keys.
+    pub fn keep_writer_connected(&mut self, patience: u64) {
+        self.renew_client(OWNER);
+        let map = self.operator.map().clone();
+        for (&group, members) in &map.layout.groups {
+            let is_dialled = |node: &NodeId| self.network.is_linked(Host::User(OWNER), *node);
+            if !members.iter().all(is_dialled) && !self.users[OWNER].runs(Kind::Dial) {
+                let key = self.untouched_key_in(group);
+                self.submit(OWNER, key, Kind::Dial, patience);
+            }
+        }
+    }
+}
