@@ -1,5 +1,6 @@
 //! Files from another store, or from another time in this store's history.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use quorate_store::{OpenError, Options};
@@ -12,12 +13,22 @@ fn owned_by(server: u8) -> Options {
 }
 
 /// Adds to a store the commits that write `keys`, under a note that tells `server` from others.
-fn extend(image: &Image, model: &mut Model, server: u8, keys: std::ops::Range<u64>) -> Image {
+fn extend(image: &Image, model: &mut Model, server: u8, keys: Range<u64>) -> Image {
+    extend_by(image, model, server, keys, 200)
+}
+
+fn extend_by(
+    image: &Image,
+    model: &mut Model,
+    server: u8,
+    keys: Range<u64>,
+    length: usize,
+) -> Image {
     let (dir, mut author) = (image.restore(), Author::default());
     author.counter = model.records.values().map(|r| r.header().ballot.counter).max().unwrap_or(0);
     let mut store = quorate_store::open(&dir, owned_by(server)).unwrap();
     for start in keys.step_by(5) {
-        let mut commit = puts(&mut author, start..start + 6, 192);
+        let mut commit = puts(&mut author, start..start + 6, length);
         commit.notes.push((b"server".to_vec(), Some(vec![server])));
         model.commit(&mut store, &commit);
     }
@@ -184,7 +195,7 @@ fn an_earlier_copy_of_any_segment_counts_as_damage() {
     let (mut image, mut model, mut copies) = (Image::default(), Model::default(), Vec::new());
     for start in (0..90).step_by(10) {
         copies.extend(image.data_files().last().map(|(name, bytes)| (name.clone(), bytes.clone())));
-        image = extend(&image, &mut model, 1, start..start + 10);
+        image = extend_by(&image, &mut model, 1, start..start + 10, 192);
     }
     assert_eq!(&copies.last().unwrap().0, image.data_files().last().unwrap().0);
     // This one was copied when it was full, and lacks only its summary.
