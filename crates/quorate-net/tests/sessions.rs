@@ -8,7 +8,7 @@ use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::credential::{Caller, Holder};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::formats::pass;
-use quorate_protocol::formats::write::{Header, Write};
+use quorate_protocol::formats::write::{self, Header};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::replica::SessionId;
@@ -35,7 +35,8 @@ fn client(namespace: u8, credential: u8) -> Caller {
 }
 
 fn value(request: u64, length: usize) -> Reply {
-    let write = Write { header: Header::default(), ciphertext: vec![request as u8; length].into() };
+    let write =
+        write::Write { header: Header::default(), ciphertext: vec![request as u8; length].into() };
     Reply::Deferred { request, number: 0, write: Some(Box::new(write)) }
 }
 

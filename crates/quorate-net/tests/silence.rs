@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
-use quorate_protocol::formats::write::{Header, Write};
+use quorate_protocol::formats::write::{self, Header};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -140,7 +140,7 @@ fn a_slow_request_and_a_slow_reply_keep_their_session() {
     rig.ask(1024);
     rig.until(|rig| !rig.served.is_empty());
     let [Event::Request(session, _)] = rig.served[..] else { panic!("{:?}", rig.served) };
-    let write = Write { header: Header::default(), ciphertext: vec![0; 32 << 10].into() };
+    let write = write::Write { header: Header::default(), ciphertext: vec![0; 32 << 10].into() };
     rig.server
         .reply(session, &Reply::Deferred { request: 1, number: 0, write: Some(Box::new(write)) });
     rig.until(|rig| matches!(rig.heard.last(), Some(Event::Reply(..))));

@@ -1,4 +1,4 @@
-//! A process dies with more updates half done than a replica has room for.
+//! A process dies with 64 MiB of updates half done.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -13,9 +13,9 @@ use quorate_lab::cluster::relay::Cut;
 use crate::fixture::{Fixture, PATIENCE, PROGRAMS, name};
 
 /// How many writes of the largest value are abandoned.
-const ABANDONED: usize = 32;
+const ABANDONED: usize = 64;
 
-/// How many writers send their proposals at once. A session whose bytes nobody reads for five
+/// How many writers send their writes at once. A session whose bytes nobody reads for five
 /// seconds is dropped, and can't be dialled again while replies are cut. So the relays must never
 /// have much to read.
 const WAVE: usize = 4;
@@ -26,7 +26,7 @@ const WAVE: usize = 4;
 fn doomed_writers() {
     let Some(config) = env::var_os("DOOMED_CONFIG") else { return };
     let prepared = Arc::new(Barrier::new(ABANDONED + 1));
-    // A client would wait for the answers to its first few proposals before it sent more.
+    // A client would wait for the answers to its first few writes before it sent more.
     let open = |_| Client::open(&config).unwrap().with_timeout(10 * PATIENCE);
     let clients: Vec<Client> = (0..ABANDONED).map(open).collect();
     let puts: Vec<_> = clients.iter().map(|client| client.put("sessions are open", "")).collect();
@@ -62,7 +62,7 @@ fn logged_bytes(node: &NodeEntry) -> usize {
     contents.map(|bytes| bytes.chunks(4096).filter(|page| page != &[0; 4096]).count() * 4096).sum()
 }
 
-/// A cluster whose replicas are full of proposals that nobody will store.
+/// A cluster whose replicas are full of writes whose writers never heard a vote.
 fn jammed(gateways: u16) -> Fixture {
     let mut cluster = Fixture::start(1, |args| {
         (args.rtt, args.dev.gateways) = (Some(0), Some(gateways));
@@ -103,10 +103,9 @@ fn the_library_updates_again_and_finishes_what_was_abandoned() {
     let mut cluster = jammed(0);
     let client = cluster.client();
     assert!(client.create("fresh", "value").wait().unwrap().wrote());
-    // A get never looks at proposals, so only an adopter can have stored these.
     for key in 0..ABANDONED as u32 {
         let stored = || client.get(name(key)).wait().unwrap();
-        cluster.eventually("the proposal is stored", |_| stored().is_some());
+        cluster.eventually("the write is decided", |_| stored().is_some());
         assert!(stored() == Some(vec![7; MAX_VALUE]));
     }
 }

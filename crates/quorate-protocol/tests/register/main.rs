@@ -1,6 +1,7 @@
 //! The register that ballots make: its formats and rules, the acceptor, passes, and whole groups with liars.
 
 mod acceptor;
+mod audits;
 mod eras;
 mod formats;
 mod group;
