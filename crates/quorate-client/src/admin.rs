@@ -283,8 +283,20 @@ impl Admin {
         order: Signed<Override>,
         timeout: Duration,
     ) -> Result<(), Problem> {
+        self.deliver_override_after(&[], order, timeout)
+    }
+
+    /// The same, after offering that replica some facts.
+    pub fn deliver_override_after(
+        &mut self,
+        facts: &[Fact],
+        order: Signed<Override>,
+        timeout: Duration,
+    ) -> Result<(), Problem> {
         let (request, target) = (self.next_request(), order.body.node);
-        self.ask_one(target, Request::Override { request, order }, timeout, |reply| match reply {
+        let offers = facts.iter().cloned().map(Request::Learn);
+        let requests = Vec::from_iter(offers.chain([Request::Override { request, order }]));
+        self.ask_one(target, &requests, timeout, |reply| match reply {
             Reply::Done { request: answered } if answered == request => Step::Finish(()),
             _ => Step::Ignore,
         })
@@ -298,23 +310,28 @@ impl Admin {
         timeout: Duration,
     ) -> Result<Vec<Option<Signed<Testimony>>>, Problem> {
         let request = self.next_request();
-        self.ask_one(target, Request::Audit { request, challenges }, timeout, |reply| match reply {
-            Reply::Audited { request: answered, testimonies } if answered == request => {
-                Step::Finish(testimonies)
-            }
-            _ => Step::Ignore,
-        })
+        self.ask_one(
+            target,
+            &[Request::Audit { request, challenges }],
+            timeout,
+            |reply| match reply {
+                Reply::Audited { request: answered, testimonies } if answered == request => {
+                    Step::Finish(testimonies)
+                }
+                _ => Step::Ignore,
+            },
+        )
     }
 
     fn ask_one<T>(
         &mut self,
         target: NodeId,
-        request: Request,
+        requests: &[Request],
         timeout: Duration,
         judge: impl FnMut(Reply) -> Step<T>,
     ) -> Result<T, Problem> {
         let nodes = self.map.nodes.clone().into_iter().filter(|(id, _)| *id == target).collect();
-        let mut answers = self.ask(nodes, &[request], timeout, judge);
+        let mut answers = self.ask(nodes, requests, timeout, judge);
         let unknown = || Problem::Unreachable(format!("the map has no server {target}"));
         answers.remove(&target).unwrap_or_else(|| Err(unknown()))
     }

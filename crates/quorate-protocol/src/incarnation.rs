@@ -179,18 +179,25 @@ impl Statement for Override {
     const DOMAIN: &'static str = "quorate/1/override";
 }
 
-/// The operator's word on whether some member of a group votes by an override.
+/// The operator's word that some member of a group may vote without having merged from certain others.
 ///
-/// A peer that it did not merge from may then hold a write's last copy. So until the emergency ends, no
+/// One of those may hold a write's last copy. So until the emergency ends, no
 /// member endorses or lowers a top, and every member compares all its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Emergency {
     /// The group.
     pub group: GroupId,
     /// A higher one replaces a lower one. It follows the operator's clock, so no restore makes it repeat.
     pub serial: u64,
-    /// Whether the emergency lasts.
-    pub is_on: bool,
+    /// The servers that were declared faulty. The operator ends an emergency with one that names none.
+    pub absent: Vec<NodeId>,
+}
+
+impl Emergency {
+    /// Whether it lasts under `map`. A server that has been replaced can bring nothing back.
+    pub fn is_on(&self, map: &Map) -> bool {
+        self.absent.iter().any(|node| map.nodes.contains_key(node))
+    }
 }
 
 impl Statement for Emergency {

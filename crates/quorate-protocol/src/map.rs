@@ -80,6 +80,11 @@ impl SlotSet {
         Self(Box::new(std::array::from_fn(|word| self.0[word] & other.0[word])))
     }
 
+    /// Those of these slots that are not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(Box::new(std::array::from_fn(|word| self.0[word] & !other.0[word])))
+    }
+
     /// Whether every member of `other` is one of these.
     pub fn covers(&self, other: &Self) -> bool {
         self.0.iter().zip(other.0.iter()).all(|(ours, theirs)| theirs & !ours == 0)

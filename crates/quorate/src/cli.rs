@@ -75,6 +75,8 @@ enum Command {
     Vouch(overrides::Vouch),
     /// Let a waiting replica do without silent servers, by counting them among the f faulty
     Declare(overrides::Declare),
+    /// Say that the servers which were declared faulty are back
+    Undeclare(overrides::Undeclare),
     /// Let a group that has lost more than f disks vote on what its members have left
     Salvage(overrides::Salvage),
     /// Create namespaces, issue and revoke their credentials, and limit or evict them
@@ -119,6 +121,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Cluster(args) => return args.run(global),
         Command::Vouch(args) => return args.run(global.json),
         Command::Declare(args) => return args.run(global.json),
+        Command::Undeclare(args) => return args.run(global.json),
         Command::Salvage(args) => return args.run(global.json),
         Command::Namespace(command) => return command.run(global),
         Command::Bulk(command) => command.run(global)?,

@@ -11,7 +11,7 @@ use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
 use crate::formats::ledger::Ledger;
 use crate::incarnation::{Condition, Incarnation};
-use crate::map::{Draft, Epoch, Map, NodeId, Phase, SignedMap, SlotSet};
+use crate::map::{Draft, Epoch, GroupId, Map, NodeId, Phase, SignedMap, SlotSet};
 use crate::record::Namespace;
 use crate::storage::{Commit, Damaged, Note, Position};
 use crate::wire::Cursor;
@@ -126,6 +126,8 @@ pub(crate) struct State {
     pub(crate) identity: Identity,
     /// The slots that it holds although the map gives it none of them.
     pub(crate) leftovers: SlotSet,
+    /// Its own slots that it is merging from other groups' leftovers. They are not stored.
+    pub(crate) legacies: Vec<(GroupId, SlotSet)>,
 }
 
 impl State {
@@ -133,7 +135,7 @@ impl State {
     /// one, it lacks what was saved in between, so it counts as lost.
     pub(crate) fn new(map: Map, identity: Identity) -> Self {
         let (me, leftovers) = (map.node_with_key(&identity.key), SlotSet::from_fn(|_| false));
-        let mut state = Self { me, map, identity, leftovers };
+        let mut state = Self { me, map, identity, leftovers, legacies: Vec::new() };
         if state.has_new_id() {
             state.identity.condition = Condition::Lost;
             state.identity.merged = SlotSet::from_fn(|_| false);
@@ -153,8 +155,7 @@ impl State {
 
     /// The same, with those of `slots` as leftovers that the map does not give it.
     pub(crate) fn holding(self, slots: &SlotSet) -> Self {
-        let kept = self.kept();
-        Self { leftovers: SlotSet::from_fn(|it| slots.contains(it) && !kept.contains(it)), ..self }
+        Self { leftovers: slots.without(&self.kept()), ..self }
     }
 
     /// Whether the map gives its key another id than its incarnation has.

@@ -83,6 +83,15 @@ pub fn find(tally: &Tally, basis: Basis, declared: &[usize], candidate: Rank) ->
     Some(Finding { is_decided, through })
 }
 
+/// Whether a salvage takes a current write as decided. The members that are not `lost` may be too few to show
+/// that, so it is enough that all of them hold it as final. Otherwise every key would need a writer.
+pub fn is_salvaged(tally: &Tally, lost: &[usize], candidate: Rank) -> bool {
+    let mut intact = tally.answers().iter().filter(|it| !lost.contains(&it.member)).peekable();
+    !lost.is_empty()
+        && intact.peek().is_some()
+        && intact.all(|it| (it.top.fingerprint, it.state) == (candidate.fingerprint, State::Final))
+}
+
 /// Whether a current candidate may take the place of an open top. That may yet be chosen, unless the
 /// candidate is higher or the lookup has seen past it.
 pub fn may_replace(open: Rank, candidate: Rank, through: Ballot) -> bool {

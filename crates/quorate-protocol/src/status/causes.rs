@@ -48,7 +48,7 @@ impl Cause {
             Self::Following(_) => format!("repair waits for {servers}"),
             Self::Lost(_) => format!("too many disks are lost: {servers}"),
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
-            Self::Suspended => "an override, a salvage or a change of servers has not ended".into(),
+            Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`".into(),
         }
     }
 }

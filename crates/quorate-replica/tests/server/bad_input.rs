@@ -5,7 +5,8 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
 
-use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::formats::pass;
+use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::wire::{MAX_FRAME, Refusal, Reply, Request};
 use quorate_replica::{Config, Tuning};
 
@@ -113,10 +114,15 @@ fn strangers_and_malformed_frames_harm_nothing() {
     // An unknown key with no credential may be a server that is joining, so it is kept a while.
     let mut unknown = Caller::silent(&cluster, server, &key(200));
     unknown.send(Request::Hello { credential: None, epoch: 1 });
-    assert_eq!(unknown.read(0), Some(Reply::Refused { request: 0, why: Refusal::Inapplicable }));
+    let asked = unknown.ask(Request::Status { request: 0 });
+    assert_eq!(asked, Some(Reply::Refused { request: 0, why: Refusal::Inapplicable }));
 
-    let keys = vec![(Key { namespace: Namespace([0; 8]), id: Id([0; 16]) }, None); MAX_FRAME / 16];
-    assert_eq!(Caller::writer(&cluster, 0).ask(Request::Fetch { request: 1, keys }), None);
+    let message =
+        Box::new(pass::Request::Fetch(Namespace([0; 8]), vec![Id([0; 16]); MAX_FRAME / 16]));
+    assert_eq!(
+        Caller::writer(&cluster, 0).ask(Request::Pass { request: 1, slot: 0, message }),
+        None
+    );
 
     assert!(honest.shows(0));
     honest.write(1..2);

@@ -6,13 +6,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event};
-use quorate_protocol::batch::{Batch, Item};
 use quorate_protocol::credential::{Admission, Credential, Grant, Role};
 use quorate_protocol::crypto::{self, Digest, SecretKey, Signed};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::bounds::{Ceiling, State};
+use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
+use quorate_protocol::formats::write::{HashedWrite, Header, Write};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::record::{Id, Namespace, Version};
-use quorate_protocol::wire::{Answer, Refusal, Reply, Request, Want};
+use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use crate::cluster::{Cluster, PATIENCE, Server, eventually, key, operator};
 
@@ -100,37 +104,52 @@ impl Caller {
 
     pub fn ask(&mut self, request: Request) -> Option<Reply> {
         self.send(request);
-        std::iter::from_fn(|| self.reply())
-            .find(|reply| !matches!(reply, Reply::Standing(_) | Reply::Map(_) | Reply::Writer(_)))
+        let is_unasked = |reply: &Reply| {
+            use Reply::{Bounds, Map, Offer, Standing, WantVotes, Writer};
+            matches!(reply, Standing(_) | Map(_) | Writer(_) | Bounds(_) | Offer(_) | WantVotes(_))
+        };
+        std::iter::from_fn(|| self.reply()).find(|reply| !is_unasked(reply))
     }
 
     pub fn write(&mut self, records: Range<u8>) {
-        let version = Version { counter: 1, ..Version::ABSENT };
-        let item = |n| Item { id: Id([n; 16]), version, bid: None, ciphertext: value(n).into() };
-        let items = records.map(item).collect();
-        let batch = Arc::new(Batch::sign(&self.cluster, &key(WRITER), NAMESPACE, items).0);
+        let (namespace, writer, era) = (NAMESPACE, key(WRITER), Era::FIRST);
+        let header = Header { ballot: Ballot::at(era, 1), ..Header::default() };
+        let write = |n| {
+            let write = Write { header: header.clone(), ciphertext: value(n).into() };
+            HashedWrite::new(Key { namespace, id: Id([n; 16]) }, write)
+        };
+        let batch = HashedBatch::sign(&self.cluster, &writer, records.map(write).collect());
+        let ceiling = Ceiling { namespace, signer: writer.public(), era, counter: 2, clock: 0 };
+        let ceiling = Box::new(Signed::new(&self.cluster, &writer, ceiling));
         let mut reply = None;
         // A server that has just started refuses until its peers have listed their revocations.
         eventually("it takes writes", || {
-            reply = self.ask(Request::Write { request: 1, batch: batch.clone() });
+            self.send(Request::Ceiling(ceiling.clone()));
+            reply = self.ask(Request::Write { request: 1, batch: Arc::new(batch.batch()) });
             reply != Some(Reply::Refused { request: 1, why: Refusal::CatchingUp })
         });
-        assert!(matches!(reply, Some(Reply::Written { .. })), "{reply:?}");
+        let is_whole =
+            matches!(&reply, Some(Reply::Voted(it)) if it.accepted.len() == batch.writes().len());
+        assert!(is_whole, "{reply:?}");
     }
 
     pub fn read(&mut self, n: u8) -> Option<Reply> {
-        self.ask(Request::Read { request: n.into(), id: Id([n; 16]), want: Want::Value })
+        self.ask(Request::Ask(Id([n; 16]), Ask::Read { round: Round(1), wants_value: true }))
     }
 
-    /// Whether the server shows record `n`. It may refuse or hang up, but not show anything else.
-    pub fn shows(&mut self, n: u8) -> bool {
-        let shown = match self.read(n) {
-            None | Some(Reply::Refused { .. }) => return false,
-            Some(Reply::Holds { answer: Answer::Value { ciphertext, .. }, .. }) => ciphertext,
-            Some(Reply::Holds { answer: Answer::Record(record), .. }) => record.ciphertext,
+    /// The state in which the server shows record `n`. It may refuse or hang up, but not show anything else.
+    pub fn state(&mut self, n: u8) -> Option<State> {
+        let Shown { state, body, .. } = match self.read(n)? {
+            Reply::Declined { .. } => return None,
+            Reply::Tell { tell: Tell::Shown(_, shown), .. } => *shown,
             other => panic!("record {n} was answered with {other:?}"),
         };
-        assert!(shown == value(n), "record {n} has another value");
-        true
+        let is_right = matches!(body, Some(Body::Value(write)) if write.ciphertext == value(n));
+        assert!(is_right, "record {n} has another value");
+        Some(state)
+    }
+
+    pub fn shows(&mut self, n: u8) -> bool {
+        self.state(n).is_some()
     }
 }

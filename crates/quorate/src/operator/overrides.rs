@@ -1,4 +1,5 @@
 //! `vouch`, `declare` and `salvage`. Each ends one wait of a replica, at a risk that it states.
+//! `undeclare` ends the emergency that a declaration begins.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -7,13 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use quorate_client::admin::{Admin, Answers, Problem};
-use quorate_protocol::crypto::Signed;
+use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
-use quorate_protocol::incarnation::{Override, Remedy};
+use quorate_protocol::incarnation::{Emergency, Override, Remedy};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
+use quorate_protocol::time::Now;
 
-use super::{Home, PATIENCE};
+use super::{Home, PATIENCE, report_delivery};
 use crate::exit::Exit;
 use crate::output::{note, report};
 use crate::status::names;
@@ -22,6 +25,12 @@ const KIND: &str = "override";
 const REFUSED: &str = "refused the override: its wait has ended, or this remedy does not fit it";
 const DECLARE_RISK: &str = "You affirm that the named servers and any liars are together at most f \
     of their group. If that is wrong, saved writes can be lost.";
+
+/// How long the servers have for each step of beginning a salvage's era.
+const ERA_PATIENCE: Duration = Duration::from_secs(30);
+
+/// What the operator signs for one remedy. Each replica gets the emergencies ahead of its override.
+type Orders = (Vec<Signed<Emergency>>, Vec<Signed<Override>>);
 
 /// The replicas that an override is for, and how it reaches them.
 #[derive(Debug, clap::Args)]
@@ -67,6 +76,56 @@ pub(crate) struct Salvage {
     /// Accept that a saved write is gone for good if no honest member has a copy left
     #[arg(long)]
     accept_loss: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct Undeclare {
+    /// The group of the servers that were declared faulty
+    #[arg(long)]
+    group: GroupId,
+    #[command(flatten)]
+    home: Home,
+    /// Use no network, and write the order here for `quorate cluster deliver`
+    #[arg(long, value_name = "PATH")]
+    out: Option<PathBuf>,
+}
+
+impl Undeclare {
+    pub(crate) fn run(self, json: bool) -> anyhow::Result<Exit> {
+        let Self { group, home, out } = self;
+        let map = if out.is_some() { home.last_signed_map() } else { home.newest_map() }?;
+        let key = home.key_for(&map)?;
+        ensure!(
+            map.layouts().any(|it| it.groups.contains_key(&group)),
+            "the map has no group {group}"
+        );
+        let orders = (vec![emergency(&map, &key, group, Vec::new())], Vec::new());
+        match out {
+            Some(path) => write(&path, &orders),
+            None => deliver(Admin::as_operator(map, &key)?, orders, json),
+        }
+    }
+}
+
+fn emergency(map: &Map, key: &SecretKey, group: GroupId, absent: Vec<NodeId>) -> Signed<Emergency> {
+    Signed::new(&map.cluster, key, Emergency { group, serial: Now::read().wall, absent })
+}
+
+/// One for each group of which `remedy` declares a member faulty.
+fn emergencies(map: &Map, key: &SecretKey, remedy: &Remedy) -> Vec<Signed<Emergency>> {
+    let Remedy::Declare(faulty) = remedy else { return Vec::new() };
+    let group_of = |node: &NodeId| map.layouts().find_map(|layout| layout.group_with(*node));
+    let of_group = |group| {
+        let absent = faulty.iter().filter(|node| group_of(node) == Some(group));
+        emergency(map, key, group, absent.copied().collect())
+    };
+    BTreeSet::from_iter(faulty.iter().filter_map(group_of)).into_iter().map(of_group).collect()
+}
+
+fn write(path: &Path, orders: &Orders) -> anyhow::Result<Exit> {
+    ensure!(!path.exists(), "{} exists; choose another path", path.display());
+    quorate_files::write_public(path, KIND, orders)?;
+    Ok(Exit::Success)
 }
 
 impl Vouch {
@@ -129,10 +188,12 @@ impl Recipients {
         let sign = |node, ticket| {
             Signed::new(&map.cluster, &key, Override { node, ticket, remedy: remedy.clone() })
         };
+        let emergencies = emergencies(&map, &key, &remedy);
         if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
-            ensure!(!path.exists(), "{} exists; choose another path", path.display());
-            quorate_files::write_public(path, KIND, &sign(node, ticket))?;
-            return Ok(Exit::Success);
+            if remedy == Remedy::Salvage {
+                note("once the group votes, run `quorate cluster restore` for it");
+            }
+            return write(path, &(emergencies, vec![sign(node, ticket)]));
         }
 
         let mut admin = Admin::as_operator(map.clone(), &key)?;
@@ -155,7 +216,13 @@ impl Recipients {
             remedy != Remedy::Salvage || waits.iter().any(|(_, wait)| wait.needs_salvage),
             "{who} does not wait because of lost disks; `quorate cluster status` says why it waits"
         );
-        deliver(admin, waits.iter().map(|(node, wait)| sign(*node, wait.ticket)), json)
+        let group = map.layouts().find_map(|layout| layout.group_with(waits[0].0));
+        if let (Remedy::Salvage, Some(group)) = (&remedy, group) {
+            let mut inventory = admin.inventory(group, &[], ERA_PATIENCE)?;
+            admin.begin_salvage(&mut inventory, &key, ERA_PATIENCE)?;
+        }
+        let overrides = waits.iter().map(|(node, wait)| sign(*node, wait.ticket)).collect();
+        deliver(admin, (emergencies, overrides), json)
     }
 
     fn nodes(&self, map: &Map, remedy: &Remedy) -> anyhow::Result<BTreeSet<NodeId>> {
@@ -185,20 +252,26 @@ fn statuses_with_tickets(admin: &mut Admin, nodes: &BTreeSet<NodeId>) -> Answers
 }
 
 pub(super) fn deliver_file(admin: Admin, path: &Path, json: bool) -> anyhow::Result<Exit> {
-    deliver(admin, [quorate_files::read_public(path, KIND)?], json)
+    deliver(admin, quorate_files::read_public(path, KIND)?, json)
 }
 
 /// Succeeds if any replica accepts its order. Once some of a group vote, the others may end their
 /// waits by themselves, and then refuse theirs.
-fn deliver(
-    mut admin: Admin,
-    orders: impl IntoIterator<Item = Signed<Override>>,
-    json: bool,
-) -> anyhow::Result<Exit> {
+fn deliver(mut admin: Admin, (emergencies, orders): Orders, json: bool) -> anyhow::Result<Exit> {
+    let facts = Vec::from_iter(emergencies.into_iter().map(Fact::Emergency));
+    if let ([end], []) = (&facts[..], &orders[..]) {
+        let answers = admin.deliver(end, PATIENCE);
+        let Some(told) = report_delivery(admin.map(), &answers, "were told") else {
+            return Ok(Exit::Unavailable);
+        };
+        let value = serde_json::json!({ "told": told });
+        report(json, value, format_args!("{told} servers know that the declaration has ended"))?;
+        return Ok(Exit::Success);
+    }
     let (mut accepted, mut refused) = (Vec::new(), Vec::new());
     for order in orders {
         let node = order.body.node;
-        match admin.deliver_override(order, PATIENCE) {
+        match admin.deliver_override_after(&facts, order, PATIENCE) {
             Ok(()) => accepted.push(node),
             Err(Problem::Refused(_)) => refused.push(node),
             Err(problem) => {

@@ -9,13 +9,13 @@ use super::pace::{self, DISK_WAIT};
 use super::view::Context;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
-use crate::formats::bounds::State;
+use crate::formats::bounds::{Horizon, State};
 use crate::formats::pass::{RUN, Request, Stance, run_digest};
 use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
-use crate::rules::pass::{Basis, Finding, find, may_replace};
+use crate::rules::pass::{Basis, Finding, find, is_salvaged, may_replace};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
 use crate::time::Micros;
@@ -117,6 +117,8 @@ struct Wanted {
 struct Evidence {
     tally: Tally,
     basis: Basis,
+    /// In a salvage, the members whose disks are lost.
+    lost: Vec<usize>,
     own: Own,
 }
 
@@ -312,14 +314,20 @@ impl Lookup {
             (has_everyone && pass.may_ask_everyone(view, conditions)).then_some(Basis::Everyone)?
         };
         let mut tally = Tally::new(view.faults());
-        for (member, Stance { bounds, .. }, _, (top, mut state)) in all {
+        let mut lost = Vec::new();
+        for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
+            // It has its horizon from its peers, and lacks the key for another reason than a drop.
+            if condition == Condition::Lost && view.allowances.is_salvage {
+                lost.push(member);
+                bounds.horizon = Horizon::default();
+            }
             // Accepts in two groups make a quorum of neither.
             if state == State::Accepted && view.is_staying(member) {
                 state = State::Copied;
             }
             tally.add(Answer { member, top, state, bounds });
         }
-        Some(Evidence { tally, basis, own })
+        Some(Evidence { tally, basis, lost, own })
     }
 
     /// Learns the exact ballot of a top that is not in the acceptor's table.
@@ -432,9 +440,11 @@ impl Evidence {
         rumoured.dedup_by_key(|top| top.fingerprint);
         // Under an override its own top may be a write's last copy, so only a horizon lets that fall.
         let is_kept = cx.view.is_overridden
-            && self.own.top.rank.ballot >= pass.books().latest().horizon.ballot;
+            && (self.own.top.rank.ballot >= pass.books().latest().horizon.ballot
+                || cx.view.has_switched() && cx.view.allowances.is_salvage);
         let judge = |rank: Rank| {
             let mut finding = find(&self.tally, self.basis, &cx.view.allowances.declared, rank)?;
+            finding.is_decided |= is_salvaged(&self.tally, &self.lost, rank);
             let is_known_final = is_held(&rank) && self.own.top.state == State::Final;
             finding.is_decided |= is_known_final && !cx.view.is_overridden;
             (!is_kept || is_held(&rank) || self.own.top.rank < rank).then_some((rank, finding))

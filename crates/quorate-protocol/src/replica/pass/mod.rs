@@ -269,7 +269,8 @@ impl Passes {
 impl Passes {
     /// Takes in a member's incarnation whose signature has been checked. The next commit must store it.
     pub fn learn_incarnation(&mut self, node: NodeId, number: u32) {
-        assert!(node != self.view.node, "its own incarnation changes only with a merge");
+        let may_change = node != self.view.node || self.view.has_switched();
+        assert!(may_change, "the incarnation in which it votes changes only with a merge");
         let is_news = self.view.learn(node, number);
         if let Some(member) = self.view.member(node).filter(|_| is_news) {
             self.follower.supersede(&self.view, &mut self.namespaces, member);

@@ -30,7 +30,8 @@ impl<S: Storage> Replica<S> {
         for mut set in std::mem::take(&mut self.sets.each) {
             let namespaces = self.sets.namespaces.iter();
             ceilings.extend(namespaces.filter_map(|it| set.passes.signed_ceiling(it).cloned()));
-            let is_same = |it: &Duty| (it.node, it.slots()) == (set.duty.node, set.duty.slots());
+            let essence = |it: &Duty| (it.node, it.slots().clone(), it.role == Role::Donor);
+            let is_same = |it: &Duty| essence(it) == essence(&set.duty);
             match wanted.iter().position(is_same) {
                 Some(same) => {
                     set.reassign(wanted.remove(same));
@@ -136,7 +137,7 @@ impl<S: Storage> Replica<S> {
         let condition = self.next.identity.condition;
         let (mut ledger, certificates) =
             derive(old, duty.slots(), &namespace).unwrap_or((Ledger::new(condition), [None, None]));
-        ledger.condition = ledger.condition.max(condition);
+        ledger.condition = duty.role.condition(ledger.condition.max(condition));
         if are_tops_unproven && !self.store.is_empty(&namespace) {
             let era = self.verifier.eras(&namespace).map_or(Era::FIRST, |eras| eras.latest());
             ledger.ceiling = ledger.ceiling.max(Ballot::first_of(era));
@@ -174,9 +175,11 @@ impl<S: Storage> Replica<S> {
         if self.evictions.contains(&namespace) || !self.sets.namespaces.insert(namespace) {
             return;
         }
-        let ledger = Ledger::new(self.next.identity.condition);
-        let stored = Stored { ledger, certificates: [None, None], open: Vec::new() };
-        self.for_each_set(|replica, set| replica.open_in(set, namespace, stored.clone()));
+        self.for_each_set(|replica, set| {
+            let ledger = Ledger::new(set.duty.role.condition(replica.next.identity.condition));
+            let stored = Stored { ledger, certificates: [None, None], open: Vec::new() };
+            replica.open_in(set, namespace, stored);
+        });
     }
 
     /// Acts on the era certificates that are staged.

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::formats::horizon::Scope;
+use crate::incarnation::Condition;
 use crate::map::{GroupId, Layout, Map, NodeId, Phase, SLOTS, SlotSet};
 use crate::replica::pass;
 use crate::replica::state::State;
@@ -21,6 +22,24 @@ pub(super) enum Role {
     Leaver,
     /// It holds them although the map no longer asks for that.
     Donor,
+    /// It is being salvaged, and merges them from their donors first.
+    Heir,
+}
+
+impl Role {
+    /// Whether it follows a group that it is no member of.
+    pub(super) fn is_outside(self) -> bool {
+        matches!(self, Self::Newcomer | Self::Heir)
+    }
+
+    /// The condition of a set in this role, in a replica that is in `condition`. A donor votes no more, so it
+    /// has nothing to prove. It has nobody to merge from either.
+    pub(super) fn condition(self, condition: Condition) -> Condition {
+        match (self, condition) {
+            (Self::Donor, Condition::Unproven) => Condition::Voting,
+            _ => condition,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +82,7 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
         Phase::Copying { next } => (&map.layout, next),
         Phase::Switching { previous, .. } => (previous, &map.layout),
     };
-    let kept = state.kept();
+    let kept = state.legacies.iter().fold(state.kept(), |kept, (_, slots)| kept.without(slots));
     let route = |slot: usize| (old.slots[slot], map.layout.slots[slot]);
     let routes = BTreeSet::from_iter((0..SLOTS).filter(|slot| kept.contains(*slot)).map(route));
     let duty = |(from, to): (GroupId, GroupId)| {
@@ -91,16 +110,18 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
             group: pass::Group { epoch, scope, other_scopes: vec![before], phase },
         }
     };
-    routes.into_iter().map(duty).chain(donor(state, node)).collect()
-}
-
-fn donor(State { map, leftovers, .. }: &State, node: NodeId) -> Option<Duty> {
-    let id = map.layout.group_with(node).filter(|_| leftovers.count() > 0)?;
-    let group = pass::Group {
-        epoch: map.epoch(),
-        scope: scope(map, &map.layout, id, leftovers.clone()),
-        other_scopes: Vec::new(),
-        phase: pass::Phase::Switched { staying: Vec::new() },
+    let settled = |role, id, slots: &SlotSet| {
+        let (epoch, scope) = (map.epoch(), scope(map, &map.layout, id, slots.clone()));
+        let phase = pass::Phase::Switched { staying: Vec::new() };
+        Duty {
+            node,
+            role,
+            id,
+            group: pass::Group { epoch, scope, other_scopes: Vec::new(), phase },
+        }
     };
-    Some(Duty { node, role: Role::Donor, id, group })
+    let own = map.layout.group_with(node).filter(|_| state.leftovers.count() > 0);
+    let donor = own.map(|own| settled(Role::Donor, own, &state.leftovers));
+    let heirs = state.legacies.iter().map(|(donors, slots)| settled(Role::Heir, *donors, slots));
+    routes.into_iter().map(duty).chain(donor).chain(heirs).collect()
 }

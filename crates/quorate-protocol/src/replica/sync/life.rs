@@ -95,7 +95,10 @@ impl<S: Storage> Replica<S> {
         self.staging.state(&self.next);
         self.peers.merge = Default::default();
         for set in &mut self.sets.each {
-            set.passes.begin_merge(self.next.identity.condition, number, true);
+            match set.duty.role.condition(self.next.identity.condition) {
+                Condition::Voting => set.passes.learn_incarnation(set.duty.node, number),
+                condition => set.passes.begin_merge(condition, number, true),
+            }
         }
     }
 

@@ -129,7 +129,9 @@ impl<S: Storage> Replica<S> {
         };
         let has_facts = self.state.is_voting() || self.peers.merge.has_facts;
         let homes = if has_facts { Vec::new() } else { self.homes() };
-        homes.into_iter().map(|members| self.tally(members)).filter(is_open).collect()
+        let donors = self.donors().filter_map(|(_, members)| self.legacy_of(members).err());
+        let donors = donors.map(|missing| Tally { needed: 1, missing, ..Tally::default() });
+        homes.into_iter().map(|members| self.tally(members)).filter(is_open).chain(donors).collect()
     }
 
     /// How the merge of a new set's facts stands, unless that is over.
@@ -150,7 +152,7 @@ impl<S: Storage> Replica<S> {
         let may_vote = self.next.is_voting() || *has_facts && !self.next.identity.is_provisional();
         for Set { duty, passes, serial, .. } in &mut self.sets.each {
             let is_informed = informed.contains(serial);
-            passes.hold_merges(if duty.role == Role::Newcomer { !is_informed } else { !may_vote });
+            passes.hold_merges(if duty.role.is_outside() { !is_informed } else { !may_vote });
             if is_informed && !copied.contains(serial) && passes.is_caught_up(self.now.steady) {
                 copied.insert(*serial);
             }
@@ -163,14 +165,20 @@ impl<S: Storage> Replica<S> {
 
     fn review_facts(&mut self) {
         if !self.state.is_voting() && !self.peers.merge.has_facts {
-            let has_merged = self.unrecovered().is_empty();
+            self.review_legacies();
+            let has_merged = self.unrecovered().is_empty() && !self.is_inheriting();
             // The merge has brought its peers' revocations, even if none of them votes yet.
             self.peers.is_informed |= has_merged;
             self.peers.merge.has_facts = has_merged || self.is_vouched_for();
         }
-        let new = self.sets.in_role(Role::Newcomer);
+        let new = self.sets.outside();
         let informed = new.filter(|set| self.uninformed(set).is_none()).map(|set| set.serial);
         self.peers.merge.informed = informed.collect();
+    }
+
+    /// Whether it has merged a set's facts and all its namespaces from a group that it is no member of.
+    pub(super) fn has_merged_outside(&self, set: &Set) -> bool {
+        self.peers.merge.informed.contains(&set.serial) && !set.passes.is_merging()
     }
 
     /// Becomes an owner of a set that it has merged from its old group since the switch, if there is one.
@@ -178,12 +186,13 @@ impl<S: Storage> Replica<S> {
     /// A replica that does not vote may have voted in the new group, or stand for a member that has. So it
     /// then merges from that group too.
     fn adopt(&mut self) -> bool {
-        let owned = matches!(self.state.map.phase, Phase::Switching { .. });
-        let is_ready = |set: &Set| set.duty.role == Role::Newcomer && !set.passes.is_merging();
-        let is_informed = |set: &Set| self.peers.merge.informed.contains(&set.serial);
-        let ready =
-            self.sets.each.iter_mut().find(|set| owned && is_informed(set) && is_ready(set));
-        let Some(set) = ready else { return false };
+        let is_ready = |set: &Set| set.duty.role == Role::Newcomer && self.has_merged_outside(set);
+        let (Phase::Switching { .. }, Some(ready)) =
+            (&self.state.map.phase, self.sets.each.iter().position(is_ready))
+        else {
+            return false;
+        };
+        let set = &mut self.sets.each[ready];
         let identity = &mut self.next.identity;
         identity.merged = identity.merged.union(set.duty.slots());
         let duty = duties(&self.next).into_iter().find(|duty| duty.slots() == set.duty.slots());
@@ -200,7 +209,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn needed_sets(&self) -> impl Iterator<Item = &Set> {
         let is_copying = matches!(self.state.map.phase, Phase::Copying { .. });
         self.sets.each.iter().filter(move |set| match set.duty.role {
-            Role::Owner | Role::Leaver => true,
+            Role::Owner | Role::Leaver | Role::Heir => true,
             Role::Newcomer => !is_copying,
             Role::Donor => false,
         })
@@ -211,7 +220,7 @@ impl<S: Storage> Replica<S> {
         let is_provisional = self.state.identity.is_provisional();
         let has_merged = |Set { duty, passes, .. }: &Set| {
             let now = self.now.steady;
-            duty.role != Role::Newcomer
+            !duty.role.is_outside()
                 && if is_provisional { passes.is_caught_up(now) } else { passes.has_resumed(now) }
         };
         !self.state.is_voting() && self.peers.merge.has_facts && self.needed_sets().all(has_merged)
@@ -257,8 +266,7 @@ impl<S: Storage> Replica<S> {
         }
         let mut open = self.unrecovered();
         if open.is_empty() {
-            let facts =
-                |set: &Set| self.uninformed(set).filter(|_| set.duty.role == Role::Newcomer);
+            let facts = |set: &Set| self.uninformed(set).filter(|_| set.duty.role.is_outside());
             open.extend(
                 self.needed_sets().filter_map(|it| facts(it).or_else(|| self.unmerged(it))),
             );

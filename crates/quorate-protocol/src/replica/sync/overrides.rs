@@ -15,6 +15,7 @@ use crate::storage::Storage;
 use crate::wire::Refusal;
 
 /// What the operator has allowed in one wait.
+#[derive(Default)]
 pub(super) struct Overrides {
     /// Names the wait.
     pub(super) ticket: u64,
@@ -24,11 +25,13 @@ pub(super) struct Overrides {
     is_vouch: bool,
     /// Whether it has let the replica merge from what is left.
     pub(super) is_salvage: bool,
+    /// Whether the replica has since asked the other groups for their [leftovers](super::leftovers).
+    pub(super) has_asked_donors: bool,
 }
 
 impl Overrides {
     pub(super) fn new(ticket: u64) -> Self {
-        Self { ticket, declared: BTreeSet::new(), is_vouch: false, is_salvage: false }
+        Self { ticket, ..Self::default() }
     }
 }
 
@@ -115,7 +118,7 @@ impl<S: Storage> Replica<S> {
         for set in &mut self.sets.each {
             let remedies = [
                 (!declared.is_empty()).then(|| Remedy::Declare(declared.iter().copied().collect())),
-                (*is_vouch && set.duty.role != Role::Newcomer).then_some(Remedy::Vouch),
+                (*is_vouch && !set.duty.role.is_outside()).then_some(Remedy::Vouch),
                 is_salvage.then_some(Remedy::Salvage),
             ];
             remedies.iter().flatten().for_each(|remedy| _ = set.passes.apply_override(remedy));
@@ -123,13 +126,16 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(super) fn is_in_emergency(&self, group: GroupId) -> bool {
-        matches!(self.facts.get(&Topic::Emergency(group)), Some(Fact::Emergency(it)) if it.body.is_on)
+        matches!(self.facts.get(&Topic::Emergency(group)), Some(Fact::Emergency(it)) if it.body.is_on(&self.state.map))
     }
 
     /// Acts on the emergencies that it knows of.
     pub(crate) fn review_emergency(&mut self) {
         self.for_each_set(|replica, set| {
-            set.passes.set_overridden(replica.is_in_emergency(set.duty.id));
+            // An heir's own tops may be later than all of its donors'.
+            set.passes.set_overridden(
+                set.duty.role == Role::Heir || replica.is_in_emergency(set.duty.id),
+            );
         });
         self.announce();
     }

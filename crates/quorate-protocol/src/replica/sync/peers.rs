@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::duties::Role;
 use super::merge::Merge;
 use super::overrides::Overrides;
 use super::report::Report;
@@ -205,7 +204,7 @@ impl<S: Storage> Replica<S> {
         let (map, Some(me)) = (self.state.map.clone(), self.state.me) else { return };
         self.peers.mates = map.mates(me).filter(|&peer| peer != me).collect();
         let mut wanted = self.peers.mates.clone();
-        wanted.extend(self.sets.in_role(Role::Newcomer).flat_map(|set| set.duty.members()));
+        wanted.extend(self.sets.outside().flat_map(|set| set.duty.members()));
         wanted.extend(self.leftover_peers().filter(|&peer| peer != me));
 
         for (peer, _) in self.peers.each.extract_if(.., |peer, _| !wanted.contains(peer)) {

@@ -125,6 +125,11 @@ impl Sets {
         self.each.iter().filter(move |set| set.duty.role == role)
     }
 
+    /// The sets that it merges from groups that it is no member of.
+    pub(super) fn outside(&self) -> impl Iterator<Item = &Set> {
+        self.each.iter().filter(|set| set.duty.role.is_outside())
+    }
+
     /// Whether its own sets could be one. A horizon that f+1 honest watermarks don't back can stall a key
     /// for good, so the lowest watermark must first reach the highest horizon.
     pub(super) fn are_joinable(&self) -> bool {
