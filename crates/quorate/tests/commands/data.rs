@@ -54,7 +54,7 @@ fn settle_prints_the_value_and_writes_its_successor() {
     dev.run("cas absent 2 --expect-absent --certificate first").ok();
     for (file, step) in [("first", 2), ("second", 3)] {
         let (certificate, _): (Certificate, SignedMap) =
-            quorate_files::read_public(&dev.path(file), "certificate").unwrap();
+            quorate_files::read_public(&dev.path(file), "write-certificate").unwrap();
         assert_eq!(certificate.chosen.header.ballot.step, step);
     }
 }
@@ -83,9 +83,10 @@ fn a_certificate_is_checked_offline_against_any_map_of_its_cluster() {
         }
     }
     let (mut certificate, map): (Certificate, SignedMap) =
-        quorate_files::read_public(&dev.path("second"), "certificate").unwrap();
+        quorate_files::read_public(&dev.path("second"), "write-certificate").unwrap();
     certificate.chosen.header.ballot.counter += 1;
-    quorate_files::write_public(&dev.path("forged"), "certificate", &(certificate, map)).unwrap();
+    quorate_files::write_public(&dev.path("forged"), "write-certificate", &(certificate, map))
+        .unwrap();
     assert!(dev.run("verify forged").exits(1).contains("does not verify"));
 
     fs::create_dir(dev.path("other")).unwrap();

@@ -137,10 +137,11 @@ fn a_certificate_with_a_changed_map_is_invalid() {
     let dev = Dev::start("--gateways 0");
     dev.run("put k v --certificate good").ok();
     let (certificate, mut map): (Certificate, SignedMap) =
-        quorate_files::read_public(&dev.path("good"), "certificate").unwrap();
+        quorate_files::read_public(&dev.path("good"), "write-certificate").unwrap();
     let nodes = &mut std::sync::Arc::make_mut(&mut map).body.nodes;
     nodes.values_mut().for_each(|node| node.provider = "elsewhere".into());
-    quorate_files::write_public(&dev.path("bad"), "certificate", &(certificate, map)).unwrap();
+    quorate_files::write_public(&dev.path("bad"), "write-certificate", &(certificate, map))
+        .unwrap();
     dev.run("verify good").ok();
     assert!(dev.run("verify bad").exits(1).starts_with("invalid"));
 }
