@@ -23,3 +23,4 @@ mod store_files;
 mod transfers;
 mod unknown_writes;
 mod watches;
+mod watermarks;

@@ -164,3 +164,11 @@ fn signing_refuses_a_draft_whose_text_could_rewrite_the_terminal() {
         assert!(ran.stdout.is_empty() && !ran.stderr.contains('\x1b'), "{ran:?}");
     }
 }
+
+/// Release 0.3.0 wrote it, in an audit of `quorate-lab cluster --liars 1 --attack hollow-votes`.
+#[test]
+fn a_proof_of_an_earlier_release_still_convicts() {
+    let dir = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/audit-0.3.0");
+    let said = run(dir.as_ref(), "verify node-0.proof --map cluster.map").ok();
+    assert!(said.starts_with("valid: node-0 lied"), "{said}");
+}
