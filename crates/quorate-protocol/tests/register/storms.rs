@@ -356,13 +356,7 @@ impl Storm {
             self.change = Some((group.begin_move(count), 1));
         }
         let Some((change, epoch)) = &mut self.change else { return };
-        let is_ready = |it: &&Member| {
-            let is_staying = (change.newcomers.len()..change.newcomers[0]).contains(&it.node);
-            it.group.epoch == 2
-                && (is_staying || change.newcomers.contains(&it.node) && it.passes.has_merged())
-        };
-        let ready = group.members.iter().filter(is_ready).count() + group.liars.len();
-        if *epoch == 1 && group.rng.random() || *epoch == 2 && ready >= group.map.quorum() {
+        if *epoch == 1 && group.rng.random() {
             *epoch += 1;
         }
         let map = &change.maps[*epoch as usize - 1];
@@ -388,7 +382,7 @@ impl Storm {
     }
 
     fn expect(&mut self, what: &str, is_done: impl Fn(&Group) -> bool) -> Result<(), String> {
-        let has_moved = |storm: &Self| storm.change.as_ref().is_none_or(|(_, epoch)| *epoch == 3);
+        let has_moved = |storm: &Self| storm.change.as_ref().is_none_or(|(_, epoch)| *epoch == 2);
         for _ in 0..200 {
             if has_moved(self) && is_done(&self.group) {
                 return Ok(());

@@ -196,7 +196,7 @@ fn servers_whose_provider_is_renamed_go_on_repairing_each_other() {
     for server in &cluster.servers {
         eventually("the map", || server.metric("epoch") == Some(2));
     }
-    Caller::writer(&cluster, 0).write(0..RECORDS);
+    (0..3).for_each(|server| Caller::writer(&cluster, server).write(0..RECORDS));
     for server in &cluster.servers[1..] {
         eventually("repair", || server.metric("store_keys") == Some(RECORDS.into()));
         assert_eq!(server.metric(r#"peer_connected{peer="s\"0"}"#), Some(1));

@@ -101,10 +101,8 @@ impl Default for Settings {
 pub enum Phase {
     /// The group votes and endorses. A replica outside it makes its first copy, which never ends.
     Serving,
-    /// The group votes, but endorses nothing. A replica outside it merges up to the last endorsements.
-    Closing,
-    /// The group has stopped voting. A merge from it raises no watermark, since its minimum ballots say
-    /// nothing of the next group's writes.
+    /// The group has stopped voting and endorsing. Its minimum ballots say nothing of the next group's writes,
+    /// so a merge from it raises a watermark only as far as the group's own had got.
     Switched {
         /// Its members that vote on in the next group.
         staying: Vec<NodeId>,

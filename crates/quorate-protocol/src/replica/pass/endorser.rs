@@ -19,6 +19,8 @@ pub(super) struct Endorser {
     hurried: (Ballot, Micros),
     /// When it may next ask a writer for the time.
     ask_at: Micros,
+    /// The lowest watermark of the sets of slots that this one will be joined with.
+    pub(super) most: Option<Ballot>,
 }
 
 /// The watermark that each member has claimed in its present incarnation.
@@ -67,6 +69,7 @@ impl Endorser {
         let hurried =
             if first <= by_all || waits_until <= now.steady { first } else { Ballot::ZERO };
         let watermark = endorsable(books.durable().watermark, by_all, ripe, hurried);
+        let watermark = self.most.map_or(watermark, |most| watermark.min(most));
         books.raise_endorsed(watermark);
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;

@@ -475,7 +475,7 @@ impl Evidence {
         let (Finding { is_decided, through }, Own { top, is_open, .. }) = (finding, self.own);
         let state = if is_decided { State::Final } else { State::Copied };
         let is_held = rank.fingerprint == top.rank.fingerprint;
-        let seen_through = if cx.view.has_switched() { Ballot::ZERO } else { through };
+        let seen_through = through.min(pass.closed_below(cx.view));
         if is_held && !pass.is_unreadable(&key.id) && (is_decided || is_open) {
             if is_decided {
                 pass.books_mut().acceptor.make_final(key.id, rank.fingerprint);

@@ -355,6 +355,13 @@ impl Passes {
         true
     }
 
+    /// Lets it endorse no watermark of a namespace above `most`, since other slots will share its horizon.
+    pub fn limit_endorsements(&mut self, namespace: &Namespace, most: Ballot) {
+        if self.namespaces.get(namespace).is_some_and(|pass| pass.most_endorsable() != most) {
+            self.namespaces.get_mut(namespace).expect("it is open").limit_endorsements(most);
+        }
+    }
+
     /// Forgets the overrides, once their wait is over.
     pub fn end_wait(&mut self) {
         self.view.end_wait();

@@ -122,6 +122,15 @@ impl View {
         matches!(&self.group.phase, Phase::Switched { staying } if staying.contains(&self.node_of(member)))
     }
 
+    /// Whether a scope with this digest has the members that it follows.
+    pub(super) fn is_of_its_members(&self, digest: Option<Digest>) -> bool {
+        let Group { scope, other_scopes, .. } = &self.group;
+        digest == Some(self.scope)
+            || other_scopes
+                .iter()
+                .any(|it| it.members == scope.members && Some(it.digest()) == digest)
+    }
+
     pub(super) fn may_end_merges(&self) -> bool {
         !self.is_provisional && (self.me().is_some() || self.group.phase != Phase::Serving)
     }

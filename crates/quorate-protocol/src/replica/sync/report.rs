@@ -71,7 +71,7 @@ impl<S: Storage> Replica<S> {
         let backlog = if now < self.peers.started + UNSURE { 1 } else { BACKLOG };
         let is_behind = has_unmerged || self.lag(&[Role::Owner]) >= backlog;
         let is_adopting = matches!(self.state.map.phase, Phase::Switching { .. })
-            && (self.state.is_adopting() || has_unmerged || !self.sets.are_joinable());
+            && (!self.sets.align() || self.state.is_adopting() || has_unmerged);
         let is_busy = is_behind || is_adopting || !self.state.is_voting() || !self.has_copied();
         self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
 

@@ -16,8 +16,8 @@ use crate::samples::{NAMESPACE, batch, next_map, scope};
 
 /// A change of the group's members.
 pub struct Move {
-    /// The maps of its three epochs: the first copy, the last merge and the switch.
-    pub maps: [Map; 3],
+    /// The maps of its two epochs: the first copy, and the switch.
+    pub maps: [Map; 2],
     pub newcomers: Vec<usize>,
 }
 
@@ -88,19 +88,18 @@ impl Group {
     pub fn begin_move(&mut self, count: usize) -> Move {
         let old = Vec::from_iter(0..self.members.len() + self.liars.len());
         let newcomers = Vec::from_iter(old.len()..old.len() + count);
-        let closing = next_map(&self.map, &old);
-        let switched = next_map(&closing, &[&newcomers[..], &old[count..]].concat());
+        let switched = next_map(&self.map, &[&newcomers[..], &old[count..]].concat());
         for &node in &newcomers {
             let followed = self.members[0].group.clone();
             self.members.push(Member::new(node, followed, self.settings, self.blank.clone()));
             self.start(node, None);
         }
-        Move { maps: [self.map.clone(), closing, switched], newcomers }
+        Move { maps: [self.map.clone(), switched], newcomers }
     }
 
     /// A member learns the map of an epoch. A newcomer that has merged since the switch joins the next group.
     pub fn learn_map(&mut self, change: &Move, node: usize, epoch: u64) {
-        let (old, new) = (scope(&change.maps[0]), scope(&change.maps[2]));
+        let (old, new) = (scope(&change.maps[0]), scope(&change.maps[1]));
         let voters = self.members.iter().filter(|it| it.group.scope == new && it.votes()).count();
         // A late one may merge from the next group instead, as a lost disk does.
         let is_late = voters + self.liars.len() >= self.map.quorum() && self.rng.random_bool(0.2);
@@ -108,12 +107,11 @@ impl Group {
         let is_in = |scope: &quorate_protocol::formats::horizon::Scope| {
             scope.members.iter().any(|it| it.0.0 as usize == node)
         };
-        let has_merged = member.group.epoch == 3 && (is_late || member.passes.has_merged());
+        let has_merged = member.group.epoch == 2 && (is_late || member.passes.has_merged());
         let staying =
             old.members.iter().filter(|it| new.members.contains(it)).map(|it| it.0).collect();
         let (scope, phase) = match epoch {
             1 => return,
-            2 => (old.clone(), Phase::Closing),
             _ if is_in(&new) && (is_in(&old) || has_merged) => (new.clone(), Phase::Serving),
             _ => (old.clone(), Phase::Switched { staying }),
         };

@@ -95,9 +95,10 @@ fn nobody_endorses_under_an_override_or_before_a_switch() {
         let mut bench = claimed_by(PEERS);
         match is_overridden {
             true => bench.member.passes.set_overridden(true),
-            false => {
-                bench.member.regroup(Group { phase: Phase::Closing, ..bench.member.group.clone() })
-            }
+            false => bench.member.regroup(Group {
+                phase: Phase::Switched { staying: Vec::new() },
+                ..bench.member.group.clone()
+            }),
         }
         bench.run_for(5 * SECOND);
         assert_eq!((endorsed(&mut bench), bench.cause()), (None, Some(Cause::Suspended)));

@@ -200,6 +200,16 @@ fn two_lost_disks_need_a_salvage() {
 }
 
 #[test]
+fn a_salvage_takes_the_only_survivors_write_from_below_its_horizon() {
+    let mut bench = merging(Lost, [Lost, Lost, Voting]);
+    bench.show_horizon([3], ballot(15), 0);
+    bench.peer(3).hold(&put(10), Final);
+    assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+#[test]
 fn a_silent_member_may_be_declared_faulty() {
     let mut bench = merging(Lost, [Voting; 3]);
     bench.silence(3);
@@ -314,18 +324,18 @@ fn enter(bench: &mut Bench, epoch: u64, phase: Phase) {
 }
 
 #[test]
-fn a_newcomer_reaches_the_last_endorsements_and_raises_no_watermark_after_the_switch() {
+fn a_newcomer_reaches_the_endorsements_and_its_watermark_stops_at_the_switch() {
     let mut bench = Bench::with(4, quick());
     let is_merging = |bench: &Bench| bench.member.progress(0, NAMESPACE).is_merging;
     bench.seal(PEERS, 20);
     bench.peer(1).stance.bounds.endorsed = ballot(25);
     bench.run();
-    assert!(bench.member.passes.has_merged() && is_merging(&bench));
-    enter(&mut bench, 2, Phase::Closing);
-    assert!(is_merging(&bench));
+    assert!(!bench.member.passes.has_merged());
     bench.seal(PEERS, 30);
     bench.run();
-    assert!(!is_merging(&bench));
+    assert!(bench.member.passes.has_merged() && is_merging(&bench));
+    // One may be a liar, and the other speaks of the next group.
+    bench.each([2, 3], |peer| peer.stance.bounds.watermark = ballot(50));
     bench.seal([], 50);
     bench.each(PEERS, |peer| peer.hold(&put(40), Accepted));
     bench.each(PEERS, |peer| peer.stance.bounds.minimum = ballot(50));
@@ -339,11 +349,25 @@ fn a_newcomer_reaches_the_last_endorsements_and_raises_no_watermark_after_the_sw
 }
 
 #[test]
+fn a_newcomer_that_comes_after_the_switch_backs_the_horizon_that_it_takes_over() {
+    let mut bench = Bench::with(4, quick());
+    bench.seal(PEERS, 50);
+    bench.show_horizon(PEERS, ballot(30), 0);
+    bench.each(PEERS, |peer| peer.hold(&put(10), Copied));
+    enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    assert!(!bench.member.passes.has_merged());
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.run_for(5 * SECOND);
+    assert!(bench.member.passes.has_merged());
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Final), ballot(30)));
+}
+
+#[test]
 fn after_a_switch_no_top_is_lowered() {
     let mut bench = Bench::with(4, quick());
     bench.seal(PEERS, 50);
     bench.peer(1).hold(&put(40), Accepted);
-    enter(&mut bench, 2, Phase::Closing);
+    bench.run();
     assert_eq!(bench.top(), (rank(&put(40)), Copied));
     bench.each(PEERS, |peer| peer.hold(&put(5), Final));
     enter(&mut bench, 3, Phase::Switched { staying: Vec::new() });

@@ -147,11 +147,27 @@ impl Pass {
 
     /// The highest watermark that its own state allows, whatever its peers' sessions do.
     fn own_limit(&self, view: &View) -> Ballot {
-        if view.has_switched() || self.has_forgotten_keys {
+        if self.has_forgotten_keys {
             return Ballot::ZERO;
         }
         let checked = self.checked(view).unwrap_or_default();
-        self.unchecked.allows().min(if self.is_thorough(view) { checked } else { Ballot::MAX })
+        let limit = self.unchecked.allows().min(self.closed_below(view));
+        limit.min(if self.is_thorough(view) { checked } else { Ballot::MAX })
+    }
+
+    /// Below this, only the group that it follows can choose a write.
+    ///
+    /// After a switch that is a watermark which an honest member had reached before. The ceilings of 2f+1 were
+    /// then above it, so every newcomer's minimum ballot is.
+    pub(in crate::replica::pass) fn closed_below(&self, view: &View) -> Ballot {
+        if !view.has_switched() {
+            return Ballot::MAX;
+        }
+        let claims = claims(view, &self.books, &self.sources).into_iter();
+        let left = view.faults().reached_by_honest(claims.filter(|it| !view.is_staying(it.0)));
+        let certificates = self.books.certificates().iter().flatten();
+        let certified = certificates.filter(|it| view.is_of_its_members(it.scope()));
+        certified.map(|it| it.horizon().ballot).chain(left).max().unwrap_or_default()
     }
 
     /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.
@@ -181,8 +197,9 @@ impl Pass {
 
     fn end_merge(&mut self, view: &View, covers: &[Cover], has_everyone: bool) {
         let (faults, own) = (view.faults(), self.books.latest());
-        // Endorsements stop before a move's last merge, which is the one that must reach them.
-        let must_reach = !view.has_switched() && (view.me().is_some() || view.may_end_merges());
+        // Nobody endorses after a switch. The next group needs only watermarks that back its horizon.
+        let must_reach = !view.has_switched();
+        let is_backed = own.watermark >= own.horizon.ballot.min(self.closed_below(view));
         let watermark = if must_reach { own.watermark } else { Ballot::MAX };
         let is_lost = own.condition == Condition::Lost && !view.allowances.is_salvage;
         let endorsed = if faults.is_quorum(merged_voters(covers, watermark)) {
@@ -193,6 +210,7 @@ impl Pass {
         };
         let (endorsed, earlier) =
             (endorsed.filter(|_| !self.unchecked.block_merge()), own.endorsed);
+        let endorsed = endorsed.filter(|_| must_reach || is_backed || view.allowances.is_salvage);
         self.has_merged = endorsed.is_some();
         if let Some(endorsed) = endorsed.filter(|_| view.may_end_merges()) {
             self.books.acceptor.disown_accepts();

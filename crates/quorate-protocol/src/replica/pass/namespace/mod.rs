@@ -148,6 +148,14 @@ impl Pass {
         self.endorser.hurry(now, view, first);
     }
 
+    pub(super) fn most_endorsable(&self) -> Ballot {
+        self.endorser.most.unwrap_or(Ballot::MAX)
+    }
+
+    pub(super) fn limit_endorsements(&mut self, most: Ballot) {
+        self.endorser.most = Some(most);
+    }
+
     pub(super) fn votes(&self, view: &View) -> bool {
         let is_merged =
             !self.books.is_merging() && self.books.durable().condition == Condition::Voting;
