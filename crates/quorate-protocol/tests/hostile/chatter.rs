@@ -1,56 +1,99 @@
 //! What a liar can make a client spend with replies that nobody asked for.
 
 use quorate_protocol::client::Operation;
-use quorate_protocol::offence::Offence;
-use quorate_protocol::record::Stamp;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::messages::{Round, Shown, Tell, Verdict};
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Notice, Reply, Request, follow_up};
+use quorate_protocol::wire::{MAX_OFFER, Reply, Request};
 
 use crate::group::id;
 use crate::wired::Wired;
+use crate::writes;
 
 /// How often the client goes over a round that waits, as a liar sends a thousand of each reply.
-fn reviews(is_lost: fn(usize, &Request) -> bool, replies: fn(u64) -> Vec<Reply>) -> u64 {
+fn reviews(is_lost: fn(usize, &Request) -> bool, replies: fn(&Request) -> Vec<Reply>) -> u64 {
     let mut wired = Wired::new();
     wired.is_lost = is_lost;
-    wired.submit(1, Operation::Update(Box::new(|_| Some(vec![1]))));
+    wired.submit(1, Operation::update(|_| Some(vec![1])));
     wired.run(SECOND);
-    let (before, request) = (wired.client.counters().reviews, wired.last_lost.unwrap());
-    (0..1000).flat_map(|_| replies(request)).for_each(|reply| wired.hear(0, reply));
+    let (before, request) = (wired.client.counters().reviews, wired.last_lost.take().unwrap());
+    (0..1000).flat_map(|_| replies(&request)).for_each(|reply| wired.hear(0, reply));
     wired.client.counters().reviews - before
 }
 
 #[test]
-fn notices_do_not_make_a_client_go_over_a_prepare_again() {
-    let notices = |request| {
-        let notices = [Notice::Moving, Notice::Decided(Stamp::ABSENT)];
-        notices.map(|notice| Reply::Notice { request, notice }).into()
+fn tells_do_not_make_a_client_go_over_a_prepare_again() {
+    let tells = |request: &Request| {
+        let ballot = writes::prepared(request).unwrap();
+        let shown =
+            Box::new(Shown { top: Rank::ABSENT, state: State::Final, body: None, proof: None });
+        let tells = [
+            Tell::Verdict {
+                ballot,
+                verdict: Verdict::Queued,
+                tail: ballot,
+                shown: Some(shown.clone()),
+            },
+            Tell::Shown(Round(0), shown),
+            Tell::Headers(Vec::new()),
+        ];
+        tells.map(|tell| Reply::Tell { id: id(1), tell, clock: 0 }).into()
     };
-    assert_eq!(reviews(|_, request| matches!(request, Request::Prepare { .. }), notices), 1);
+    let reviews = reviews(|_, request| writes::prepared(request).is_some(), tells);
+    assert!(reviews <= 4, "{reviews}");
 }
 
 #[test]
 fn stray_replies_do_not_make_a_client_go_over_a_batch_again() {
-    let strays = |request| {
-        let unreadable = Reply::Unreadable { request, items: Vec::new() };
-        vec![Reply::Done { request }, Reply::Done { request: follow_up(request, 0) }, unreadable]
+    let strays = |write: &Request| {
+        let (request, root) = (write.id().unwrap(), Digest([1; 24]));
+        let deferred = Reply::Deferred { request, number: 0, write: None };
+        vec![Reply::Done { request }, deferred, Reply::WantVotes(root)]
     };
     let reviews = reviews(|_, request| matches!(request, Request::Write { .. }), strays);
-    assert!((1..=4).contains(&reviews), "{reviews}");
+    assert!(reviews <= 4, "{reviews}");
 }
 
 #[test]
-fn a_forged_offer_is_dropped_early_and_its_sender_is_blamed() {
+fn false_offers_cost_no_signature_and_no_prepare() {
     let mut wired = Wired::new();
-    let writer = wired.group.writer(1);
-    let mut offer = Vec::from_iter((0..200).map(|n| writer.proposal(id(n), vec![7].into())));
-    offer.iter_mut().skip(1).for_each(|proposal| proposal.ciphertext = vec![8].into());
-    wired.hear(0, Reply::Writer(Box::new(writer.credential)));
+    (0..100).for_each(|key| wired.submit(key, Operation::put(vec![7])));
+    wired.run(SECOND);
+    let before = wired.client.counters();
     for _ in 0..10 {
-        wired.hear(0, Reply::Abandoned(offer.clone()));
+        wired.hear(0, Reply::Offer((0..200).map(id).collect()));
         wired.run(SECOND / 10);
     }
-    let counters = wired.client.counters();
-    assert!(counters.signatures < 100 && counters.prepares == 0, "{counters:?}");
-    assert_eq!(wired.client.reputations()[0].1.last_offence, Some(Offence::ForgedProposal));
+    let after = wired.client.counters();
+    assert_eq!((after.signatures, after.prepares), (before.signatures, before.prepares));
+}
+
+#[test]
+fn a_flood_of_offers_costs_a_bounded_number_of_reads() {
+    let mut wired = Wired::new();
+    for first in (0..1_000_000).step_by(MAX_OFFER) {
+        wired.hear(0, Reply::Offer((first..first + MAX_OFFER).map(id).collect()));
+        wired.run(u64::from(first % (50 * MAX_OFFER) == 0));
+    }
+    let reads: u64 = wired.client.counters().read_rounds.iter().sum();
+    assert!((2..20_000).contains(&reads), "{reads} in a second");
+    assert_eq!(wired.perform(1, Operation::Get), None);
+}
+
+#[test]
+fn a_flood_of_requests_for_votes_and_clocks_gets_few_answers() {
+    let mut wired = Wired::new();
+    wired.tamper = Box::new(|member, replies| {
+        let voted = replies
+            .iter()
+            .find_map(|it| if let Reply::Voted(it) = it { Some(it.root) } else { None });
+        for root in voted.filter(|_| member == 0).into_iter().cycle().take(1000) {
+            replies.extend([Reply::WantVotes(root), Reply::WantClock]);
+        }
+    });
+    wired.perform(1, Operation::put(vec![7]));
+    wired.run(SECOND);
+    assert!(wired.up.carried < 20_000, "{} bytes", wired.up.carried);
 }

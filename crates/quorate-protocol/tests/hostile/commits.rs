@@ -1,10 +1,9 @@
 //! What a replica shows while a commit is under way.
 
-use std::sync::Arc;
-
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Answer, Cell, Lookup, Reply, Request, Want};
+use quorate_protocol::wire::Reply;
 
 use crate::group::{Group, id};
 use crate::writes;
@@ -15,17 +14,13 @@ fn a_record_is_shown_only_once_it_is_durable() {
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
     let is_shown = |group: &mut Group| {
-        group.send(caller, Request::Read { request: 99, id: id(0), want: Want::Record });
+        group.send(caller, writes::read(99, id(0)));
         group.run(MILLISECOND);
-        let shown = group.replies(caller).into_iter().find_map(|reply| match reply {
-            Reply::Holds { answer, .. } => Some(answer != Answer::Absent),
-            _ => None,
-        });
-        shown.unwrap()
+        !group.replies(caller).iter().find_map(writes::shown).unwrap().top.is_absent()
     };
     group.is_full = true;
-    let version = writes::version(1);
-    let item = writes::record(id(0), version, "");
+    let ballot = writes::ballot(1);
+    let item = writes::item(id(0), ballot, "");
     group.send(caller, writer.write(item));
     assert!((0..20).all(|_| !is_shown(&mut group)));
     group.is_full = false;
@@ -33,40 +28,42 @@ fn a_record_is_shown_only_once_it_is_durable() {
     assert!(is_shown(&mut group));
 }
 
-/// The store shows a commit before the replica hears of it. A lookup's fingerprints then stand for
-/// the new record, so nothing else may go back to the one that landed just before.
+/// The store shows a commit before the replica hears of it. No answer may then go back behind an earlier
+/// one, or call the new write final.
 #[test]
-fn no_answer_is_older_than_what_the_store_shows() {
+fn answers_agree_while_the_store_is_ahead_of_its_replica() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
-    let version = |counter| writes::version(counter);
+
     for (counter, commit_time, wait) in [(1, 0, SECOND), (2, 0, 0), (3, SECOND, 0)] {
         group.commit_time = commit_time;
-        let item = writes::record(id(0), version(counter), "");
+        let item = writes::item(id(0), writes::ballot(counter), "");
         let end = group.disks[0].feed_end();
         group.send(caller, writer.write(item));
-        while group.disks[0].feed_end() == end {
-            group.run(MILLISECOND);
-        }
+        group.run_until(SECOND, |group| group.disks[0].feed_end() > end);
         group.run(wait);
     }
     group.replies(caller);
 
-    let lookup = Arc::new(Lookup { reads: vec![id(0)], ..Lookup::default() });
-    group.send(caller, Request::Lookup { request: 1, lookup, values: (0, 1) });
-    group.send(caller, Request::Read { request: 2, id: id(0), want: Want::Record });
-    group.send(caller, writes::prepare(3, id(0), Want::Record));
+    group.send(caller, writes::lookup(1, vec![id(0)], 1));
+    group.send(caller, writes::read(2, id(0)));
+    group.send(caller, writes::prepare(id(0), writes::ballot(4), 0));
     group.run(MILLISECOND);
-    let shown = group.replies(caller).into_iter().filter_map(|reply| match reply {
-        Reply::Found { found, .. } => match &found.cells[0].1 {
-            Cell::Value { version, .. } => Some(Some(*version)),
-            Cell::Record(record) => Some(Some(record.version)),
-            other => panic!("{other:?}"),
-        },
-        Reply::Holds { answer: Answer::Record(record), .. }
-        | Reply::Promised { answer: Answer::Record(record), .. } => Some(Some(record.version)),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(shown), [Some(version(3)); 3]);
+    let answers = group.answers(caller);
+    assert!(
+        !answers.iter().any(writes::is_promise),
+        "it hides a write that is about to get a vote"
+    );
+    let shown = Vec::from_iter(answers.iter().filter_map(|reply| match reply {
+        Reply::Found { found, .. } => {
+            Some((found.fingerprints[0], found.open_top(0).map_or(State::Final, |it| it.state)))
+        }
+        _ => writes::shown(reply).map(|it| (it.top.fingerprint, it.state)),
+    }));
+    let thrice = |counter| {
+        let rank = writer.hash(writes::item(id(0), writes::ballot(counter), "")).rank();
+        [(rank.fingerprint, State::Accepted); 3]
+    };
+    assert!(shown == thrice(2) || shown == thrice(3), "{shown:?}");
 }

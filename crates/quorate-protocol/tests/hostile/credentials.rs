@@ -7,72 +7,54 @@ mod outsiders;
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use quorate_protocol::credential::{Grant, Revocation};
+use quorate_protocol::credential::Revocation;
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::{Charter, MAX_MEMBERS};
 use quorate_protocol::limits::Limits;
-use quorate_protocol::map::SlotSet;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::{Machine, Tuning};
-use quorate_protocol::rotation::{Carried, Decree, MAX_MEMBERS, Member, Rotation};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id, key};
+use crate::eras::{self, OWNER, second_era};
+use crate::group::{Caller, Group, NEVER, id, key};
 use crate::writes;
+use crate::writes::Writer;
 
 const WRITERS: usize = 8;
 const REVOCATIONS: usize = 16;
-/// The seed of the key of namespace 1's owner.
-const OWNER: u8 = 101;
 
 fn with_small_limits() -> Group {
     let limits = Limits { writers: WRITERS, revocations: REVOCATIONS, ..Limits::default() };
     Group::tuned(Tuning { limits, ..Tuning::default() })
 }
 
-fn writer_with(group: &Group, key: SecretKey) -> Writer {
-    let mut writer = group.writer(1);
-    let grant = Grant { holder: key.public(), ..writer.credential.grant.body };
-    writer.credential.grant = Signed::new(&group.map.cluster, &self::key(OWNER), grant);
-    writer.key = key;
-    writer
-}
-
 /// One of any number of writers of namespace 1.
 fn writer(group: &Group, serial: usize) -> Writer {
     let seed = [serial.to_le_bytes(), [1; 8], [2; 8], [3; 8]];
-    writer_with(group, SecretKey::from_seed(seed.as_flattened().try_into().unwrap()))
-}
-
-fn connect(group: &mut Group, writer: &Writer, member: usize) -> Caller {
-    group.call(member, writer.key.public(), Some(writer.credential.clone()))
+    group.writer(1).sibling(SecretKey::from_seed(seed.as_flattened().try_into().unwrap()))
 }
 
 fn as_owner(group: &mut Group, member: usize) -> Caller {
-    connect(group, &writer_with(group, key(OWNER)), member)
+    eras::owner(group).connect(group, member)
 }
 
-fn put(
-    group: &mut Group,
-    writer: &Writer,
-    member: usize,
-    (key, generation): (usize, u32),
-) -> Reply {
-    let version = Version { generation, counter: 1, tag: 0, step: 0 };
-    let caller = connect(group, writer, member);
-    let item = writes::record(id(key), version, "value");
+fn put(group: &mut Group, writer: &Writer, member: usize, (key, era): (usize, u32)) -> Reply {
+    let ballot = Ballot::at(Era(era), group.now);
+    let caller = writer.call_in(group, member, era);
+    let item = writes::item(id(key), ballot, "value");
     group.send(caller, writer.write(item));
     group.run(5 * MILLISECOND);
-    group.replies(caller).pop().unwrap()
+    group.answers(caller).pop().unwrap()
 }
 
 fn holds(group: &Group, member: usize, key: usize) -> bool {
     let key = Key { namespace: group.writer(1).namespace, id: id(key) };
-    group.disks[member].fingerprint(&key).unwrap().is_some()
+    group.disks[member].top(&key).is_some()
 }
 
 /// Revokes these writers at `member`, and says why that was not acknowledged.
@@ -85,7 +67,7 @@ fn revoke(group: &mut Group, member: usize, serials: Range<usize>) -> Option<Den
     }
     group.run(5 * MILLISECOND);
     group.send(caller, Request::Status { request: 1 });
-    match group.replies(caller).pop() {
+    match group.answers(caller).pop() {
         Some(Reply::Status { .. }) => None,
         Some(Reply::Denied(why)) => Some(why),
         other => panic!("{other:?}"),
@@ -93,35 +75,23 @@ fn revoke(group: &mut Group, member: usize, serials: Range<usize>) -> Option<Den
 }
 
 fn denial(group: &mut Group, serial: usize, member: usize) -> Option<Denial> {
-    let caller = connect(group, &writer(group, serial), member);
-    match group.replies(caller).pop() {
+    let caller = writer(group, serial).connect(group, member);
+    match group.answers(caller).pop() {
         Some(Reply::Denied(why)) => Some(why),
         _ => None,
     }
 }
 
 /// Tells every member of a complete rotation that keeps these writers.
-fn rotate(group: &mut Group, generation: u32, kept: &[usize]) {
+fn rotate(group: &mut Group, era: u32, kept: &[usize]) {
     let keys = kept.iter().map(|&serial| writer(group, serial).key.public());
-    let keys = keys.chain([key(OWNER).public()]);
-    let mut members: Vec<_> =
-        keys.map(|key| Member { key, generation, share: "".into() }).collect();
-    members.sort_by_key(|member| member.key);
-    let Writer { namespace, credential, .. } = group.writer(1);
-    let rotation = Rotation { namespace, generation, complete: true, serial: 1, members };
-    let rotation = Signed::new(&group.map.cluster, &key(OWNER), rotation);
-    let decree = Decree(Arc::new((credential.admission, rotation)));
-    for member in 0..4 {
-        let caller = as_owner(group, member);
-        group.send(caller, Request::Learn(Fact::Rotation(decree.clone())));
-        let told = group.replies(caller).into_iter().filter_map(|reply| match reply {
-            Reply::Checkpoint { ticket, .. } => Some(ticket),
-            _ => None,
-        });
-        let carried =
-            Carried { generation, slots: SlotSet::from_fn(|_| true), tickets: told.collect() };
-        group.send(caller, Request::Checkpoint { namespace, carried: Some(carried) });
-    }
+    let keys = Vec::from_iter(keys.chain([key(OWNER).public()]));
+    let begun = eras::rotation(group, era, &keys);
+    let finished = Charter { serial: 1, ..begun.clone().finish_rotation() };
+    let [begun, finished] = [begun, finished].map(|it| Request::Era(eras::sign(group, it)));
+    eras::tell(group, 0..4, &begun);
+    eras::complete(group, 0..4, era);
+    eras::tell(group, 0..4, &finished);
     group.run(2 * SECOND);
 }
 
@@ -129,10 +99,6 @@ fn rebuild(group: &mut Group, member: usize) {
     group.wipe(member);
     group.run(3 * SECOND);
     assert!(group.is_voting(member));
-}
-
-fn lies(group: &Group) -> u64 {
-    group.replicas.iter().flat_map(|replica| replica.status().feeds).map(|feed| feed.lies).sum()
 }
 
 #[test]
@@ -147,14 +113,14 @@ fn ten_thousand_writers_work_and_one_more_is_sent_alone() {
 
     let sent = Rc::new(Cell::new(0));
     let count = sent.clone();
-    group.script = Box::new(move |_, _, reply| {
+    group.set_script(move |_, _, reply| {
         if let Reply::Facts { facts, .. } = reply {
             count.update(|sum| sum + facts.len());
         }
         MILLISECOND
     });
     let last = writer(&group, MANY);
-    assert!(matches!(put(&mut group, &last, 0, (0, 1)), Reply::Written { .. }));
+    assert!(matches!(put(&mut group, &last, 0, (0, 1)), Reply::Voted(_)));
     group.run(3 * SECOND);
     assert!((0..4).all(|member| holds(&group, member, 0)));
     assert!((1..50).contains(&sent.get()), "{} facts were sent", sent.get());
@@ -163,11 +129,9 @@ fn ten_thousand_writers_work_and_one_more_is_sent_alone() {
 #[test]
 fn a_liar_that_claims_to_have_sent_everything_hides_no_other_peers_revocation() {
     let mut group = Group::new();
-    group.script = Box::new(|from, _, reply| {
-        match reply {
-            Reply::Page { page, .. } if from == 0 => page.facts.position = u64::MAX,
-            Reply::Facts { facts, more, .. } if from == 0 => (*facts, *more) = (Vec::new(), false),
-            _ => {}
+    group.set_script(|from, _, reply| {
+        if let (0, Reply::Facts { facts, more, latest, .. }) = (from, reply) {
+            (*facts, *more, latest.position) = (Vec::new(), false, u64::MAX);
         }
         MILLISECOND
     });
@@ -186,10 +150,10 @@ fn a_liar_that_claims_to_have_sent_everything_hides_no_other_peers_revocation() 
 #[test]
 fn a_restarted_peer_lists_all_of_its_facts() {
     let mut group = Group::new();
-    (2..20).for_each(|generation| rotate(&mut group, generation, &[]));
-    group.script = Box::new(|from, _, _| if from == 0 { 1000 * SECOND } else { MILLISECOND });
+    (2..20).for_each(|era| rotate(&mut group, era, &[]));
+    group.set_script(|from, _, _| if from == 0 { NEVER } else { MILLISECOND });
     assert_eq!(revoke(&mut group, 0, 0..1), None);
-    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.set_script(|_, _, _| MILLISECOND);
     group.reboot(0);
     group.run(3 * SECOND);
     assert_eq!(denial(&mut group, 0, 3), Some(Denial::Revoked));
@@ -224,7 +188,7 @@ fn revocations_are_bounded_and_a_rotation_makes_room() {
 #[test]
 fn a_merge_keeps_out_everyone_whom_any_replica_revoked() {
     let mut group = with_small_limits();
-    group.script = Box::new(|_, _, _| 100 * MILLISECOND);
+    group.set_script(|_, _, _| 100 * MILLISECOND);
     let share = |member: usize| member * REVOCATIONS / 2..(member + 1) * REVOCATIONS / 2;
     (0..3).for_each(|member| assert_eq!(revoke(&mut group, member, share(member)), None));
     rebuild(&mut group, 3);
@@ -250,19 +214,19 @@ fn a_store_from_before_the_limits_opens_and_locks_nobody_out() {
     group.run(3 * SECOND);
     assert_eq!(denial(&mut group, count - 1, 0), Some(Denial::Revoked));
     let last = writer(&group, count + 3 * WRITERS - 1);
-    assert!(matches!(put(&mut group, &last, 0, (0, 1)), Reply::Written { .. }));
+    assert!(matches!(put(&mut group, &last, 0, (0, 1)), Reply::Voted(_)));
 }
 
 /// Gives each of members 0 to 2 as many writers as it takes, each with a record, before any hears of
 /// another's. Writer n has key n.
 fn fill_with_different_writers(group: &mut Group) -> Range<usize> {
-    group.script = Box::new(|_, _, _| 400 * MILLISECOND);
+    group.set_script(|_, _, _| 400 * MILLISECOND);
     for serial in 0..3 * WRITERS {
         let writer = writer(group, serial);
         let reply = put(group, &writer, serial / WRITERS, (serial, 1));
-        assert!(matches!(reply, Reply::Written { .. }), "{reply:?}");
+        assert!(matches!(reply, Reply::Voted(_)), "{reply:?}");
     }
-    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.set_script(|_, _, _| MILLISECOND);
     group.run(5 * SECOND);
     0..3 * WRITERS
 }
@@ -283,11 +247,11 @@ fn writers_are_bounded_and_a_rotation_makes_room() {
 
     rotate(&mut group, 2, &[100]);
     assert!(group.disks[0].note_bytes() < full - WRITERS * 200);
-    assert!(matches!(put(&mut group, &late, 0, (100, 2)), Reply::Written { .. }));
+    assert!(matches!(put(&mut group, &late, 0, (100, 2)), Reply::Voted(_)));
     // The void records of the writers that were dropped hold up no feed.
     rebuild(&mut group, 3);
     assert!(holds(&group, 3, 100));
-    assert_eq!(lies(&group), 0);
+    assert_eq!(group.lies(), 0);
 }
 
 #[test]
@@ -301,8 +265,8 @@ fn a_merge_takes_the_records_of_writers_that_repair_had_no_room_for() {
     put(&mut group, &neighbour, 0, (0, 1));
     group.run(2 * SECOND);
     let key = Key { namespace: neighbour.namespace, id: id(0) };
-    assert!(group.disks[3].fingerprint(&key).unwrap().is_some());
-    assert_eq!(lies(&group), 0);
+    assert!(group.disks[3].top(&key).is_some());
+    assert_eq!(group.lies(), 0);
 
     group.reboot(3);
     group.run(3 * SECOND);
@@ -310,18 +274,11 @@ fn a_merge_takes_the_records_of_writers_that_repair_had_no_room_for() {
 }
 
 #[test]
-fn decrees_that_come_faster_than_commits_do_not_pile_up() {
+fn charters_that_come_faster_than_commits_do_not_pile_up() {
     let mut group = Group::new();
     (group.commit_time, group.most_notes) = (SECOND, 0);
     let caller = as_owner(&mut group, 0);
-    let Writer { namespace, credential, .. } = group.writer(1);
-    for serial in 0..200 {
-        let members = Vec::new();
-        let rotation = Rotation { namespace, generation: 2, complete: false, serial, members };
-        let rotation = Signed::new(&group.map.cluster, &key(OWNER), rotation);
-        let decree = Decree(Arc::new((credential.admission.clone(), rotation)));
-        group.send(caller, Request::Learn(Fact::Rotation(decree)));
-    }
+    (0..200).for_each(|serial| group.send(caller, second_era(&group, serial, &[])));
     group.run(3 * SECOND);
     assert!(group.most_notes < 10, "{} notes waited", group.most_notes);
 }

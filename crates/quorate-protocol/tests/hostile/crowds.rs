@@ -44,6 +44,6 @@ fn the_gets_of_one_read_hold_a_bounded_number_of_copies() {
 
 #[test]
 fn the_updates_of_one_instance_hold_a_bounded_number_of_copies_and_keep_their_order() {
-    let count = |turn| Operation::Update(Box::new(move |_| Some(vec![turn + 1; VALUE])));
+    let count = |turn| Operation::update(move |_| Some(vec![turn + 1; VALUE]));
     assert!(most_found_at_once(count, |turn, found| assert_eq!(found, turn)) <= 32 << 20);
 }

@@ -1,120 +1,110 @@
 //! A record that the disk has damaged.
 
-use std::sync::Arc;
-
+use quorate_protocol::formats::pass::{self, Body};
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Cell, Lookup, Reply, Request};
+use quorate_protocol::wire::{Cell, Reply, Request};
 
-use crate::group::{Group, id};
-use crate::passes::{NEVER, held, put, write};
+use crate::group::{Group, LONG_AGO, NEVER, id};
+use crate::passes::{body, follow, has_writes, held, put, request, write};
 use crate::writes;
 
 /// Every member has keys 0 and 1 of two namespaces. Returns key 0 of the first.
 pub fn stocked() -> (Group, Key) {
     let mut group = Group::new();
-    let version = writes::version(1);
-    let item = |key| writes::record(id(key), version, "value");
+    let ballot = writes::ballot(1);
+    let item = |key| writes::item(id(key), ballot, "value");
     for writer in [group.writer(1), group.writer(2)] {
         for member in 0..4 {
             let caller = writer.call(&mut group, member);
             group.send(caller, writer.write_all(vec![item(0), item(1)]));
         }
     }
-    group.run(2 * SECOND);
+    group.run(LONG_AGO);
     let key = Key { namespace: group.writer(1).namespace, id: id(0) };
     (group, key)
 }
 
 /// Damages member 0's record, and keeps every fetched record from reaching it.
 pub fn damage_for_long(group: &mut Group, key: Key) {
-    group.script = Box::new(|_, to, reply| match reply {
-        Reply::Fetched { .. } if to == 0 => 1000 * SECOND,
-        _ => MILLISECOND,
-    });
+    group.set_script(|_, to, reply| if to == 0 && has_writes(reply) { NEVER } else { MILLISECOND });
     group.disks[0].damage(key);
     group.run(10 * MILLISECOND);
 }
 
 #[test]
-fn a_lookup_leaves_out_only_the_unreadable_key() {
+fn a_lookup_leaves_out_only_the_unreadable_value() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
     let caller = group.writer(1).call(&mut group, 0);
-    let lookup = Lookup { reads: vec![id(0), id(1)], ..<_>::default() };
-    group.send(caller, Request::Lookup { request: 1, lookup: Arc::new(lookup), values: (0, 2) });
-    let Some(Reply::Found { found, .. }) = group.replies(caller).pop() else { panic!("no answer") };
-    let sound = group.disks[0].fingerprint(&Key { id: id(1), ..key }).unwrap().unwrap();
-    assert_eq!(found.fingerprints, [Fingerprint::NO_ANSWER, sound]);
-    let cells = &found.cells[..];
-    assert!(matches!(cells, [(1, Cell::Value { .. })]));
+    group.send(caller, writes::lookup(1, vec![id(0), id(1)], 2));
+    let answers = group.answers(caller);
+    let [Reply::Found { found, .. }, Reply::Deferred { number: 0, write: None, .. }] = &answers[..]
+    else {
+        panic!("{answers:?}")
+    };
+    let stored = |at| group.disks[1].top(&Key { id: id(at), ..key }).unwrap().rank().fingerprint;
+    assert_eq!(found.fingerprints, [0, 1].map(stored));
+    assert!(matches!(found.cells[..], [(0, Cell::Deferred), (1, Cell::Value(_))]));
 }
 
 #[test]
-fn no_merge_or_listing_ends_until_the_record_is_mended() {
+fn no_merge_or_listing_passes_over_an_unreadable_top() {
     let (mut group, key) = stocked();
-    let is_listed_whole = |group: &mut Group, namespace| {
-        let (caller, slots) = (group.writer(namespace).call(group, 0), SlotSet::from_fn(|_| true));
-        group.send(
-            caller,
-            Request::List {
-                request: 1,
-                slots,
-                cursor: Default::default(),
-                with_fingerprints: false,
-            },
-        );
-        group.run(50 * MILLISECOND);
-        matches!(group.replies(caller).pop(), Some(Reply::Listed { more: false, .. }))
-    };
     damage_for_long(&mut group, key);
-    group.reboot(1);
-    group.run(SECOND / 2);
-    assert!(group.is_voting(0) && !group.is_voting(1));
-    assert!(!is_listed_whole(&mut group, 1));
-    assert!(is_listed_whole(&mut group, 2), "another namespace's listing was held up");
-
-    group.script = Box::new(|_, _, _| MILLISECOND);
-    group.run(3 * SECOND);
-    assert!(group.is_voting(1) && is_listed_whole(&mut group, 1));
+    group.wipe(1);
+    group.run_until(3 * SECOND, |group| group.is_voting(1));
+    assert!(group.is_voting(0) && held(&group, 1, 0) == Some(1));
+    for namespace in [1, 2] {
+        let caller = group.writer(namespace).call(&mut group, 0);
+        let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
+        group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: false });
+        group.run(50 * MILLISECOND);
+        let listed = group.answers(caller).pop();
+        assert!(
+            matches!(listed, Some(Reply::Listed { ids, more: false, .. }) if ids == [id(0), id(1)])
+        );
+    }
+    assert_eq!(group.replicas[0].status().unreadable, 1);
 }
 
 /// The liar answers first, with the right contents under a signature that would never check.
 #[test]
 fn a_copy_with_a_false_proof_mends_nothing() {
     let (mut group, key) = stocked();
-    let (record, standing) = (group.disks[0].record(&key), group.replicas[0].status().standing);
-    group.script = Box::new(|from, _, reply| match reply {
-        Reply::Fetched { records, .. } if from == 3 => {
-            records.iter_mut().for_each(|record| record.proof.path.sides ^= 1);
+    let (record, standing) = (group.disks[0].write(&key), group.replicas[0].status().standing);
+    group.set_script(|from, _, reply| match body(reply) {
+        Some(Body::Writes(writes)) if from == 3 => {
+            writes.iter_mut().flatten().for_each(|write| write.proof.path.sides ^= 1);
             MILLISECOND
         }
         _ => 20 * MILLISECOND,
     });
     group.disks[0].damage(key);
     group.run(SECOND / 5);
-    assert_eq!(group.disks[0].record(&key), record);
+    assert_eq!(group.disks[0].write(&key), record);
     let status = group.replicas[0].status();
     assert_eq!((status.standing, status.unreadable, status.counters.damaged), (standing, 0, 1));
     assert_eq!(group.lies(), 1);
 }
 
-/// The peer may have listed the key before it found the damage.
 #[test]
-fn a_fetch_is_never_told_that_an_unreadable_key_is_absent() {
+fn a_peer_is_never_told_that_an_unreadable_key_is_absent() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
-    let peer = group.call(0, group.key(1).public(), None);
-    let mut fetch = |ids: [usize; 2]| {
-        let keys = ids.map(|serial| (Key { id: id(serial), ..key }, None)).to_vec();
-        group.send(peer, Request::Fetch { request: 1, keys });
-        group.replies(peer).pop()
-    };
-    assert!(matches!(fetch([1, 0]), Some(Reply::Fetched { covered: 1, .. })));
-    assert!(matches!(fetch([0, 1]), Some(Reply::Refused { .. })));
+    let (peer, namespace) = (follow(&mut group, 1, 0), key.namespace);
+    group.send(
+        peer,
+        request(pass::Request::Lookup { namespace, ids: vec![key.id], expected: None }),
+    );
+    let mut answer = group.answers(peer).pop().unwrap();
+    let Some(Body::Answers(runs)) = body(&mut answer) else { panic!("{answer:?}") };
+    let stored = group.disks[1].top(&key).unwrap().rank();
+    let (shown, _) = runs[0].as_ref().unwrap()[0];
+    assert!(shown.fingerprint == stored.fingerprint && shown.ballot >= stored.ballot);
 }
 
 /// Member 3 is down, so too few answer for the record to be given up, and the key needs member 0.
@@ -122,7 +112,7 @@ fn a_fetch_is_never_told_that_an_unreadable_key_is_absent() {
 fn peers_that_lacked_an_unreadable_record_are_asked_again() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    group.script = Box::new(|from, _, _| if from == 0 || from == 3 { NEVER } else { MILLISECOND });
+    group.set_script(|from, _, _| if from == 0 || from == 3 { NEVER } else { MILLISECOND });
     assert!(write(&mut group, &writer, 0, put(0, 1)));
     group.disks[0].damage(Key { namespace: writer.namespace, id: id(0) });
     group.run(10 * SECOND);
@@ -134,17 +124,16 @@ fn peers_that_lacked_an_unreadable_record_are_asked_again() {
     assert!(group.is_voting(0) && held(&group, 0, 0) == Some(1));
 }
 
-/// Member 3 is down. Member 0 has lost its record's version, so it can't tell that its peers' is higher.
+/// Member 3 is down. Member 0 has lost its top's ballot with the top.
 #[test]
-#[should_panic(expected = "the key waits for the member that is down")]
-fn known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down() {
+fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
     let mut group = Group::new();
     let writer = group.writer(1);
     (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
-    group.script = Box::new(|_, _, _| NEVER);
+    group.set_script(|_, _, _| NEVER);
     group.disks[0].damage(Key { namespace: writer.namespace, id: id(0) });
     (1..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 2))));
-    group.script = Box::new(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+    group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
     group.run(60 * SECOND);
     assert!(group.is_voting(0));
     assert_eq!(

@@ -9,8 +9,7 @@ use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, OPERATOR, key, server};
-use crate::passes::NEVER;
+use crate::group::{Group, NEVER, OPERATOR, key, server};
 
 #[test]
 fn a_fence_from_another_group_costs_clients_no_standing() {
@@ -21,7 +20,7 @@ fn a_fence_from_another_group_costs_clients_no_standing() {
     let stranger = map.node_with_key(&key(4).public()).unwrap();
     assert!(map.mates(group.node(3)).all(|mate| mate != stranger));
 
-    group.script = Box::new(|_, _, _| NEVER);
+    group.set_script(|_, _, _| NEVER);
     let own_liar = group.call(3, group.key(0).public(), None);
     group.send(own_liar, Request::Map(map.signed().clone()));
     group.run(SECOND / 10);
@@ -45,8 +44,9 @@ fn a_fence_from_another_group_costs_clients_no_standing() {
 fn a_replica_that_is_vouched_for_votes_only_once_two_peers_have_its_incarnation() {
     for peers in 0..=2 {
         let mut group = Group::new();
-        group.script =
-            Box::new(move |from, to, _| if to == 0 && from > peers { NEVER } else { MILLISECOND });
+        group.set_script(
+            move |from, to, _| if to == 0 && from > peers { NEVER } else { MILLISECOND },
+        );
         group.reboot(0);
         group.run(SECOND);
         let ticket = group.replicas[0].status().wait.expect("a merge needs three peers").ticket;

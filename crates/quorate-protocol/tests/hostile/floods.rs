@@ -5,14 +5,19 @@ use std::sync::Arc;
 use quorate_protocol::client;
 use quorate_protocol::crypto::{Signature, Signed};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::era::EraCertificate;
+use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::Standing;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::{Event, Machine};
-use quorate_protocol::rotation::{Decree, Rotation};
-use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{self, Cursor, MAX_FRAME, Reply, Request, Scope};
 
-use crate::group::{Group, client, key};
+use quorate_protocol::time::SECOND;
+use quorate_protocol::wire::{self, MAX_FRAME, Reply, Request};
+
+use crate::clients::client;
+use crate::eras::rotation;
+use crate::group::{Group, id, key};
+use crate::passes;
 
 const FLOOD: u32 = 1000;
 const FORGED: Signature = Signature([0; 64]);
@@ -25,16 +30,14 @@ fn standing(group: &Group, number: u32) -> Standing {
 /// One of each unasked reply that costs a signature check.
 fn forgeries(group: &Group) -> [Reply; 4] {
     let mut credential = group.writer(1).credential;
-    let namespace = credential.holder().namespace;
-    let body = Rotation { namespace, generation: 2, complete: false, serial: 0, members: vec![] };
-    let decree =
-        Decree(Arc::new((credential.admission.clone(), Signed { body, signature: FORGED })));
+    let charter = Signed { body: rotation(group, 2, &[]), signature: FORGED };
+    let charter = EraCertificate::Charter(Box::new((credential.admission.clone(), charter)));
     credential.grant.signature = FORGED;
     let mut standing = standing(group, 1000);
     standing.incarnations[0].signature = FORGED;
     [
         Reply::Writer(Box::new(credential)),
-        Reply::Rotation { decree, frozen: false },
+        Reply::Era(charter),
         Reply::Map(Arc::new(Signed { body: group.map.draft_next(), signature: FORGED })),
         Reply::Standing(standing.into()),
     ]
@@ -135,10 +138,10 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         (group.call(3, group.key(0).public(), None), group.writer(1).call(&mut group, 3));
     let (request, slots) = (1, SlotSet::from_fn(|_| true));
     for (caller, costly) in [
-        (peer, Request::Pull { request, cursor: Cursor::default(), scope: Scope::Receipts }),
-        (peer, Request::Fetch { request, keys: Vec::new() }),
-        (peer, Request::Facts { request, after: None, lasting: true, since: None }),
-        (peer, Request::Superseded { request, since: 0, after: None }),
+        (peer, passes::request(pass::Request::Open(slots.clone()))),
+        (peer, passes::request(pass::Request::Fetch(group.writer(1).namespace, vec![id(0)]))),
+        (peer, Request::Facts { request, after: None, since: None }),
+        (reader, Request::Survey { request, known: Vec::new() }),
         (
             reader,
             Request::List { request, slots, cursor: Default::default(), with_fingerprints: false },

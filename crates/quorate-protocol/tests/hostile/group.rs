@@ -3,252 +3,23 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::task::Poll;
 
-use bytes::Bytes;
-use quorate_protocol::batch::{Batch, Item};
-use quorate_protocol::client::{self, Cipher, Client, Operation};
-use quorate_protocol::credential::{Admission, Credential, Grant, Role};
-use quorate_protocol::crypto::{Cluster, Digest, PublicKey, SecretKey, Signed};
-use quorate_protocol::fact::Fact;
+use quorate_protocol::credential::Credential;
+use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey, Signed};
+use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::Incarnation;
-use quorate_protocol::map::{Map, MapBody, Node, NodeId, SlotSet, slot};
+use quorate_protocol::map::{Map, MapBody, Node, NodeId};
 use quorate_protocol::placement::first_map;
-use quorate_protocol::proposal::{Ballot, Bid, Ceiling, Proposal};
-use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Proof, Record, Version};
+use quorate_protocol::record::Id;
 use quorate_protocol::replica::{
     self, Disk, Event, Machine, Marker, Output, Replica, SessionId, Tuning,
 };
-use quorate_protocol::storage::{
-    self, Commit, Damaged, DiskFull, FeedPage, Note, Position, Retain, Space, Storage, Usage,
-};
+use quorate_protocol::storage::DiskFull;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-#[derive(Clone, Default)]
-struct Contents {
-    log: Vec<(Record, Fingerprint)>,
-    /// Each key's last place in the log.
-    places: BTreeMap<Key, usize>,
-    notes: BTreeMap<Vec<u8>, Vec<u8>>,
-    slots: Option<SlotSet>,
-    rules: BTreeMap<Namespace, Retain>,
-    space: Option<Space>,
-    unreadable: BTreeMap<Key, Fingerprint>,
-    /// Whether those records gave errors, and not bad checksums.
-    has_read_errors: bool,
-    is_stalled: bool,
-    waits: usize,
-    bytes_read: usize,
-}
-
-#[derive(Clone, Default)]
-pub struct Memory(Rc<RefCell<Contents>>);
-
-impl Memory {
-    fn commit(&self, commit: Commit) {
-        let mut contents = self.0.borrow_mut();
-        let Contents { log, places, slots, rules, space, notes, unreadable, .. } = &mut *contents;
-        if let Some(Space { reserve_left, .. }) = space {
-            let records = commit.records.iter().map(|held| held.ciphertext().len() + 200);
-            let is_new = |(name, _): &&(Vec<u8>, _)| !notes.contains_key(name);
-            let added = commit.notes.iter().filter(is_new).flat_map(|(_, value)| value);
-            let lasting = added.map(Vec::len);
-            let left = reserve_left.checked_sub(records.chain(lasting).sum::<usize>() as u64);
-            *reserve_left = left.expect("the reserve is used up");
-        }
-        for key in commit.discard.iter().filter(|key| unreadable.remove(key).is_some()) {
-            places.remove(key);
-        }
-        for held in commit.records {
-            unreadable.remove(&held.key());
-            places.insert(held.key(), log.len());
-            log.push((held.record(), held.fingerprint()));
-        }
-        *slots = commit.keep_only.or(slots.take());
-        for (namespace, mut rule) in commit.retain {
-            if let (Retain::From(new), Some(Retain::From(old))) = (rule, rules.get(&namespace)) {
-                rule = Retain::From(new.max(*old));
-            }
-            rules.insert(namespace, rule);
-        }
-        places.retain(|key, place| {
-            let generation = log[*place].0.version.generation;
-            slots.as_ref().is_none_or(|slots| slots.contains(slot(&key.id)))
-                && (rules.get(&key.namespace)).is_none_or(
-                    |rule| matches!(rule, Retain::From(oldest) if generation >= *oldest),
-                )
-        });
-        for (name, value) in commit.notes {
-            match value {
-                Some(value) => contents.notes.insert(name, value),
-                None => contents.notes.remove(&name),
-            };
-        }
-    }
-
-    /// A second disk with the same contents.
-    pub fn copy(&self) -> Self {
-        Self(Rc::new(self.0.as_ref().clone()))
-    }
-
-    /// From now on, records and new notes come out of this reserve, and nothing refills it.
-    pub fn set_space(&self, space: Space) {
-        self.0.borrow_mut().space = Some(space);
-    }
-
-    /// While it is stalled, no record is in memory or comes there.
-    pub fn stall(&self, is_stalled: bool) {
-        self.0.borrow_mut().is_stalled = is_stalled;
-    }
-
-    /// How many reads have waited for it while it was stalled.
-    pub fn waits(&self) -> usize {
-        self.0.borrow().waits
-    }
-
-    /// The bytes of ciphertext that have been read from it.
-    pub fn bytes_read(&self) -> usize {
-        self.0.borrow().bytes_read
-    }
-
-    /// Only its first entry is ever too old to be in memory.
-    fn is_feed_cold(&self, from: Position) -> bool {
-        from == 0 && self.0.borrow().is_stalled
-    }
-
-    fn find(&self, key: &Key) -> Option<Record> {
-        let mut contents = self.0.borrow_mut();
-        let record = contents.log[*contents.places.get(key)?].0.clone();
-        contents.bytes_read += record.ciphertext.len();
-        Some(record)
-    }
-
-    /// Lengthens the feed with copies of its first record, in namespaces that alternate.
-    pub fn pad(&self, count: usize) {
-        let log = &mut self.0.borrow_mut().log;
-        for serial in 0..count {
-            let (mut record, fingerprint) = log[0].clone();
-            record.key = Key { namespace: Namespace([serial as u8; 8]), id: id(serial) };
-            log.push((record, fingerprint));
-        }
-    }
-
-    /// Makes the record of `key` unreadable.
-    pub fn damage(&self, key: Key) {
-        let fingerprint = self.fingerprint(&key).unwrap().expect("it has a record");
-        self.0.borrow_mut().unreadable.insert(key, fingerprint);
-    }
-
-    /// The same, but by an error of the disk, which lasts until [`Memory::recover`].
-    pub fn fail_reads(&self, key: Key) {
-        self.damage(key);
-        self.0.borrow_mut().has_read_errors = true;
-    }
-
-    pub fn recover(&self) {
-        self.0.borrow_mut().unreadable.clear();
-    }
-
-    fn check_readable(&self, key: &Key) -> Result<(), Damaged> {
-        let is_unreadable = self.0.borrow().unreadable.contains_key(key);
-        if is_unreadable { Err(Damaged::Record(*key)) } else { Ok(()) }
-    }
-
-    /// Loses a fact, as damage may.
-    pub fn lose(&self, fact: &Fact) {
-        let lost = borsh::to_vec(fact).unwrap();
-        self.0.borrow_mut().notes.retain(|_, note| *note != lost);
-    }
-
-    pub fn note_bytes(&self) -> usize {
-        self.0.borrow().notes.values().map(Vec::len).sum()
-    }
-}
-
-impl Storage for Memory {
-    fn fingerprint(&self, key: &Key) -> Result<Option<Fingerprint>, Damaged> {
-        self.check_readable(key)?;
-        let contents = self.0.borrow();
-        Ok(contents.places.get(key).map(|&place| contents.log[place].1))
-    }
-
-    fn record(&self, key: &Key) -> Result<Option<Record>, Damaged> {
-        self.check_readable(key)?;
-        let (record, mut contents) = (self.find(key), self.0.borrow_mut());
-        contents.waits += usize::from(contents.is_stalled && record.is_some());
-        Ok(record)
-    }
-
-    fn try_record(&self, key: &Key) -> Result<Poll<Option<Record>>, Damaged> {
-        self.check_readable(key)?;
-        Ok(match self.find(key) {
-            Some(_) if self.0.borrow().is_stalled => Poll::Pending,
-            record => Poll::Ready(record),
-        })
-    }
-
-    fn unreadable(&self) -> Vec<(Key, Fingerprint)> {
-        self.0.borrow().unreadable.clone().into_iter().collect()
-    }
-
-    fn may_be_intact(&self, _: &Key) -> bool {
-        self.0.borrow().has_read_errors
-    }
-
-    fn is_surely_below(&self, _: &Key, _: Height) -> bool {
-        false
-    }
-
-    fn feed(&self, from: Position, limit: usize) -> Result<FeedPage, Damaged> {
-        let is_cold = self.is_feed_cold(from);
-        self.0.borrow_mut().waits += usize::from(is_cold);
-        let log = &self.0.borrow().log[from as usize..];
-        let entries: Vec<_> = log.iter().take(limit).map(|(r, listed)| (r.key, *listed)).collect();
-        Ok(FeedPage { next: from + entries.len() as Position, entries, end: self.feed_end() })
-    }
-
-    fn try_feed(&self, from: Position, limit: usize) -> Result<Poll<FeedPage>, Damaged> {
-        if self.is_feed_cold(from) {
-            Ok(Poll::Pending)
-        } else {
-            self.feed(from, limit).map(Poll::Ready)
-        }
-    }
-
-    fn feed_end(&self) -> Position {
-        self.0.borrow().log.len() as Position
-    }
-
-    fn size(&self, key: &Key) -> Option<u64> {
-        let contents = self.0.borrow();
-        Some(storage::size(contents.log[*contents.places.get(key)?].0.ciphertext.len()))
-    }
-
-    fn usage(&self, namespace: &Namespace) -> Usage {
-        let found = self.usages().into_iter().find(|(other, _)| other == namespace);
-        found.map_or_else(Usage::default, |(_, usage)| usage)
-    }
-
-    fn usages(&self) -> Vec<(Namespace, Usage)> {
-        let mut usages = BTreeMap::<_, Usage>::new();
-        for key in self.0.borrow().places.keys() {
-            let usage = usages.entry(key.namespace).or_default();
-            usage.keys += 1;
-            usage.bytes += self.size(key).unwrap_or(0);
-        }
-        usages.into_iter().collect()
-    }
-
-    fn space(&self) -> Space {
-        self.0.borrow().space.unwrap_or(Space::UNLIMITED)
-    }
-
-    fn notes(&self) -> Result<Vec<Note>, Damaged> {
-        Ok(self.0.borrow().notes.clone().into_iter().collect())
-    }
-}
+use crate::disk::{Memory, lengths};
+use crate::writes::Writer;
 
 pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
@@ -267,8 +38,12 @@ pub const OPERATOR: u8 = 9;
 /// Sessions below this are the replicas', each named after the member that dialled it.
 const FIRST_CALLER: SessionId = 100;
 
-/// Rewrites a reply from one member to another, and gives its delay.
-pub type Script = Box<dyn FnMut(usize, usize, &mut Reply) -> Micros>;
+/// The delay of a reply that is held back until another script lets it through, or its session ends.
+pub const NEVER: Micros = 1000 * SECOND;
+/// By then replicas have forgotten a batch, and their minimum ballots have passed it.
+pub const LONG_AGO: Micros = 12 * SECOND;
+
+type Script = Box<dyn FnMut(usize, usize, &mut Reply) -> Micros>;
 
 /// Members are numbered in the order of their ids.
 pub struct Group {
@@ -276,7 +51,13 @@ pub struct Group {
     pub now: Micros,
     pub replicas: Vec<Replica<Memory>>,
     pub disks: Vec<Memory>,
-    pub script: Script,
+    script: Script,
+    /// The replies that it holds back, each after its sender and its receiver.
+    withheld: Vec<(usize, usize, Reply)>,
+    /// When the last reply from each member to each other arrives.
+    arrivals: [[Micros; 4]; 4],
+    /// What each member was last asked by each follower's pass.
+    pub asked: Rc<RefCell<BTreeMap<(usize, usize), pass::Request>>>,
     /// How long a disk takes over a commit.
     pub commit_time: Micros,
     /// The most bytes of ciphertext that one commit has had.
@@ -293,8 +74,6 @@ pub struct Group {
     /// What callers have been sent.
     heard: BTreeMap<SessionId, Vec<Reply>>,
     pub closed: Vec<SessionId>,
-    /// What members have sent to servers that don't run.
-    pub outgoing: Vec<(usize, NodeId, Request)>,
 }
 
 /// A session to one member.
@@ -311,7 +90,14 @@ impl Group {
         Self::in_map(tuning, |_| {})
     }
 
-    /// The same, in a first map to which `add` may add servers. Those don't run.
+    /// One whose tuning differs from the default by `edit`.
+    pub fn with(edit: impl FnOnce(&mut Tuning)) -> Self {
+        let mut tuning = Tuning::default();
+        edit(&mut tuning);
+        Self::tuned(tuning)
+    }
+
+    /// One in a first map to which `add` may add servers. Those don't run.
     pub fn in_map(tuning: Tuning, add: impl FnOnce(&mut MapBody)) -> Self {
         let cluster = Cluster { operator: key(OPERATOR).public(), nonce: 0 };
         let mut body = first_map(cluster, 1, &[0, 1, 2, 3].map(server)).unwrap();
@@ -322,6 +108,9 @@ impl Group {
             replicas: Vec::new(),
             disks: (0..4).map(|_| Memory::default()).collect(),
             script: Box::new(|_, _, _| MILLISECOND),
+            withheld: Vec::new(),
+            arrivals: Default::default(),
+            asked: Rc::default(),
             commit_time: 0,
             largest_commit: 0,
             most_notes: 0,
@@ -332,10 +121,9 @@ impl Group {
             serial: FIRST_CALLER,
             heard: BTreeMap::new(),
             closed: Vec::new(),
-            outgoing: Vec::new(),
         };
         for member in 0..4 {
-            group.disks[member].commit(replica::format(&group.key(member).public(), None));
+            group.disks[member].commit(&replica::format(&group.key(member).public(), None));
             group.replicas.push(group.start(member, Disk::default()));
         }
         group.run(SECOND);
@@ -423,7 +211,31 @@ impl Group {
         self.in_flight.insert((self.now + delay, self.serial), (to, event));
     }
 
+    /// From now on, `script` rewrites each reply from one member to another, and gives its delay.
+    pub fn set_script(&mut self, script: impl FnMut(usize, usize, &mut Reply) -> Micros + 'static) {
+        self.script = Box::new(script);
+        for (from, to, reply) in std::mem::take(&mut self.withheld) {
+            self.pass_on(from, to, reply);
+        }
+    }
+
+    /// A session keeps its order, so a slow reply holds up those behind it.
+    fn pass_on(&mut self, from: usize, to: usize, mut reply: Reply) {
+        let delay = (self.script)(from, to, &mut reply);
+        if delay >= NEVER {
+            return self.withheld.push((from, to, reply));
+        }
+        let arrival = self.arrivals[from][to].max(self.now + delay);
+        self.arrivals[from][to] = arrival;
+        self.post(arrival - self.now, to, Event::PeerReply(self.node(from), reply));
+    }
+
     fn dial(&mut self, from: usize, to: usize) {
+        let node = self.node(to);
+        let is_stale = |event: &Event| matches!(event, Event::PeerReply(peer, _) if *peer == node);
+        self.in_flight.retain(|_, (at, event)| *at != from || !is_stale(event));
+        self.withheld.retain(|(sender, receiver, _)| (*sender, *receiver) != (to, from));
+        self.arrivals[to][from] = 0;
         self.post(0, to, Event::Closed(from as SessionId));
         self.post(0, to, Event::Opened(from as SessionId, self.key(from).public()));
         self.post(0, from, Event::PeerConnected(self.node(to)));
@@ -444,20 +256,28 @@ impl Group {
         }
     }
 
+    /// Runs until `is_done`, which must hold within `limit`.
+    #[track_caller]
+    pub fn run_until(&mut self, limit: Micros, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + limit;
+        while !is_done(self) {
+            assert!(self.now < deadline, "it did not happen in time");
+            self.run(MILLISECOND);
+        }
+    }
+
     fn act(&mut self, from: usize, output: Output) {
         match output {
             Output::Reply(session @ FIRST_CALLER.., reply) => {
                 self.heard.entry(session).or_default().push(reply);
             }
-            Output::Reply(to, mut reply) => {
-                let delay = (self.script)(from, to as usize, &mut reply);
-                self.post(delay, to as usize, Event::PeerReply(self.node(from), reply));
-            }
-            Output::Send(to, request) if self.member(to) > 3 => {
-                self.outgoing.push((from, to, request));
-            }
-            Output::Connect(to, _) | Output::Disconnect(to) if self.member(to) > 3 => {}
+            Output::Reply(to, reply) => self.pass_on(from, to as usize, reply),
+            Output::Send(to, _) | Output::Connect(to, _) | Output::Disconnect(to)
+                if self.member(to) > 3 => {}
             Output::Send(to, request) => {
+                if let Request::Pass { message, .. } = &request {
+                    self.asked.borrow_mut().insert((self.member(to), from), (**message).clone());
+                }
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }
             Output::Connect(to, _) => self.dial(from, self.member(to)),
@@ -470,9 +290,8 @@ impl Group {
             Output::Commit(commit, marker) => {
                 self.markers.insert(from, marker);
                 self.most_notes = self.most_notes.max(commit.notes.len());
-                let bytes = commit.records.iter().map(|held| held.ciphertext().len()).sum();
-                self.largest_commit = self.largest_commit.max(bytes);
-                self.disks[from].commit(commit);
+                self.largest_commit = self.largest_commit.max(lengths(&commit).sum());
+                self.disks[from].commit(&commit);
                 match self.commit_time {
                     0 => self.tell(from, Event::Committed(Ok(()))),
                     time => self.post(time, from, Event::Committed(Ok(()))),
@@ -494,10 +313,25 @@ impl Group {
         self.tell(member, Event::Request(session, request));
     }
 
+    pub fn hang_up(&mut self, Caller(member, session): Caller) {
+        self.tell(member, Event::Closed(session));
+    }
+
     /// What has come since the last call.
     pub fn replies(&mut self, caller: Caller) -> Vec<Reply> {
         self.run(3 * MILLISECOND);
         self.heard(caller)
+    }
+
+    /// The same, without what a replica says unasked.
+    pub fn answers(&mut self, caller: Caller) -> Vec<Reply> {
+        use Reply::{Declined, Denied, Tell, Voted};
+        let mut replies = self.replies(caller);
+        replies.retain(|it| {
+            it.request().is_some()
+                || matches!(it, Tell { .. } | Declined { .. } | Voted(_) | Denied(_))
+        });
+        replies
     }
 
     /// The replies that have come, with no wait.
@@ -505,118 +339,8 @@ impl Group {
         self.heard.remove(&caller.1).unwrap_or_default()
     }
 
-    /// Makes the one writer of a namespace.
+    /// The first writer of a namespace.
     pub fn writer(&self, namespace: u8) -> Writer {
-        let (cluster, owner) = (self.map.cluster, key(100 + namespace));
-        let (key, namespace) = (key(200 + namespace), Namespace([namespace; 8]));
-        let secrets_check = Digest([0; 24]);
-        let admission = Admission { namespace, owner: owner.public(), secrets_check };
-        let grant = Grant { namespace, holder: key.public(), role: Role::Writer, expires: None };
-        let credential = Credential {
-            admission: Signed::new(&cluster, &self::key(OPERATOR), admission),
-            grant: Signed::new(&cluster, &owner, grant),
-        };
-        Writer { cluster, namespace, key, credential }
+        Writer::new(self.map.cluster, namespace)
     }
 }
-
-pub struct Writer {
-    cluster: Cluster,
-    pub namespace: Namespace,
-    pub key: SecretKey,
-    pub credential: Credential,
-}
-
-impl Writer {
-    /// Another writer of its namespace.
-    pub fn sibling(&self, key: SecretKey) -> Self {
-        let grant = Grant { holder: key.public(), ..self.credential.grant.body };
-        let grant = Signed::new(&self.cluster, &self::key(100 + self.namespace.0[0]), grant);
-        Self { key, credential: Credential { grant, ..self.credential.clone() }, ..*self }
-    }
-
-    /// Opens a session, under a ceiling that allows any ballot.
-    pub fn call(&self, group: &mut Group, member: usize) -> Caller {
-        let caller = group.call(member, self.key.public(), Some(self.credential.clone()));
-        group.send(caller, self.ceiling(1, Micros::MAX));
-        caller
-    }
-
-    pub fn ceiling(&self, generation: u32, time: Micros) -> Request {
-        let ceiling =
-            Ceiling { namespace: self.namespace, signer: self.key.public(), generation, time };
-        Request::Learn(Fact::Ceiling(Signed::new(&self.cluster, &self.key, ceiling)))
-    }
-
-    /// A proposal on an absent key.
-    pub fn proposal(&self, id: Id, ciphertext: Bytes) -> Proposal {
-        let bid = Bid { base: Version::ABSENT, ballot: Ballot { time: 1, proposer: 0 } };
-        let version = Version::ABSENT.successor(1).unwrap();
-        let item = writes::item(id, version, Some(bid), ciphertext.clone());
-        let (batch, tree) = Batch::sign(&self.cluster, &self.key, self.namespace, vec![item]);
-        let (signer, signature) = (self.key.public(), batch.signature);
-        let proof = Proof { signer, signature, path: tree.path(0) };
-        Proposal { key: Key { namespace: self.namespace, id }, bid, version, ciphertext, proof }
-    }
-
-    pub fn write(&self, item: Item) -> Request {
-        self.write_all(vec![item])
-    }
-
-    pub fn write_all(&self, items: Vec<Item>) -> Request {
-        let (batch, _) = Batch::sign(&self.cluster, &self.key, self.namespace, items);
-        Request::Write { request: 1, batch: Arc::new(batch) }
-    }
-}
-
-pub struct Plain;
-
-impl Cipher for Plain {
-    fn generation(&self) -> u32 {
-        1
-    }
-
-    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
-        Bytes::copy_from_slice(plaintext)
-    }
-
-    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        Some(ciphertext.to_vec())
-    }
-}
-
-/// A client with a get under way, and a session to member 0.
-pub fn client(group: &Group) -> Client<Plain> {
-    let writer = group.writer(1);
-    let config = client::Config {
-        map: group.map.clone(),
-        credential: writer.credential,
-        key: writer.key,
-        seed: [0; 32],
-        tuning: client::Tuning::default(),
-    };
-    let mut client = Client::new(config, Plain);
-    client.submit(group.clock(), 0, id(0), Operation::Get, 100 * SECOND);
-    client.handle(group.clock(), client::Event::Connected(group.node(0)));
-    client
-}
-
-/// The same client with a session at every member, and those sessions in the members' order.
-pub fn connected_client(group: &mut Group) -> (Client<Plain>, Vec<Caller>) {
-    let (writer, mut client, mut callers) = (group.writer(1), client(group), Vec::new());
-    for member in 0..4 {
-        client.handle(group.clock(), client::Event::Connected(group.node(member)));
-        callers.push(group.call(member, writer.key.public(), Some(writer.credential.clone())));
-    }
-    (client, callers)
-}
-
-/// Gives `client` the replies that its sessions have got.
-pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, callers: &[Caller]) {
-    for &caller in callers {
-        for reply in group.replies(caller) {
-            client.handle(group.clock(), client::Event::Reply(group.node(caller.0), reply));
-        }
-    }
-}
-use crate::writes;

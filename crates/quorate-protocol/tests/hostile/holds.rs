@@ -5,20 +5,21 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id, key};
+use crate::group::{Caller, Group, id, key};
 use crate::writes;
+use crate::writes::Writer;
 
 const MOMENT: Micros = 100 * MILLISECOND;
 
 fn hold(group: &mut Group, caller: Caller, is_on: bool) -> bool {
     group.send(caller, Request::Hold { request: 1, is_on });
     group.run(MOMENT);
-    matches!(group.replies(caller).last(), Some(Reply::Done { .. }))
+    matches!(group.answers(caller).last(), Some(Reply::Done { .. }))
 }
 
 fn write(group: &mut Group, writer: &Writer, key: usize) -> Caller {
-    let version = writes::version(1);
-    let item = writes::record(id(key), version, "value");
+    let ballot = writes::ballot(1);
+    let item = writes::item(id(key), ballot, "value");
     let caller = writer.call(group, 0);
     group.send(caller, writer.write(item));
     group.run(MOMENT);
@@ -26,7 +27,7 @@ fn write(group: &mut Group, writer: &Writer, key: usize) -> Caller {
 }
 
 fn is_written(group: &mut Group, caller: Caller) -> bool {
-    group.replies(caller).iter().any(|reply| matches!(reply, Reply::Written { .. }))
+    group.replies(caller).iter().any(|reply| matches!(reply, Reply::Voted(_)))
 }
 
 #[test]

@@ -11,10 +11,9 @@ use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Reply, Request};
 
-use crate::group::{Group, OPERATOR, key};
-use crate::passes::{NEVER, held, put};
-use crate::revocations::revoke;
-use crate::rotations::decree;
+use crate::eras::{revoke, second_era};
+use crate::group::{Group, NEVER, OPERATOR, key};
+use crate::passes::{held, put};
 
 #[test]
 fn an_open_session_writes_nothing_once_its_credential_has_expired() {
@@ -27,22 +26,22 @@ fn an_open_session_writes_nothing_once_its_credential_has_expired() {
     group.send(caller, writer.write(put(0, 1)));
     group.run(101 * MILLISECOND);
     group.send(caller, writer.write(put(0, 2)));
-    assert_eq!(group.replies(caller).last(), Some(&Reply::Denied(Denial::Expired)));
+    assert_eq!(group.answers(caller).last(), Some(&Reply::Denied(Denial::Expired)));
     assert_eq!(held(&group, 0, 0), Some(1));
 }
 
-/// A restricted namespace keeps only the revocations of its decree's members.
+/// A restricted namespace keeps only the revocations of its charter's members.
 #[test]
-fn a_peer_is_sent_the_decree_before_a_revocation() {
+fn a_peer_is_sent_the_charter_before_a_revocation() {
     let mut group = Group::new();
     let (writer, revocations) = (group.writer(1), Rc::new(Cell::new(0)));
-    let (counted, mut has_decree) = (revocations.clone(), false);
-    group.script = Box::new(move |from, to, reply| {
+    let (counted, mut has_charter) = (revocations.clone(), false);
+    group.set_script(move |from, to, reply| {
         match (from, to, reply) {
-            (0, 3, Reply::Rotation { .. }) => has_decree = true,
+            (0, 3, Reply::Era(_)) => has_charter = true,
             (0, 3, Reply::Facts { facts, .. }) => {
                 let count = facts.iter().filter(|fact| matches!(fact, Fact::Revoked(_))).count();
-                assert!(count == 0 || has_decree);
+                assert!(count == 0 || has_charter);
                 counted.update(|sum| sum + count);
             }
             _ => {}
@@ -50,7 +49,7 @@ fn a_peer_is_sent_the_decree_before_a_revocation() {
         MILLISECOND
     });
     let operator = group.call(0, key(OPERATOR).public(), None);
-    group.send(operator, decree(&group, &writer, 0, &[writer.key.public()]));
+    group.send(operator, second_era(&group, 0, &[writer.key.public()]));
     group.send(operator, revoke(&group, &writer));
     group.run(2 * SECOND);
     assert!(revocations.get() > 0);
@@ -64,7 +63,7 @@ fn a_later_incarnation_that_may_have_voted_bars_a_vouch_and_only_a_sure_one_conv
         let mut group = Group::new();
         let body = Incarnation { node: group.node(0), number: 9, nonce };
         let later = Signed::new(&group.map.cluster, &group.key(0), body);
-        group.script = Box::new(|_, _, _| NEVER);
+        group.set_script(|_, _, _| NEVER);
         let peer = group.call(0, group.key(1).public(), None);
         group.send(peer, Request::Learn(Fact::Incarnation(later)));
         for _ in 0..2 {

@@ -7,13 +7,14 @@ use quorate_protocol::client::{Client, Failure, Operation, Output, Success, Toke
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 
-use crate::group::{self, Caller, Group, Plain, id};
+use crate::clients::{Plain, connected_client, deliver_replies};
+use crate::group::{Caller, Group, id};
 
 const TIMEOUT: Micros = SECOND;
 const LONG: Micros = 30 * SECOND;
 
 fn is_put(request: &Request) -> bool {
-    matches!(request, Request::Write { batch, .. } if batch.items[0].ciphertext[..] == [1])
+    matches!(request, Request::Write { batch, .. } if batch.writes[0].1.ciphertext[..] == [1])
 }
 
 struct Scene {
@@ -29,7 +30,7 @@ impl Scene {
     /// Key 1 holds `[0]`.
     fn new() -> Self {
         let mut group = Group::new();
-        let (client, callers) = group::connected_client(&mut group);
+        let (client, callers) = connected_client(&mut group);
         let mut scene = Self { group, client, callers, held: None, ended: [].into() };
         scene.call(Operation::put(vec![0]));
         scene
@@ -59,7 +60,7 @@ impl Scene {
     }
 
     fn receive(&mut self) {
-        group::deliver_replies(&mut self.group, &mut self.client, &self.callers);
+        deliver_replies(&mut self.group, &mut self.client, &self.callers);
     }
 
     fn run(&mut self, time: Micros) {
@@ -87,7 +88,7 @@ fn settle_after_a_late_put(meanwhile: fn(&mut Scene)) {
     scene.run(TIMEOUT / 2);
     meanwhile(&mut scene);
     scene.group.run(TIMEOUT);
-    scene.submit(2, Operation::Settle(Vec::new()), LONG);
+    scene.submit(2, Operation::settle(), LONG);
     scene.receive();
     scene.run(TIMEOUT / 2);
     for (caller, put) in scene.held.take().unwrap() {
@@ -108,7 +109,7 @@ fn a_settle_covers_a_put_whose_deadline_had_passed_unnoticed() {
 #[test]
 fn a_settle_covers_a_put_whose_deadline_is_noticed_during_the_prepare() {
     settle_after_a_late_put(|scene| {
-        scene.submit(3, Operation::Update(Box::new(|_| None)), LONG);
+        scene.submit(3, Operation::update(|_| None), LONG);
         scene.poll();
     });
 }
@@ -116,7 +117,7 @@ fn a_settle_covers_a_put_whose_deadline_is_noticed_during_the_prepare() {
 #[test]
 fn an_update_past_its_deadline_does_not_ride_with_another() {
     let mut scene = Scene::new();
-    let append = |byte| Operation::Update(Box::new(move |found| Some([found?, &[byte]].concat())));
+    let append = |byte| Operation::update(move |found| Some([found?, &[byte]].concat()));
     scene.submit(1, append(1), TIMEOUT);
     scene.submit(2, append(2), LONG);
     scene.poll();

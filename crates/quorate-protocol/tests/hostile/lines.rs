@@ -5,46 +5,93 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorate_protocol::client::{Cause, Event, Operation, Output};
-use quorate_protocol::proposal::{Ballot, Proposal};
-use quorate_protocol::record::Key;
-use quorate_protocol::replica;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::messages::{Shown, Tell, Verdict};
+use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Notice, Prepare, Reply, Request, RequestId, Want};
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{self, Caller, Group, id};
+use crate::clients::connected_client;
+use crate::group::{Caller, Group, LONG_AGO, id};
+use crate::passes::{put, write};
 use crate::wired::{STEP, Wired};
 use crate::writes;
+use crate::writes::Writer;
 
 const UPDATE: u64 = 1;
 const TURN: Micros = SECOND / 10;
 
-/// Runs an update behind 8 s of older turns. Notices come only from the first `tellers` members,
+/// Runs an update behind 8 s of older turns. Only the first `tellers` members show that the line moves,
 /// and member 0 makes up more. Returns how the update ended, and in which second.
 fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(), Cause>, Micros) {
     let mut group = Group::new();
-    let writer = group.writer(1);
-    let rivals = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
-    for rival in rivals {
-        (1..=8 * SECOND / TURN).for_each(|time| prepare(&mut group, rival, time));
+    let mut rivals = [0, 1, 2, 3].map(|member| Rivals::new(&mut group, member));
+    for Rivals { caller, .. } in &rivals {
+        (1..=8 * SECOND / TURN).for_each(|counter| prepare(&mut group, *caller, counter));
     }
     update(group, timeouts, |group, member, waiting, replies| {
-        answer_notices(group, rivals[member]);
-        replies.retain(|reply| member < tellers || !matches!(reply, Reply::Notice { .. }));
-        let made_up = waiting.filter(|_| member == 0);
-        replies.extend(made_up.map(|request| Reply::Notice { request, notice: Notice::Moving }));
+        rivals[member].take_turns(group);
+        let made_up = Fingerprint([group.now.to_le_bytes(); 3].as_flattened().try_into().unwrap());
+        for reply in replies.iter_mut().filter(|_| member >= tellers) {
+            if let Reply::Tell {
+                tell: Tell::Verdict { ballot, verdict: Verdict::Queued, .. },
+                ..
+            } = *reply
+            {
+                *reply = queued(ballot, Rank::ABSENT);
+            }
+        }
+        let top = Rank { ballot: writes::ballot(group.now), fingerprint: made_up };
+        replies.extend(waiting.filter(|_| member == 0).map(|ballot| queued(ballot, top)));
     })
+}
+
+fn queued(ballot: Ballot, top: Rank) -> Reply {
+    let shown = Some(Box::new(Shown { top, state: State::Final, body: None, proof: None }));
+    let tell = Tell::Verdict { ballot, verdict: Verdict::Queued, tail: ballot, shown };
+    Reply::Tell { id: id(1), tell, clock: 0 }
+}
+
+/// Writers of key 1 at one member. Their turns take [`TURN`] each, and end with a write.
+struct Rivals {
+    writer: Writer,
+    caller: Caller,
+    promised: Option<u64>,
+    turn_ends: Micros,
+}
+
+impl Rivals {
+    fn new(group: &mut Group, member: usize) -> Self {
+        let writer = group.writer(1);
+        Self {
+            caller: writer.call(group, member),
+            writer,
+            promised: None,
+            turn_ends: group.now + TURN,
+        }
+    }
+
+    fn take_turns(&mut self, group: &mut Group) {
+        let promise = group.heard(self.caller).into_iter().rfind(writes::is_promise);
+        self.promised = promise.and_then(|it| Some(writes::verdict(&it)?.0)).or(self.promised);
+        if let Some(counter) = self.promised.take_if(|_| self.turn_ends <= group.now) {
+            group.send(self.caller, self.writer.write(put(1, counter)));
+            self.turn_ends += TURN;
+        }
+    }
 }
 
 /// Runs an update. `tamper` is given the group, a member, the prepare under way, and its replies.
 fn update(
     mut group: Group,
     timeouts: RangeInclusive<Micros>,
-    mut tamper: impl FnMut(&mut Group, usize, Option<RequestId>, &mut Vec<Reply>),
+    mut tamper: impl FnMut(&mut Group, usize, Option<Ballot>, &mut Vec<Reply>),
 ) -> (Result<(), Cause>, Micros) {
     let began = group.now;
-    let (mut client, callers) = group::connected_client(&mut group);
-    let update = Operation::Update(Box::new(|_| Some(vec![1])));
+    let (mut client, callers) = connected_client(&mut group);
+    let update = Operation::update(|_| Some(vec![1]));
     let deadlines = began + timeouts.start()..=began + timeouts.end();
     client.submit_patiently(group.clock(), UPDATE, id(1), update, deadlines);
 
@@ -56,7 +103,7 @@ fn update(
             match output {
                 Output::Send(_, Request::Hello { .. }) => {}
                 Output::Send(node, request) => {
-                    waiting = request.id().filter(|_| matches!(request, Request::Prepare { .. }));
+                    waiting = writes::prepared(&request).or(waiting);
                     let caller = callers.iter().find(|caller| group.node(caller.0) == node);
                     group.send(*caller.unwrap(), request);
                 }
@@ -97,22 +144,8 @@ fn a_liars_notices_move_no_deadline() {
     assert!(matches!(ended, (Err(Cause::Deadline { .. }), 5)), "{ended:?}");
 }
 
-fn prepare(group: &mut Group, caller: Caller, time: Micros) {
-    let (ballot, want) = (Ballot { time, proposer: 0 }, Want::Fingerprint);
-    let prepare = Prepare { id: id(1), ballot, want, turn: TURN as u32, pursuit: None };
-    group.send(caller, Request::Prepare { request: time, prepare });
-}
-
-/// Keeps the places of the caller's prepares, as a running client does. Returns its replies.
-fn answer_notices(group: &mut Group, caller: Caller) -> Vec<Reply> {
-    let replies = group.heard(caller);
-    for reply in &replies {
-        if let &Reply::Notice { request: time, .. } = reply {
-            group
-                .send(caller, Request::Waiting { id: id(1), ballot: Ballot { time, proposer: 0 } });
-        }
-    }
-    replies
+fn prepare(group: &mut Group, caller: Caller, counter: u64) {
+    group.send(caller, writes::prepare(id(1), writes::ballot(counter), TURN));
 }
 
 #[test]
@@ -132,8 +165,8 @@ fn a_paused_crowd_holds_up_a_line_for_seconds_and_not_for_a_turn_each() {
 fn is_served_beside_rivals(gap: Micros) -> bool {
     const HIGH: Micros = 1000;
     let mut group = Group::new();
-    let writer = group.writer(1);
-    let (rivals, ahead) = (writer.call(&mut group, 0), writer.call(&mut group, 0));
+    let mut crowd = Rivals::new(&mut group, 0);
+    let (rivals, ahead) = (crowd.caller, crowd.writer.call(&mut group, 0));
     prepare(&mut group, rivals, 1);
     group.run(TURN / 2);
     prepare(&mut group, ahead, HIGH);
@@ -141,8 +174,8 @@ fn is_served_beside_rivals(gap: Micros) -> bool {
     let mut run = |group: &mut Group, time| {
         for _ in 0..time / MILLISECOND {
             group.run(MILLISECOND);
-            answer_notices(group, rivals);
-            heard.extend(answer_notices(group, ahead));
+            crowd.take_turns(group);
+            heard.extend(group.heard(ahead));
         }
     };
     for time in 2..40 {
@@ -150,7 +183,7 @@ fn is_served_beside_rivals(gap: Micros) -> bool {
         run(&mut group, gap);
     }
     run(&mut group, 3 * SECOND - 38 * gap);
-    heard.iter().any(|reply| matches!(reply, Reply::Promised { .. }))
+    heard.iter().any(writes::is_promise)
 }
 
 #[test]
@@ -166,17 +199,13 @@ fn waiters_that_a_fast_clock_passes_learn_all_of_its_lead() {
     let (rivals, ahead) = (writer.call(&mut group, 0), writer.call(&mut group, 0));
     prepare(&mut group, rivals, 1);
     prepare(&mut group, ahead, HIGH);
-    let began = group.now;
-    let named = (2..40).find_map(|time| {
-        prepare(&mut group, rivals, time);
-        group.run(TURN / 2);
-        group.replies(rivals).into_iter().find_map(|reply| match reply {
-            Reply::Outbid { promised, .. } => Some(promised.time),
-            _ => None,
-        })
-    });
-    let present = HIGH + group.now - began;
-    assert!(named.is_some_and(|named| (present - TURN..=present).contains(&named)), "{named:?}");
+    group.replies(rivals);
+    prepare(&mut group, rivals, 2);
+    let answers = group.answers(rivals);
+    let [Reply::Tell { tell: Tell::Verdict { tail, .. }, .. }] = answers[..] else {
+        panic!("{answers:?}")
+    };
+    assert_eq!(tail, writes::ballot(HIGH));
 }
 
 #[test]
@@ -189,34 +218,31 @@ fn an_update_outwaits_a_slow_member_while_a_liar_refuses_every_ballot() {
     outwait_a_slow_member(Group::new());
 }
 
-/// Every member offers the proposal to the updating client, whose adoptions are then its rivals.
+/// Each member holds another write, and offers the key to the updating client.
 #[test]
-fn adopters_do_not_starve_an_update_that_waits_for_a_slow_member() {
-    let mut group = Group::new();
+fn offers_do_not_starve_an_update_that_waits_for_a_slow_member() {
+    let mut group = Group::with(|it| it.passes.acceptor.batch_bytes = 0);
     let writer = group.writer(1);
-    let Proposal { bid, version, ciphertext, .. } = writer.proposal(id(1), vec![0].into());
-    let accept = writer.write(writes::item(id(1), version, Some(bid), ciphertext));
-    for member in 0..4 {
-        let caller = writer.call(&mut group, member);
-        group.send(caller, accept.clone());
-        group.replies(caller);
-        group.tell(member, replica::Event::Closed(caller.1));
-    }
-    group.run(2 * SECOND);
+    (0..4).for_each(|at| assert!(write(&mut group, &writer, at, put(1, 1 + at as u64))));
+    group.run(LONG_AGO - SECOND);
     outwait_a_slow_member(group);
 }
 
 #[track_caller]
 fn outwait_a_slow_member(group: Group) {
-    let (promised, mut held) = (Ballot::highest_at(Micros::MAX), VecDeque::new());
-    let ended = update(group, 30 * SECOND..=30 * SECOND, |group, member, _, replies| {
+    let mut held = VecDeque::new();
+    let ended = update(group, 30 * SECOND..=30 * SECOND, |group, member, waiting, replies| {
         for reply in replies.iter_mut().filter(|_| member == 0) {
-            match reply {
-                &mut Reply::Promised { request, .. } => {
-                    *reply = Reply::Outbid { request, promised, ceiling: None }
-                }
-                Reply::Written { outbid, .. } => *outbid = vec![(0, promised)],
-                _ => {}
+            if let Some(ballot) =
+                waiting.filter(|_| writes::is_promise(reply) || writes::is_vote(reply))
+            {
+                let tell = Tell::Verdict {
+                    ballot,
+                    verdict: Verdict::Preempted,
+                    tail: writes::ballot(Micros::MAX),
+                    shown: None,
+                };
+                *reply = Reply::Tell { id: id(1), tell, clock: group.now };
             }
         }
         if member == 1 {
@@ -235,8 +261,8 @@ fn put_together(counters: [u64; 3], forged: u64) -> ([bool; 3], u64) {
     let mut group = Group::new();
     let writer = group.writer(1);
     let callers = counters.map(|counter| {
-        let version = writes::version(counter);
-        let item = writes::record(id(1), version, vec![1]);
+        let ballot = writes::ballot(counter);
+        let item = writes::item(id(1), ballot, vec![1]);
         let (caller, mut write) = (writer.call(&mut group, 0), writer.write(item));
         if let (true, Request::Write { batch, .. }) = (counter == forged, &mut write) {
             Arc::make_mut(batch).signature.0[40] ^= 1;
@@ -244,10 +270,10 @@ fn put_together(counters: [u64; 3], forged: u64) -> ([bool; 3], u64) {
         group.send(caller, write);
         caller
     });
-    let is_vote = |reply: &Reply| matches!(reply, Reply::Written { .. });
+    let is_vote = |reply: &Reply| matches!(reply, Reply::Voted(_));
     let voted = callers.map(|caller| group.replies(caller).iter().any(is_vote));
-    let held = group.disks[0].record(&Key { namespace: writer.namespace, id: id(1) });
-    (voted, held.unwrap().unwrap().version.counter)
+    let held = group.disks[0].top(&Key { namespace: writer.namespace, id: id(1) });
+    (voted, held.unwrap().rank().ballot.counter)
 }
 
 #[test]
@@ -256,7 +282,7 @@ fn a_forged_put_stands_in_for_no_lower_one() {
 }
 
 #[test]
-fn a_put_that_is_outranked_gets_its_vote_unless_it_is_forged_and_is_not_stored() {
+fn a_put_that_is_replaced_at_once_gets_its_vote_unless_it_is_forged() {
     assert_eq!(put_together([1, 3, 2], 2), ([true, true, false], 3));
 }
 
@@ -269,16 +295,27 @@ fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the
     let rival = Vec::from_iter((0..4).map(|member| writer.call(&mut wired.group, member)));
     let mut lead = 0;
     for _ in 0..50 {
-        wired.submit(1, Operation::Update(Box::new(|_| Some(vec![1]))));
+        wired.submit(1, Operation::update(|_| Some(vec![1])));
         while wired.ended.is_empty() {
             let wall = wired.group.clock().wall;
-            let (ballot, want) = (Ballot { time: wall + lead, proposer: 0 }, Want::Fingerprint);
-            let prepare = Prepare { id: id(1), ballot, want, turn: 1, pursuit: None };
+            let counter = wall + lead;
+            let prepare = writes::prepare(id(1), writes::ballot(counter), 1);
+            let requests =
+                [writer.ceiling(1, (counter + SECOND).next_multiple_of(SECOND)), prepare];
             for &caller in &rival {
-                wired.group.send(caller, Request::Prepare { request: wall, prepare });
+                requests.iter().for_each(|request| wired.group.send(caller, request.clone()));
                 for reply in wired.group.replies(caller) {
-                    if let Reply::Outbid { promised, .. } = reply {
-                        lead = lead.max((promised.time + 1).saturating_sub(wall));
+                    if let Reply::Tell {
+                        tell: Tell::Verdict { ballot, verdict, tail, shown },
+                        ..
+                    } = reply
+                    {
+                        lead = lead.max((tail.counter + 1).saturating_sub(wall));
+                        let mut item = put(1, ballot.counter);
+                        item.1.header.trail = shown.iter().map(|it| it.top.fingerprint).collect();
+                        if verdict == Verdict::Promised {
+                            wired.group.send(caller, writer.write(item));
+                        }
                     }
                 }
             }

@@ -6,12 +6,13 @@ use quorate_protocol::storage::Storage;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Cursor, Reply, Request};
 
-use crate::group::{Group, Writer, id};
+use crate::group::{Group, id};
 use crate::writes;
+use crate::writes::Writer;
 
 fn put(group: &mut Group, writer: &Writer, key: usize, counter: u64) {
-    let version = writes::version(counter);
-    let item = writes::record(id(key), version, "value");
+    let ballot = writes::ballot(counter);
+    let item = writes::item(id(key), ballot, "value");
     for member in 0..4 {
         let caller = writer.call(group, member);
         group.send(caller, writer.write(item.clone()));
@@ -30,7 +31,7 @@ fn list(group: &mut Group, writer: &Writer, cursor: Cursor) -> (Vec<usize>, Curs
     };
     let stored = ids.iter().map(|&id| {
         let key = Key { namespace: writer.namespace, id };
-        group.disks[0].record(&key).unwrap().unwrap().fingerprint()
+        group.disks[0].top(&key).unwrap().rank().fingerprint
     });
     assert_eq!(*fingerprints, stored.collect::<Vec<_>>());
     ((0..3).filter(|&key| ids.contains(&id(key))).collect(), *next)

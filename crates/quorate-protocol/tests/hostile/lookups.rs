@@ -4,15 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use quorate_protocol::client::{Client, Event, Operation, Output, Token};
-use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::record::{Fingerprint, Key, Stamp};
+use quorate_protocol::record::Fingerprint;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, Lookup, MAX_LOOKUP, Refusal, Reply, Request, RequestId};
 
-use crate::group::{Group, Plain, client, id};
-use crate::rotations::decree;
+use crate::clients::{Plain, client, first_bounds};
+use crate::group::{Group, id};
 use crate::writes;
 
 /// A client with one get under way, whose members say only what the test has them say.
@@ -42,6 +41,7 @@ impl Scene {
     fn connect(&mut self, member: usize) {
         self.client.handle(self.group.clock(), Event::Connected(self.group.node(member)));
         self.hear(member, Reply::Standing(self.standing(member).into()));
+        self.hear(member, first_bounds());
     }
 
     fn submit(&mut self, token: Token, operation: Operation) {
@@ -95,8 +95,7 @@ impl Scene {
 }
 
 fn absent(request: RequestId, reads: usize) -> Reply {
-    let found =
-        Found { fingerprints: vec![Fingerprint::ABSENT; reads], cells: Vec::new(), clock: 0 };
+    let found = Found { fingerprints: vec![Fingerprint::ABSENT; reads], ..Found::default() };
     Reply::Found { request, found: Box::new(found) }
 }
 
@@ -137,38 +136,6 @@ fn a_repeated_column_counts_once() {
     [0, 0, 0, 1].into_iter().for_each(|member| scene.hear(member, absent(request, 1)));
     scene.poll();
     assert!(scene.ended.is_empty());
-}
-
-/// Three members show a record of the old generation during a rotation. Member 0 says that it has
-/// closed that generation either before its column or just after. Returns whether the get ends.
-fn returns_old_record(closes_first: bool) -> bool {
-    let mut scene = Scene::new();
-    let writer = scene.group.writer(1);
-    let Request::Learn(Fact::Rotation(decree)) =
-        decree(&scene.group, &writer, 0, &[writer.key.public()])
-    else {
-        unreachable!()
-    };
-    assert!(scene.client.learn_rotation(&decree));
-    let request = scene.poll()[0].1;
-    let version = writes::version(1);
-    let leaf = Stamp::of(version, b"old").leaf(&Key { namespace: writer.namespace, id: id(0) });
-    let cells = vec![(0, Cell::Value { version, ciphertext: "old".into() })];
-    let found = Box::new(Found { fingerprints: vec![Fingerprint::of(&leaf)], cells, clock: 0 });
-    for member in 0..3 {
-        let frozen = closes_first || member > 0;
-        scene.hear(member, Reply::Rotation { decree: decree.clone(), frozen });
-        scene.hear(member, Reply::Found { request, found: found.clone() });
-        scene.hear(member, Reply::Rotation { decree: decree.clone(), frozen: true });
-    }
-    scene.poll();
-    scene.ended.get(&0).inspect(|found| assert_eq!(found.as_deref(), Some(&b"old"[..]))).is_some()
-}
-
-#[test]
-fn a_column_from_before_its_member_closed_the_generation_binds_no_old_record() {
-    assert!(returns_old_record(true));
-    assert!(!returns_old_record(false));
 }
 
 const LARGE: usize = 300;
@@ -216,10 +183,10 @@ fn in_a_long_column_a_fresh_record_is_volunteered_for_two_shares_of_three() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let caller = writer.call(&mut group, 0);
-    let version = writes::version(1);
-    let item = |key| writes::record(id(key), version, "value");
+    let ballot = writes::ballot(1);
+    let item = |key| writes::item(id(key), ballot, "value");
     group.send(caller, writer.write_all((0..150).map(item).collect()));
-    assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Written { .. })));
+    assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Voted(_))));
 
     let cases = [
         (100, (0, 0), Vec::from_iter(0..100)),
@@ -234,7 +201,7 @@ fn in_a_long_column_a_fresh_record_is_volunteered_for_two_shares_of_three() {
     }
     let records = |reply| {
         let Reply::Found { found, .. } = reply else { return None };
-        let whole = found.cells.iter().filter(|cell| matches!(cell.1, Cell::Record(_)));
+        let whole = found.cells.iter().filter(|cell| matches!(cell.1, Cell::Value(_)));
         Some(Vec::from_iter(whole.map(|cell| cell.0)))
     };
     let shown: Vec<_> = group.replies(caller).into_iter().filter_map(records).collect();

@@ -1,85 +1,66 @@
 //! Small requests that could make a replica hold any number of bytes at once.
 
-use quorate_protocol::crypto::Signed;
-use quorate_protocol::fact::Fact;
-use quorate_protocol::proposal::{Ballot, Ceiling};
-use quorate_protocol::record::{Key, MAX_VALUE};
-use quorate_protocol::replica::{Event, Tuning};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::messages::{Ask, Verdict};
+use quorate_protocol::formats::pass::{self, MAX_ASKED};
+use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_VALUE};
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{
-    Answer, Cursor, MAX_FRAME, MAX_SPAN, Prepare, Reply, Request, Scope, Want,
-};
+use quorate_protocol::wire::{MAX_FRAME, Request};
 
-use crate::group::{Caller, Group, Writer, id};
+use crate::group::{Caller, Group, LONG_AGO, NEVER, id};
+use crate::passes::{follow, request};
 use crate::writes;
+use crate::writes::Writer;
 
 const CROWD: u64 = 1000;
 
 fn put(writer: &Writer, counter: u64, length: usize) -> Request {
-    let version = writes::version(counter);
-    writer.write(writes::record(id(1), version, vec![7; length]))
+    let ballot = writes::ballot(counter);
+    writer.write(writes::item(id(1), ballot, vec![7; length]))
 }
 
-fn prepare(time: Micros, turn: Micros) -> Request {
-    let (ballot, turn) = (Ballot { time, proposer: 0 }, turn as u32);
-    let prepare = Prepare { id: id(1), ballot, want: Want::Record, turn, pursuit: None };
-    Request::Prepare { request: time, prepare }
+fn prepare(counter: u64, turn: Micros) -> Request {
+    writes::prepare(id(1), writes::ballot(counter), turn)
 }
 
 /// Each of the crowd is answered, but few with a large value.
 #[track_caller]
 fn assert_few_values(group: &mut Group, caller: Caller) {
     group.run(SECOND);
-    let (mut values, mut answers) = (0, 0);
-    for reply in group.replies(caller) {
-        values += u64::from(match &reply {
-            Reply::Promised { proposals, .. } if !proposals.is_empty() => true,
-            Reply::Promised { answer, .. } | Reply::Holds { answer, .. } => {
-                matches!(answer, Answer::Record(record) if record.ciphertext.len() == MAX_VALUE)
-            }
-            _ => false,
-        });
-        answers += u64::from(reply.request().is_some());
-    }
-    assert!(answers >= CROWD && (1..CROWD / 3).contains(&values), "{values} of {answers}");
+    let answers = group.answers(caller);
+    let values = answers.iter().filter(|it| borsh::object_length(it).unwrap() > MAX_VALUE).count();
+    let (values, answers) = (values as u64, answers.len() as u64);
+    assert!(answers >= CROWD && values < CROWD / 3, "{values} of {answers}");
 }
 
 #[test]
 fn a_line_that_moves_all_at_once_is_shown_few_values() {
-    for is_stored in [true, false] {
+    for is_final in [true, false] {
         let mut group = Group::new();
         let writer = group.writer(1);
         let caller = writer.call(&mut group, 0);
-        let proposal = writer.proposal(id(1), vec![7; MAX_VALUE].into());
-        let (version, bid) = (proposal.version, Some(proposal.bid).filter(|_| !is_stored));
-        let item = writes::item(id(1), version, bid, proposal.ciphertext);
-        group.send(caller, writer.write(item));
+        group.send(caller, put(&writer, 1, MAX_VALUE));
+        group.run(if is_final { 2 * SECOND } else { 0 });
         group.replies(caller);
         group.send(caller, prepare(2, 100 * MILLISECOND));
         (0..CROWD).for_each(|place| group.send(caller, prepare(3 + place, 0)));
+        let leave = |place| Request::Ask(id(1), Ask::Leave(writes::ballot(2 + place)));
+        (0..CROWD).for_each(|place| group.send(caller, leave(place)));
         assert_few_values(&mut group, caller);
     }
 }
 
 #[test]
-fn write_backs_that_a_large_record_outranks_are_shown_few_values() {
-    for is_durable in [true, false] {
+fn a_burst_of_reads_of_a_large_write_is_shown_few_values() {
+    for age in [3 * MILLISECOND, LONG_AGO] {
         let mut group = Group::new();
         let writer = group.writer(1);
         let caller = writer.call(&mut group, 0);
-        group.send(caller, put(&writer, 1, 1));
-        group.replies(caller);
-        let key = Key { namespace: writer.namespace, id: id(1) };
-        let mut record = Box::new(group.disks[0].record(&key).unwrap().unwrap());
-        record.version.counter = 2;
-
-        group.commit_time = if is_durable { 0 } else { SECOND / 2 };
         group.send(caller, put(&writer, 3, MAX_VALUE));
-        group.run(3 * MILLISECOND);
-        for request in 0..CROWD {
-            group.send(caller, Request::WriteBack { request, record: record.clone() });
-        }
+        group.run(age);
+        (0..CROWD).for_each(|round| group.send(caller, writes::read(round, id(1))));
         assert_few_values(&mut group, caller);
     }
 }
@@ -88,17 +69,10 @@ fn write_backs_that_a_large_record_outranks_are_shown_few_values() {
 fn ceilings_do_not_pile_up_while_the_disk_is_full() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
+    let caller = writer.connect(&mut group, 0);
     group.is_full = true;
     for time in 1..=CROWD {
-        let ceiling = Ceiling {
-            namespace: writer.namespace,
-            signer: writer.key.public(),
-            generation: 1,
-            time,
-        };
-        let ceiling = Signed::new(&group.map.cluster, &writer.key, ceiling);
-        group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
+        group.send(caller, writer.ceiling(1, time + 1));
         group.run(MILLISECOND);
     }
     (group.is_full, group.most_notes) = (false, 0);
@@ -107,36 +81,43 @@ fn ceilings_do_not_pile_up_while_the_disk_is_full() {
 
     let promised = |group: &mut Group, caller| {
         group.send(caller, prepare(CROWD, 0));
-        group.replies(caller).pop()
+        writes::verdict(&group.answers(caller).pop().unwrap())
     };
-    assert!(matches!(promised(&mut group, caller), Some(Reply::Promised { .. })));
+    assert_eq!(promised(&mut group, caller), Some((CROWD, Verdict::Promised)));
     // The last ceiling is on the disk, so a restart refuses what was promised under it.
     group.reboot(0);
     group.run(SECOND);
-    let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
-    assert!(matches!(promised(&mut group, caller), Some(Reply::Outbid { .. })));
+    let caller = writer.connect(&mut group, 0);
+    assert_eq!(promised(&mut group, caller), Some((CROWD, Verdict::Preempted)));
 }
 
 #[test]
-fn the_longest_page_that_a_peer_can_ask_for_fits_in_a_frame() {
-    let mut group = Group::tuned(Tuning { page_records: 1 << 16, ..Tuning::default() });
+fn the_longest_replies_that_a_peer_can_ask_for_fit_in_a_frame() {
+    let mut group = Group::with(|it| it.passes.page = 1 << 16);
+    group.set_script(|_, _, _| NEVER);
     let writer = group.writer(1);
-    let caller = writer.call(&mut group, 0);
-    group.send(caller, put(&writer, 1, 1));
-    group.replies(caller);
-    group.disks[0].pad(250_000);
-    // A member's second order would take the place of its first.
-    for member in 1..4 {
-        group.tell(member, Event::PeerDisconnected(group.node(0)));
+    let (caller, namespace) = (writer.call(&mut group, 0), writer.namespace);
+    let item = |key, length| writes::item(id(key), writes::ballot(1), vec![7; length]);
+    let large = [0, 3, 6]
+        .map(|first| Vec::from_iter((first..first + 3).map(|key| item(key, MAX_CIPHERTEXT))));
+    large.iter().for_each(|items| group.send(caller, writer.write_all(items.clone())));
+    for first in (9..250_000).step_by(250) {
+        let batch = writer.sign_all((first..first + 250).map(|key| item(key, 1)).collect());
+        (0..250).for_each(|index| group.disks[0].plant(Held::Batched(batch.clone(), index)));
     }
-    group.run(10 * MILLISECOND);
 
-    let peer = group.call(0, group.key(1).public(), None);
-    let (cursor, scope) = (Cursor::default(), Scope::Records(MAX_SPAN));
-    group.send(peer, Request::Pull { request: 1, cursor, scope });
-    group.run(SECOND / 2);
-    let reply = group.replies(peer).into_iter().find(|reply| reply.request().is_some());
-    let Some(reply @ Reply::Page { .. }) = reply else { panic!("{reply:?}") };
-    let length = borsh::object_length(&reply).unwrap();
-    assert!((MAX_FRAME / 2..=MAX_FRAME).contains(&length), "{length} bytes");
+    let peer = follow(&mut group, 1, 0);
+    let (again, list) = (Vec::new(), vec![(namespace, Ballot::ZERO)]);
+    for asked in [
+        pass::Request::Pull { again, list, wants_entries: true },
+        pass::Request::Fetch(namespace, (0..MAX_ASKED).map(id).collect()),
+        pass::Request::Batches(
+            large.map(|items| (namespace, writer.sign_all(items).root())).into(),
+        ),
+    ] {
+        group.send(peer, request(asked));
+        group.run(SECOND / 2);
+        let length = borsh::object_length(&group.answers(peer)[0]).unwrap();
+        assert!((40 * MAX_ASKED..=MAX_FRAME).contains(&length), "{length} bytes");
+    }
 }

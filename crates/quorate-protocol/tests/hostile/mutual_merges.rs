@@ -1,27 +1,28 @@
 //! Members that must merge at once, and so can only merge from every member.
 
 use quorate_protocol::fact::Fact;
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::Request;
 
-use crate::group::{Group, Memory, OPERATOR, id, key};
-use crate::passes::{NEVER, held, put, write};
+use crate::group::{Group, NEVER, OPERATOR, id, key};
+use crate::passes::{held, put, write};
 
 #[test]
 fn orphans_stall_no_merge_from_every_member() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    group.script = Box::new(|_, _, _| NEVER);
+    group.set_script(|_, _, _| NEVER);
     (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(9, 1))));
     for member in 0..2 {
         let stranger = writer.sibling(key(50 + member as u8));
         assert!(write(&mut group, &stranger, member, put(member, 1)));
         group.disks[member].lose(&Fact::Writer(stranger.credential.into()));
     }
-    group.script = Box::new(|_, _, _| 50 * MILLISECOND);
+    group.set_script(|_, _, _| 50 * MILLISECOND);
     for member in 0..4 {
         group.reboot(member);
         group.run(5 * MILLISECOND);
@@ -41,125 +42,100 @@ fn damage_replaced_records(keys: [usize; 2]) -> Group {
         group.disks[member].damage(Key { namespace: writer.namespace, id: id(key) });
     }
     // No member's first request for its record is answered before the record has been replaced.
-    group.script = Box::new(|_, _, _| NEVER);
+    group.set_script(|_, _, _| NEVER);
     for (member, key) in (0..4).flat_map(|member| [(member, 0), (member, 1)]) {
-        assert_eq!(write(&mut group, &writer, member, put(key, 2)), keys.get(member) != Some(&key));
+        assert!(keys.get(member) == Some(&key) || write(&mut group, &writer, member, put(key, 2)));
     }
-    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.set_script(|_, _, _| MILLISECOND);
     group
 }
 
-fn needs_salvage(group: &Group, member: usize) -> bool {
-    group.replicas[member].status().wait.is_some_and(|wait| wait.needs_salvage)
-}
-
-#[test]
-fn two_members_that_give_up_different_keys_vote_again() {
-    let mut group = damage_replaced_records([0, 1]);
+#[track_caller]
+fn assert_recovers(mut group: Group) {
     group.run(20 * SECOND);
     for member in 0..4 {
-        assert!(group.is_voting(member));
+        assert!(group.is_voting(member), "{member}");
         assert_eq!([0, 1].map(|key| held(&group, member, key)), [Some(2); 2]);
     }
     assert_eq!(group.lies(), 0);
 }
 
 #[test]
-fn two_members_that_give_up_one_key_wait_for_salvage() {
-    let mut group = damage_replaced_records([0, 0]);
-    group.run(20 * SECOND);
-    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+fn two_members_that_cannot_read_different_keys_recover() {
+    assert_recovers(damage_replaced_records([0, 1]));
 }
 
 #[test]
-fn a_member_that_gives_up_a_key_beside_a_lost_disk_waits_for_salvage() {
+fn two_members_that_cannot_read_one_key_recover() {
+    assert_recovers(damage_replaced_records([0, 0]));
+}
+
+#[test]
+fn a_member_that_cannot_read_a_key_recovers_beside_a_lost_disk() {
     let mut group = damage_replaced_records([0, 1]);
     group.reboot_damaged(1);
-    group.run(20 * SECOND);
-    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+    assert_recovers(group);
 }
 
 #[test]
-fn a_member_that_gives_up_a_key_and_proves_to_be_an_old_disk_has_lost_every_key() {
+fn a_member_that_cannot_read_a_key_and_proves_to_be_an_old_disk_recovers() {
     let mut group = damage_replaced_records([0, 1]);
-    while group.is_voting(1) {
-        group.run(MILLISECOND);
-    }
     let peer = group.call(1, group.key(2).public(), None);
     group.send(peer, Request::Learn(Fact::Incarnation(group.incarnation(1, 100))));
+    group.run_until(SECOND, |group| !group.is_voting(1));
+    assert_recovers(group);
+}
+
+#[test]
+fn two_members_with_damage_of_unknown_extent_wait_for_salvage() {
+    let mut group = damage_replaced_records([0, 0]);
+    (0..2).for_each(|member| group.reboot_damaged(member));
     group.run(20 * SECOND);
-    assert!(needs_salvage(&group, 0) && needs_salvage(&group, 1));
+    for member in 0..2 {
+        assert!(group.replicas[member].status().wait.is_some_and(|wait| wait.needs_salvage));
+    }
 }
 
 #[test]
 fn a_new_map_does_not_make_two_members_lose_every_key() {
     let mut group = damage_replaced_records([0, 1]);
-    while group.is_voting(0) || group.is_voting(1) {
-        group.run(MILLISECOND);
-    }
     let map = Map::sign(group.map.draft_next(), &key(OPERATOR)).unwrap();
     for member in 0..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);
         group.send(operator, Request::Map(map.signed().clone()));
     }
-    group.run(20 * SECOND);
-    assert!((0..4).all(|member| group.is_voting(member)));
-}
-
-/// Runs until members 0 and 1 both count as lost, and returns member 1's disk as it is then.
-fn run_until_lost(group: &mut Group) -> Memory {
-    while group.is_voting(0) || group.is_voting(1) {
-        group.run(MILLISECOND);
-    }
-    group.disks[1].copy()
+    assert_recovers(group);
 }
 
 #[test]
 fn a_restart_or_reboot_does_not_make_two_members_lose_every_key() {
     for start in [Group::restart, Group::reboot] {
         let mut group = damage_replaced_records([0, 1]);
-        run_until_lost(&mut group);
-        group.script = Box::new(|_, _, _| 50 * MILLISECOND);
+        group.set_script(|_, _, _| 50 * MILLISECOND);
         for member in 0..2 {
             group.run(5 * MILLISECOND);
             start(&mut group, member);
         }
-        group.run(20 * SECOND);
-        for member in 0..4 {
-            assert!(group.is_voting(member));
-            assert_eq!([0, 1].map(|key| held(&group, member, key)), [Some(2); 2]);
-        }
+        assert_recovers(group);
     }
 }
 
 #[test]
 fn a_disk_that_is_rolled_back_to_a_merge_has_lost_every_key() {
     let mut group = damage_replaced_records([0, 1]);
-    let copy = run_until_lost(&mut group);
+    group.reboot(1);
+    group.run(3 * MILLISECOND);
+    let copy = group.disks[1].copy();
+    assert!(!group.is_voting(1));
     group.run(20 * SECOND);
     group.disks[1] = copy;
     // Member 1 can tell only by its marker, since no peer is heard.
-    group.script = Box::new(|_, _, _| NEVER);
+    group.set_script(|_, _, _| NEVER);
     for _ in 0..2 {
         group.restart(1);
         group.run(SECOND);
-        let peer = group.call(1, group.key(2).public(), None);
-        group.send(peer, Request::Fence { request: 1, incarnation: group.incarnation(2, 100) });
-        group.run(10 * MILLISECOND);
-        let replies = group.replies(peer);
-        assert_eq!(replies.last(), Some(&Reply::Done { request: 1 }));
-        assert!(!replies.iter().any(|reply| matches!(reply, Reply::Discarded(_))));
+        assert_eq!(group.replicas[1].status().standing.condition, Condition::Lost);
     }
-}
-
-#[test]
-#[should_panic(expected = "the intact key has no quorum")]
-fn known_issue_one_key_that_two_members_give_up_stops_the_others() {
-    let mut group = damage_replaced_records([0, 0]);
-    group.run(20 * SECOND);
-    assert!((0..4).all(|member| held(&group, member, 1) == Some(2)));
-    let voters = (0..4).filter(|&member| group.is_voting(member)).count();
-    assert!(voters >= 3, "the intact key has no quorum");
 }
 
 /// Member 3 lies. It has kept an incarnation that member 0 took for a merge, and lost with its disk.
@@ -167,7 +143,7 @@ fn known_issue_one_key_that_two_members_give_up_stops_the_others() {
 #[should_panic(expected = "the liar keeps an honest member from voting")]
 fn known_issue_a_liar_forces_a_merge_and_then_ignores_it() {
     let mut group = Group::new();
-    group.script = Box::new(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+    group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
     let liar = group.call(0, group.key(3).public(), None);
     group.send(liar, Request::Learn(Fact::Incarnation(group.incarnation(0, 2))));
     group.run(20 * SECOND);

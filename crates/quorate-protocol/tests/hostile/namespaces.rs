@@ -1,74 +1,63 @@
 //! One namespace's writer, against the memory that all share.
 
-use quorate_protocol::batch::Item;
+use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::proposal::{Ballot, Bid};
-use quorate_protocol::record::{MAX_VALUE, Version};
+use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::replica::{Event, Tuning};
-use quorate_protocol::time::MILLISECOND;
-use quorate_protocol::wire::{Prepare, Pursuit, Reply, Request, Want};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id};
+use crate::group::{Caller, Group, NEVER, id};
+use crate::passes::put;
 use crate::writes;
+use crate::writes::{Item, Writer};
 
-const FIRST: Version = Version { generation: 1, counter: 0, tag: 0, step: 1 };
-const BID: Option<Bid> = Some(Bid { base: Version::ABSENT, ballot: ballot(10) });
-
-const fn ballot(time: u64) -> Ballot {
-    Ballot { time, proposer: 0 }
+fn prepare(key: usize, counter: u64) -> Request {
+    writes::prepare(id(key), writes::ballot(counter), 60 * SECOND)
 }
 
-fn prepare(key: usize, time: u64, pursuit: Option<Pursuit>) -> Request {
-    let (id, ballot, want) = (id(key), ballot(time), Want::Fingerprint);
-    Request::Prepare { request: 1, prepare: Prepare { id, ballot, want, turn: u32::MAX, pursuit } }
-}
-
-/// Whether the item was stored, or accepted if it has a bid.
-fn offer(group: &mut Group, writer: &Writer, caller: Caller, item: Item) -> bool {
+/// Whether the item was accepted.
+pub fn offer(group: &mut Group, writer: &Writer, caller: Caller, item: Item) -> bool {
     group.send(caller, writer.write(item));
-    let is_taken = |r: &Reply| matches!(r, Reply::Written { outbid, .. } if outbid.is_empty());
-    group.replies(caller).iter().any(is_taken)
-}
-
-fn item(key: usize, bid: Option<Bid>, length: usize) -> Item {
-    writes::item(id(key), FIRST, bid, vec![0; length])
+    group.replies(caller).iter().any(writes::is_vote)
 }
 
 #[test]
-fn proposals_that_are_never_stored_are_bounded() {
-    let mut group = Group::new();
+fn writes_that_are_never_decided_are_bounded() {
+    let mut group = Group::with(|it| it.passes.acceptor.open_writes = 64);
+    group.set_script(|_, _, _| NEVER);
     let [hoarder, other] = [1, 2].map(|namespace| group.writer(namespace));
     let caller = hoarder.call(&mut group, 0);
-    for key in 0..100 {
-        offer(&mut group, &hoarder, caller, item(key, BID, MAX_VALUE));
-    }
-    assert!(group.disks[0].note_bytes() < 70 << 20);
+    assert_eq!(
+        (0..100).filter(|&key| offer(&mut group, &hoarder, caller, put(key, 10))).count(),
+        64
+    );
 
     let neighbour = other.call(&mut group, 0);
-    assert!(offer(&mut group, &other, neighbour, item(0, BID, MAX_VALUE)));
-    // An instance can still be finished, and that makes room.
-    let again = BID.map(|bid| Bid { ballot: ballot(11), ..bid });
-    assert!(offer(&mut group, &hoarder, caller, item(0, again, MAX_VALUE)));
-    assert!(!offer(&mut group, &hoarder, caller, item(100, BID, MAX_VALUE)));
-    assert!(offer(&mut group, &hoarder, caller, item(0, None, MAX_VALUE)));
-    assert!(offer(&mut group, &hoarder, caller, item(100, BID, MAX_VALUE)));
+    assert!(offer(&mut group, &other, neighbour, put(0, 10)));
+    // A key can still be decided, and that makes room.
+    assert!(offer(&mut group, &hoarder, caller, put(0, 11)));
+    assert!(!offer(&mut group, &hoarder, caller, put(100, 10)));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(2 * SECOND);
+    assert!(offer(&mut group, &hoarder, caller, put(100, 10)));
 }
 
 #[test]
-fn one_namespace_cannot_make_a_replica_forget_the_proposals_of_another() {
-    let mut group = Group::new();
+fn one_namespace_cannot_make_a_replica_forget_the_headers_of_another() {
+    let mut group = Group::with(|it| it.passes.acceptor.headers = 64);
     let [flooder, victim] = [1, 2].map(|namespace| group.writer(namespace));
     let (flood, caller) = (flooder.call(&mut group, 0), victim.call(&mut group, 0));
-    assert!(offer(&mut group, &victim, caller, item(0, BID, 10)));
-    assert!(offer(&mut group, &victim, caller, item(0, None, 10)));
+    assert!((10..12).all(|counter| offer(&mut group, &victim, caller, put(0, counter))));
     for key in 0..70 {
-        offer(&mut group, &flooder, flood, item(key, None, 10));
-        offer(&mut group, &flooder, flood, item(key, BID, MAX_VALUE));
+        let large = writes::item(id(key), writes::ballot(11), vec![0; MAX_VALUE]);
+        assert!([put(key, 10), large].into_iter().all(|it| offer(&mut group, &flooder, flood, it)));
     }
-    let pursuit = Pursuit { base: Version::ABSENT, since: ballot(10) };
-    group.send(caller, prepare(0, 20, Some(pursuit)));
-    let remembers = |reply: &Reply| matches!(reply, Reply::Promised { forgotten: false, .. });
-    assert!(group.replies(caller).iter().any(remembers));
+    let replaced = victim.hash(put(0, 10));
+    let ask = Ask::Headers { from: replaced.rank().fingerprint, until: writes::ballot(1) };
+    group.send(caller, Request::Ask(id(0), ask));
+    let Some(Reply::Tell { tell, .. }) = group.answers(caller).pop() else { panic!("no answer") };
+    assert_eq!(tell, Tell::Headers(vec![replaced.link().clone()]));
 }
 
 #[test]
@@ -78,8 +67,11 @@ fn places_in_line_are_bounded_over_all_of_a_namespaces_sessions() {
     let mut refused = false;
     for session in 0..40 {
         let caller = flooder.call(&mut group, 0);
-        (1..=4000).for_each(|n| group.send(caller, prepare(0, 4000 * session + n, None)));
-        refused |= group.replies(caller).iter().any(|reply| matches!(reply, Reply::Refused { .. }));
+        (1..=4000).for_each(|n| group.send(caller, prepare(0, 4000 * session + n)));
+        refused |= group
+            .replies(caller)
+            .iter()
+            .any(|reply| matches!(writes::verdict(reply), Some((_, Verdict::Busy))));
         if session > 0 {
             group.tell(0, Event::Closed(caller.1));
         }
@@ -87,8 +79,8 @@ fn places_in_line_are_bounded_over_all_of_a_namespaces_sessions() {
     assert!(refused);
 
     let caller = other.call(&mut group, 0);
-    group.send(caller, prepare(0, 1, None));
-    assert!(group.replies(caller).iter().any(|reply| matches!(reply, Reply::Promised { .. })));
+    group.send(caller, prepare(0, 1));
+    assert!(group.replies(caller).iter().any(writes::is_promise));
 }
 
 #[test]
@@ -99,12 +91,12 @@ fn notes_that_nobody_waits_for_keep_no_writer_out() {
     let mut refusals = 0;
     for key in 0..10 {
         for caller in callers {
-            if !offer(&mut group, &writer, caller, item(key, None, 10)) {
+            if !offer(&mut group, &writer, caller, put(key, 1)) {
                 refusals += 1;
-                assert!(offer(&mut group, &writer, caller, item(key, None, 10)), "key {key}");
+                assert!(offer(&mut group, &writer, caller, put(key, 1)), "key {key}");
             }
         }
-        // Long enough for each to move a cursor, whose note is larger than the room.
+        // Long enough for each to move its watermark, whose note is larger than the room.
         group.run(500 * MILLISECOND);
     }
     assert!(refusals > 0);

@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 
 use quorate_protocol::client::{Cause, Client, Config, Failure, Operation, Output, Token, Tuning};
+use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::map::{Map, Node};
 use quorate_protocol::placement::first_map;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
-use crate::group::{self, Caller, Group, Plain, id};
+use crate::clients::{Plain, connected_client, deliver_replies};
+use crate::group::{self, Caller, Group, id};
 
-/// The keys that each replica takes in a second. A write counts three times, and a get a tenth.
+/// The keys that each replica takes in a second. A write counts twice, and a get a tenth.
 const CAPACITY: u64 = 1500;
 const TIMEOUT: Micros = 5 * SECOND;
 
@@ -32,7 +34,7 @@ struct Scene {
 impl Scene {
     fn new() -> Self {
         let mut group = Group::new();
-        let (client, callers) = group::connected_client(&mut group);
+        let (client, callers) = connected_client(&mut group);
         let (busy_until, arriving, sent, began, ended) = Default::default();
         let mut scene = Self { group, client, callers, busy_until, arriving, sent, began, ended };
         scene.run(SECOND / 10, 0, || Operation::Get);
@@ -47,9 +49,11 @@ impl Scene {
 
     fn send(&mut self, member: usize, request: Request) {
         let keys = match &request {
-            Request::Lookup { lookup, .. } if lookup.prepares.is_some() => lookup.len(),
+            Request::Lookup { lookup, .. } if lookup.prepare.is_some() => lookup.len(),
             Request::Lookup { lookup, .. } => lookup.len().div_ceil(10),
-            Request::Write { batch, .. } => batch.items.len(),
+            Request::Write { batch, .. } => batch.writes.len(),
+            Request::Ask(_, Ask::HandBack(_) | Ask::Leave(_)) => 0,
+            Request::Ask(..) => 1,
             other => usize::from(other.id().is_some()),
         };
         let busy_until = &mut self.busy_until[member];
@@ -82,7 +86,7 @@ impl Scene {
             for (member, request) in std::mem::replace(&mut self.arriving, later).into_values() {
                 self.group.send(self.callers[member], request);
             }
-            group::deliver_replies(&mut self.group, &mut self.client, &self.callers);
+            deliver_replies(&mut self.group, &mut self.client, &self.callers);
         }
     }
 
@@ -99,7 +103,7 @@ fn put() -> Operation {
 }
 
 fn update() -> Operation {
-    Operation::Update(Box::new(|_| Some(vec![1])))
+    Operation::update(|_| Some(vec![1]))
 }
 
 /// Offers five times `capacity`, and expects most of `goodput` to be saved.
@@ -122,12 +126,6 @@ fn survives_overload(operation: fn() -> Operation, capacity: u64, goodput: u64) 
 
 #[test]
 fn puts_at_five_times_capacity_keep_it_busy_and_the_rest_are_refused_unsigned() {
-    survives_overload(put, CAPACITY / 2, CAPACITY / 3);
-}
-
-#[test]
-#[should_panic(expected = "were saved in ten seconds")]
-fn known_issue_an_overloaded_group_saves_fewer_puts_than_two_rounds_allow() {
     survives_overload(put, CAPACITY / 2, CAPACITY / 2);
 }
 
@@ -150,10 +148,9 @@ fn a_burst_that_needs_half_of_its_timeout_sees_no_error() {
     saves_burst(CAPACITY * 9 / 10);
 }
 
-/// In three rounds it needs 4.5 s of its 5 s. In two it would need 3 s.
+/// In two rounds it needs 3 s of its 5 s.
 #[test]
-#[should_panic(expected = "a part of the burst has failed")]
-fn known_issue_a_burst_that_fits_its_deadline_is_partly_refused() {
+fn a_burst_that_fits_its_deadline_sees_no_error() {
     saves_burst(3 * CAPACITY / 2);
 }
 

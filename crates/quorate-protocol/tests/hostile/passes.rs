@@ -1,78 +1,105 @@
-//! What a pass over a peer's feed must not miss.
+//! What a pass must not miss, and the means by which tests take part in one.
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::proposal::{Ballot, Bid};
-use quorate_protocol::record::{Key, Version};
-use quorate_protocol::replica::{Machine, Tuning, logged_proposals};
-use quorate_protocol::storage::{Space, Storage};
-use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request, Want};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::pass::{self, Body, Page};
+use quorate_protocol::map::SlotSet;
+use quorate_protocol::replica::Event;
+use quorate_protocol::storage::Space;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
-use crate::group::{Group, Writer, id, key};
-use crate::rotations::decree;
-use crate::writes;
-
-pub const NEVER: Micros = 1000 * SECOND;
+use crate::eras::{self, second_era};
+use crate::group::{Caller, Group, LONG_AGO, NEVER, id, key};
+use crate::writes::{self, Item, Writer};
 
 pub fn put(key: usize, counter: u64) -> Item {
-    let version = writes::version(counter);
-    writes::record(id(key), version, "value")
-}
-
-/// The first update of key 0 in a generation.
-fn accept(base: Version, generation: u32) -> Item {
-    let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
-    Item { version: base.successor(generation).unwrap(), bid, ..put(0, 0) }
-}
-
-fn ask(group: &mut Group, writer: &Writer, member: usize, request: Request) -> Option<Reply> {
-    let caller = writer.call(group, member);
-    group.send(caller, request);
-    group.run(10 * MILLISECOND);
-    group.replies(caller).into_iter().rfind(|reply| reply.request().is_some())
+    writes::item(id(key), writes::ballot(counter), "value")
 }
 
 /// Returns whether the member voted for it.
 pub fn write(group: &mut Group, writer: &Writer, member: usize, item: Item) -> bool {
-    matches!(ask(group, writer, member, writer.write(item)), Some(Reply::Written { .. }))
+    let caller = writer.call_in(group, member, item.1.header.ballot.era.0);
+    group.send(caller, writer.write(item));
+    group.run(10 * MILLISECOND);
+    let has_voted = group.replies(caller).iter().any(writes::is_vote);
+    group.hang_up(caller);
+    has_voted
 }
 
-/// The counter of a member's record.
+/// The counter of a member's top.
 pub fn held(group: &Group, member: usize, key: usize) -> Option<u64> {
-    let key = Key { namespace: group.writer(1).namespace, id: id(key) };
-    group.disks[member].record(&key).unwrap().map(|record| record.version.counter)
+    group.disks[member].top(&group.writer(1).key_of(key)).map(|top| top.rank().ballot.counter)
 }
 
-#[test]
-fn a_follower_in_mid_pass_gets_a_record_that_a_rollback_moves_back() {
-    let mut group = Group::tuned(Tuning { page_records: 1, ..Tuning::default() });
+pub fn body(reply: &mut Reply) -> Option<&mut Body> {
+    if let Reply::Pass { message, .. } = reply { Some(&mut message.body) } else { None }
+}
+
+pub fn page(reply: &mut Reply) -> Option<&mut Page> {
+    if let Body::Page(page) = body(reply)? { Some(page) } else { None }
+}
+
+/// Whether it answers a fetch.
+pub fn has_writes(reply: &mut Reply) -> bool {
+    matches!(body(reply), Some(Body::Writes(_)))
+}
+
+pub fn request(message: pass::Request) -> Request {
+    Request::Pass { request: 1, slot: 0, message: Box::new(message) }
+}
+
+/// Takes the place of `follower` in its pass over `member`.
+pub fn follow(group: &mut Group, follower: usize, member: usize) -> Caller {
+    group.tell(follower, Event::PeerDisconnected(group.node(member)));
+    group.run(10 * MILLISECOND);
+    let caller = group.call(member, group.key(follower).public(), None);
+    group.send(caller, request(pass::Request::Open(SlotSet::from_fn(|_| true))));
+    assert!(group.replies(caller).iter_mut().any(|reply| page(reply).is_some()));
+    caller
+}
+
+pub fn without_repair() -> (Group, Writer) {
+    let mut group = Group::new();
+    group.set_script(|_, _, _| NEVER);
     let writer = group.writer(1);
-    group.script = Box::new(|_, _, _| NEVER);
-    (0..40).for_each(|key| assert!(write(&mut group, &writer, 0, put(key, 1))));
+    (group, writer)
+}
+
+/// Member 0 has replaced key 0 by a write that is never chosen, and so lists it last. Members 1 and 2 hide it.
+#[test]
+fn a_follower_in_mid_pass_gets_a_write_that_a_rollback_moves_back() {
+    let mut group = Group::with(|it| (it.passes.page, it.passes.acceptor.batch_bytes) = (1, 0));
+    let writer = group.writer(1);
+    for member in 0..3 {
+        (0..40).for_each(|key| assert!(write(&mut group, &writer, member, put(key, 1))));
+    }
     let copy = group.disks[0].copy();
+    group.set_script(|_, _, _| NEVER);
     assert!(write(&mut group, &writer, 0, put(0, 2)));
 
-    // A store need not list a record that has been overwritten.
-    let moved = group.disks[0].feed(0, 1).unwrap().entries[0].1;
-    group.script = Box::new(move |from, to, reply| match (from, to, reply) {
-        (0, 3, Reply::Page { page, .. }) => {
-            if page.fingerprints.first() == Some(&moved) {
-                page.fingerprints.remove(0);
-                page.keys.remove(0);
+    let script = |mut pages: usize| {
+        move |from, to, reply: &mut Reply| match (from, to, page(reply)) {
+            (0, 3, Some(page)) if !page.entries.is_empty() || page.ends_listing => {
+                pages = pages.saturating_sub(1);
+                if pages == 0 { NEVER } else { MILLISECOND }
             }
-            if page.next.position > 20 { NEVER } else { MILLISECOND }
+            (_, 3, Some(page)) => {
+                page.entries.iter_mut().for_each(|it| it.tops.retain(|top| top.0 != id(0)));
+                MILLISECOND
+            }
+            _ => MILLISECOND,
         }
-        (0, 3, _) => MILLISECOND,
-        _ => NEVER,
-    });
-    group.reboot(3);
+    };
+    group.set_script(script(3));
+    group.wipe(3);
     group.run(5 * SECOND);
-    assert_eq!([0, 1, 39].map(|key| held(&group, 3, key)), [None, Some(1), None]);
+    assert_eq!([0, 1].map(|key| held(&group, 3, key)), [None, Some(1)]);
+    assert!(!group.is_voting(3));
 
-    group.script = Box::new(|from, to, _| if (from, to) == (0, 3) { MILLISECOND } else { NEVER });
     group.disks[0] = copy;
     group.reboot(0);
+    group.set_script(script(usize::MAX));
     group.run(5 * SECOND);
     assert_eq!([0, 39].map(|key| held(&group, 3, key)), [Some(1); 2]);
 }
@@ -82,51 +109,40 @@ fn no_promise_is_given_while_its_writers_credential_cannot_be_saved() {
     let mut group = Group::new();
     let writer = group.writer(1);
     group.is_full = true;
-    let caller = writer.call(&mut group, 0);
+    let (caller, prepare) =
+        (writer.call(&mut group, 0), writes::prepare(id(0), writes::ballot(1), 0));
     for _ in 0..2 {
-        group.send(caller, writes::prepare(1, id(0), Want::Fingerprint));
-        let refused = Reply::Refused { request: 1, why: Refusal::DiskFull };
-        assert_eq!(group.replies(caller).last(), Some(&refused));
+        group.send(caller, prepare.clone());
+        assert_eq!(group.answers(caller), writes::refusal(&prepare, Refusal::DiskFull).as_slice());
     }
 }
 
-/// Member 0 alone has a record of key 0 with counter 9, and loses its writer's credential. It then
+/// Member 0 alone has a write of key 0 with counter 9, and loses its writer's credential. It then
 /// merges as a lost disk.
 fn orphan(group: &mut Group) {
     let stranger = group.writer(1).sibling(key(50));
     assert!(write(group, &stranger, 0, put(0, 9)));
     group.disks[0].lose(&Fact::Writer(stranger.credential.into()));
     group.reboot_damaged(0);
-    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.set_script(|_, _, _| MILLISECOND);
     group.run(5 * SECOND);
     assert!(group.is_voting(0));
 }
 
-fn without_repair() -> (Group, Writer) {
-    let mut group = Group::new();
-    group.script = Box::new(|_, _, _| NEVER);
-    let writer = group.writer(1);
-    (group, writer)
-}
-
+/// The orphan may be chosen until the minimum ballots have passed it.
 #[test]
-fn a_saved_record_replaces_an_orphan() {
-    let (mut group, writer) = without_repair();
-    (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
-    orphan(&mut group);
-    assert_eq!(held(&group, 0, 0), Some(1));
-}
-
-#[test]
-fn an_orphan_supersedes_no_proposal() {
-    let (mut group, writer) = without_repair();
-    (1..4).for_each(|m| assert!(write(&mut group, &writer, m, accept(Version::ABSENT, 1))));
-    orphan(&mut group);
-    assert_eq!(logged_proposals(&group.disks[0]).unwrap().len(), 1);
-    group.script = Box::new(|_, _, _| NEVER);
-    group.reboot(0);
-    group.run(2 * SECOND);
-    assert_eq!(logged_proposals(&group.disks[0]).unwrap().len(), 1);
+fn a_saved_write_replaces_an_orphan_for_good() {
+    for voters in [0..3, 1..4] {
+        let (mut group, writer) = without_repair();
+        voters.for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+        orphan(&mut group);
+        group.run(2 * LONG_AGO);
+        assert!((0..4).all(|member| held(&group, member, 0) == Some(1)));
+        group.set_script(|_, _, _| NEVER);
+        group.reboot(0);
+        group.run(2 * SECOND);
+        assert_eq!(held(&group, 0, 0), Some(1));
+    }
 }
 
 #[test]
@@ -134,37 +150,27 @@ fn no_vote_rests_on_an_orphan() {
     let (mut group, writer) = without_repair();
     orphan(&mut group);
     assert!(!write(&mut group, &writer, 0, put(0, 1)));
-    assert!(!write(&mut group, &writer, 0, accept(Version::ABSENT, 1)));
-    assert!(write(&mut group, &writer, 0, put(0, 10)));
+    let counter = group.now;
+    assert!(write(&mut group, &writer, 0, put(0, counter)));
+    assert_eq!(held(&group, 0, 0), Some(counter));
 }
 
 #[test]
-fn a_merge_that_had_no_room_for_a_decree_takes_the_proposals_that_it_admits() {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    group.script = Box::new(|_, _, _| NEVER);
-    for member in 0..3 {
-        let caller = writer.call(&mut group, member);
-        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-        group.run(10 * MILLISECOND);
-        group.send(caller, writer.ceiling(2, Micros::MAX));
-        assert!(write(&mut group, &writer, member, accept(Version::ABSENT, 2)));
-    }
+fn a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits() {
+    let (mut group, writer) = without_repair();
+    let charter = second_era(&group, 0, &[writer.key.public()]);
+    eras::tell(&mut group, 0..3, &charter);
+    // With a liar among the three, two accepts may be all that shows of a chosen write.
+    let item = writes::item(id(0), Ballot::at(Era(2), 1), "value");
+    (0..2).for_each(|member| assert!(write(&mut group, &writer, member, item.clone())));
+    (0..2).for_each(|member| group.restart(member));
     let full = Space { is_full: true, free_bytes: 0, reserve_size: 1 << 30, reserve_left: 1 << 20 };
     group.disks[3].set_space(full);
-    // Only member 0 is heard until the end, so no other follower brings the decree.
-    group.script = Box::new(|from, to, _| if (from, to) == (0, 3) { MILLISECOND } else { NEVER });
+    group.set_script(|_, _, _| MILLISECOND);
     group.reboot(3);
     group.run(2 * SECOND);
+    assert!(!group.is_voting(3));
     group.disks[3].set_space(Space::UNLIMITED);
-    for _ in 0..5000 {
-        group.run(MILLISECOND);
-        if group.replicas[3].status().wait.is_some_and(|wait| wait.missing.len() == 2) {
-            // What has been staged reaches the disk, and nothing more comes.
-            group.script = Box::new(|_, _, _| NEVER);
-            group.run(2 * SECOND);
-            return assert_eq!(logged_proposals(&group.disks[3]).unwrap().len(), 1);
-        }
-    }
-    panic!("member 0 never counted");
+    group.run_until(5 * SECOND, |group| group.is_voting(3));
+    assert_eq!(held(&group, 3, 0), Some(1));
 }

@@ -9,14 +9,14 @@ use crate::writes;
 
 /// A group in which only `holders` have a record, which none of them can read.
 fn with_failing_reads(holders: &[usize]) -> (Group, Key) {
-    let mut group = Group::new();
-    let (writer, version) = (group.writer(1), writes::version(1));
+    let mut group = Group::with(|it| it.passes.acceptor.batch_bytes = 0);
+    let (writer, ballot) = (group.writer(1), writes::ballot(1));
     let key = Key { namespace: writer.namespace, id: id(0) };
     let callers = Vec::from_iter(holders.iter().map(|&member| writer.call(&mut group, member)));
     for caller in callers {
-        group.send(caller, writer.write(writes::record(key.id, version, "v")));
+        group.send(caller, writer.write(writes::item(key.id, ballot, "v")));
     }
-    group.run(2 * MILLISECOND);
+    group.run(3 * MILLISECOND);
     holders.iter().for_each(|&member| group.disks[member].fail_reads(key));
     (group, key)
 }
@@ -28,15 +28,16 @@ fn a_record_that_no_holder_can_read_is_not_given_up() {
     assert!((0..4).all(|member| group.is_voting(member)));
     group.disks.iter().for_each(|disk| disk.recover());
     group.run(3 * SECOND);
-    assert!(group.disks.iter().all(|disk| disk.record(&key).unwrap().is_some()));
+    assert!(group.disks.iter().all(|disk| disk.top(&key).is_some()));
 }
 
+/// It may be chosen until the peers' minimum ballots have passed it.
 #[test]
-fn a_record_that_all_peers_lack_is_given_up_only_after_a_long_wait() {
+fn a_write_that_all_peers_lack_is_given_up_only_once_it_can_never_be_chosen() {
     let (mut group, key) = with_failing_reads(&[0]);
-    group.run(25 * SECOND);
-    assert!(group.disks[0].record(&key).is_err());
     group.run(10 * SECOND);
-    assert_eq!(group.disks[0].record(&key), Ok(None));
+    assert!(group.disks[0].write(&key).is_err());
+    group.run(25 * SECOND);
+    assert_eq!(group.disks[0].write(&key), Ok(None));
     assert!(group.is_voting(0));
 }

@@ -2,34 +2,33 @@
 
 use quorate_protocol::client::{Event, Operation, Output};
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request};
+use quorate_protocol::wire::{Refusal, Request};
 
-use crate::group::{self, Group, id};
+use crate::clients::client;
+use crate::group::{Group, NEVER, id};
 use crate::writes;
 
 const BUSY: usize = 0;
 const LIAR: usize = 3;
 
 /// The get needs a member that refused it, and a round asks such a member again only at a timeout.
-/// The liar says that the key is absent, and so is sent one write-back after another.
+/// The liar says that the key is absent, and so is sent one read after another.
 #[test]
 fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
     let mut group = Group::new();
-    let (writer, mut client) = (group.writer(1), group::client(&group));
-    group.script = Box::new(|_, to, _| if to == LIAR { 1000 * SECOND } else { MILLISECOND });
+    let (writer, mut client) = (group.writer(1), client(&group));
+    group.set_script(|_, to, _| if to == LIAR { NEVER } else { MILLISECOND });
     for member in 0..LIAR {
-        let version = writes::version(1);
-        let item = writes::record(id(1), version, "value");
+        let ballot = writes::ballot(1);
+        let item = writes::item(id(1), ballot, "value");
         let caller = writer.call(&mut group, member);
         group.send(caller, writer.write(item));
     }
-    let call = |group: &mut Group, member| {
-        group.call(member, writer.key.public(), Some(writer.credential.clone()))
-    };
+    let call = |group: &mut Group, member| writer.connect(group, member);
     let mut callers = [0, 1, 2, 3].map(|member| call(&mut group, member));
     (0..4).for_each(|member| client.handle(group.clock(), Event::Connected(group.node(member))));
 
-    let (mut has_begun, mut write_backs, mut outputs) = (false, 0, Vec::new());
+    let (mut has_begun, mut reads, mut outputs) = (false, 0, Vec::new());
     let found = 'get: loop {
         client.poll(group.clock(), &mut outputs);
         for output in outputs.drain(..) {
@@ -45,13 +44,15 @@ fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
                 Output::Done(_, result) => break 'get result.unwrap().found,
                 _ => continue,
             };
-            match ((0..4).find(|&member| group.node(member) == node).unwrap(), request.id()) {
-                (BUSY, Some(request)) if has_begun && write_backs < 2 => {
-                    let refusal = Reply::Refused { request, why: Refusal::Overloaded };
+            match (
+                (0..4).find(|&member| group.node(member) == node).unwrap(),
+                writes::refusal(&request, Refusal::Overloaded),
+            ) {
+                (BUSY, Some(refusal)) if has_begun && reads < 2 => {
                     client.handle(group.clock(), Event::Reply(node, refusal));
                 }
-                (LIAR, _) if matches!(request, Request::WriteBack { .. }) => {
-                    write_backs += 1;
+                (LIAR, _) if matches!(request, Request::Ask(..)) => {
+                    reads += 1;
                     client.handle(group.clock(), Event::Disconnected(node, "reset".into()));
                     callers[LIAR] = call(&mut group, LIAR);
                     client.handle(group.clock(), Event::Connected(node));
@@ -66,5 +67,5 @@ fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
         }
     };
     assert_eq!(found.as_deref(), Some(&b"value"[..]));
-    assert!(write_backs >= 2, "the liar never got to reconnect");
+    assert!(reads >= 2, "the liar never got to reconnect");
 }

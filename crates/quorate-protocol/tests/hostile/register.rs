@@ -1,24 +1,21 @@
 //! The owner's client for a namespace's register, which has the namespace's admission.
 
-use std::sync::Arc;
-
 use quorate_protocol::client::{Client, Config, Tuning};
 use quorate_protocol::credential::{Credential, Grant};
 use quorate_protocol::crypto::Signed;
-use quorate_protocol::rotation::{Decree, Rotation};
 
-use crate::group::{Group, Plain, key};
+use crate::clients::Plain;
+use crate::eras::{rotation, sign};
+use crate::group::{Group, key};
 
-/// Any server can show it that decree. It would then sign in a generation that the register lacks.
+/// Any server can show it that charter. It would then sign in an era that the register lacks.
 #[test]
-fn it_takes_no_decree_of_the_namespace_itself() {
+fn it_takes_no_charter_of_the_namespace_itself() {
     let group = Group::new();
     let (cluster, writer, owner) = (group.map.cluster, group.writer(1), key(101));
     let (namespace, admission) = (writer.namespace, writer.credential.admission.clone());
-    let rotation =
-        Rotation { namespace, generation: 2, complete: true, serial: 1, members: Vec::new() };
-    let decree = Decree(Arc::new((admission.clone(), Signed::new(&cluster, &owner, rotation))));
-    assert!(decree.is_valid(&cluster));
+    let charter = sign(&group, rotation(&group, 2, &[]).finish_rotation());
+    assert!(charter.clone().verify(&cluster).is_some());
 
     let grant = Grant {
         namespace: namespace.register(),
@@ -34,6 +31,6 @@ fn it_takes_no_decree_of_the_namespace_itself() {
         tuning: Tuning::default(),
     };
     let mut client = Client::new(config, Plain);
-    assert!(!client.learn_rotation(&decree));
-    assert!(client.rotation().is_none());
+    assert!(!client.learn_era(charter));
+    assert_eq!(client.eras().certificates().count(), 0);
 }

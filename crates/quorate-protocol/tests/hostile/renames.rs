@@ -6,7 +6,8 @@ use quorate_protocol::map::Map;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, OPERATOR, client, key};
+use crate::clients::{client, first_bounds};
+use crate::group::{Group, OPERATOR, key};
 
 #[test]
 fn a_client_keeps_its_sessions_to_renamed_servers() {
@@ -21,7 +22,9 @@ fn a_client_keeps_its_sessions_to_renamed_servers() {
     let map = Map::sign(body, &key(OPERATOR)).unwrap();
     let mut standing = group.replicas[0].status().standing;
     (standing.epoch, standing.map) = (map.epoch(), map.digest());
-    for reply in [Reply::Map(map.signed().clone()), Reply::Standing(standing.into())] {
+    for reply in
+        [Reply::Map(map.signed().clone()), Reply::Standing(standing.into()), first_bounds()]
+    {
         client.handle(group.clock(), Event::Reply(node, reply));
     }
 

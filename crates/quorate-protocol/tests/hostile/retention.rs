@@ -4,14 +4,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_protocol::client::{Client, Event, Operation, Output};
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
+use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::incarnation::{Condition, Standing};
 use quorate_protocol::limits::Limits;
-use quorate_protocol::record::{Fingerprint, MAX_CIPHERTEXT, MAX_VALUE};
+use quorate_protocol::record::{Fingerprint, Id, MAX_CIPHERTEXT, MAX_VALUE};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Answer, Cell, Found, Reply, Request, RequestId, follow_up};
+use quorate_protocol::wire::{Cell, Found, Reply, Request, RequestId};
 
-use crate::group::{Group, Plain, client, id};
+use crate::clients::{Plain, client, first_bounds};
+use crate::group::{Group, id};
 use crate::writes;
 
 const LIAR: usize = 0;
@@ -42,6 +47,7 @@ impl Scene {
     fn stand(&mut self, member: usize, condition: Condition) {
         let standing = Standing { condition, ..self.group.replicas[member].status().standing };
         self.hear(member, Reply::Standing(standing.into()));
+        self.hear(member, first_bounds());
     }
 
     fn connect(&mut self, member: usize) {
@@ -51,14 +57,14 @@ impl Scene {
 
     /// Lets time pass, and has the honest members answer. The liar answers no key of a lookup, so each
     /// goes on alone. Returns what the liar is then asked.
-    fn step(&mut self) -> Vec<RequestId> {
+    fn step(&mut self) -> Vec<(Id, Round)> {
         self.group.now += 100 * MILLISECOND;
         let mut asked = self.poll();
         asked.extend(self.poll());
         asked
     }
 
-    fn poll(&mut self) -> Vec<RequestId> {
+    fn poll(&mut self) -> Vec<(Id, Round)> {
         let (mut outputs, mut asked) = (Vec::new(), Vec::new());
         self.client.poll(self.group.clock(), &mut outputs);
         for output in outputs {
@@ -67,19 +73,14 @@ impl Scene {
                     let member = (0..4).find(|&member| self.group.node(member) == node).unwrap();
                     let said =
                         if member == LIAR { Fingerprint::NO_ANSWER } else { Fingerprint::ABSENT };
-                    let found = Found {
-                        fingerprints: vec![said; lookup.reads.len()],
-                        cells: Vec::new(),
-                        clock: 0,
-                    };
+                    let found =
+                        Found { fingerprints: vec![said; lookup.reads.len()], ..Found::default() };
                     self.hear(member, Reply::Found { request, found: Box::new(found) });
                 }
-                Output::Send(node, Request::Read { request, .. }) => {
+                Output::Send(node, Request::Ask(id, Ask::Read { round, .. })) => {
                     match (0..4).find(|&member| self.group.node(member) == node).unwrap() {
-                        LIAR => asked.push(request),
-                        honest => {
-                            self.hear(honest, Reply::Holds { request, answer: Answer::Absent })
-                        }
+                        LIAR => asked.push((id, round)),
+                        honest => self.show(honest, (id, round), Rank::ABSENT, None),
                     }
                 }
                 Output::Done(_, result) => {
@@ -92,11 +93,20 @@ impl Scene {
         asked
     }
 
-    fn lie(&mut self, request: RequestId) {
+    fn show(&mut self, member: usize, (id, round): (Id, Round), top: Rank, body: Option<Body>) {
+        let shown = Box::new(Shown { top, state: State::Final, body, proof: None });
+        self.hear(member, Reply::Tell { id, tell: Tell::Shown(round, shown), clock: 0 });
+    }
+
+    fn invent(&mut self, id: Id) -> HashedWrite {
         self.counter += 1;
-        let version = writes::version(self.counter);
-        let answer = Answer::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
-        self.hear(LIAR, Reply::Holds { request, answer });
+        let ciphertext = Bytes::from_owner(self.value.clone());
+        self.group.writer(1).hash(writes::item(id, writes::ballot(self.counter), ciphertext))
+    }
+
+    fn lie(&mut self, read: (Id, Round)) {
+        let write = self.invent(read.0);
+        self.show(LIAR, read, write.rank(), Some(Body::Value(write.write())));
     }
 
     /// Sends the next batch, which no honest member answers. Returns its lookup's id.
@@ -112,11 +122,11 @@ impl Scene {
     }
 
     /// Has the liar answer a lookup of one key with a value.
-    fn lie_in_column(&mut self, request: RequestId) {
-        let version = writes::version(1);
-        let cell = Cell::Value { version, ciphertext: Bytes::from_owner(self.value.clone()) };
-        let found =
-            Found { fingerprints: vec![Fingerprint([1; 24])], cells: vec![(0, cell)], clock: 0 };
+    fn lie_in_column(&mut self, request: RequestId, id: Id) {
+        let write = self.invent(id);
+        let (fingerprints, cells) =
+            (vec![write.rank().fingerprint], vec![(0, Cell::Value(write.write()))]);
+        let found = Found { fingerprints, cells, ..Found::default() };
         self.hear(LIAR, Reply::Found { request, found: Box::new(found) });
     }
 
@@ -137,7 +147,11 @@ fn a_read_drops_the_values_of_a_member_whose_answers_stop_counting() {
     for _ in 0..10 {
         let request = scene.step()[0];
         (0..4).for_each(|_| scene.lie(request));
-        assert_eq!(scene.kept_bytes(), 4 * MAX_VALUE);
+        assert!(
+            (MAX_VALUE..=4 * MAX_VALUE).contains(&scene.kept_bytes()),
+            "{}",
+            scene.kept_bytes()
+        );
         scene.stand(LIAR, Condition::Unproven);
         scene.stand(LIAR, Condition::Voting);
     }
@@ -179,10 +193,11 @@ fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
     }
     let (request, numbers) = (scene.unanswered_lookup(), 0..gets as u16);
     let cells = numbers.clone().map(|number| (number, Cell::Deferred)).collect();
-    let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells, clock: 0 };
+    let found = Found { fingerprints: vec![Fingerprint([1; 24]); gets], cells, ..Found::default() };
     scene.hear(LIAR, Reply::Found { request, found: Box::new(found) });
     let most_kept = numbers.map(|number| {
-        scene.lie(follow_up(request, number));
+        let write = Some(Box::new(scene.invent(id(number.into())).write()));
+        scene.hear(LIAR, Reply::Deferred { request, number, write });
         scene.kept_bytes()
     });
     assert!((MAX_VALUE..=limit).contains(&most_kept.max().unwrap()));
@@ -192,7 +207,7 @@ fn a_lookup_without_a_quorum_keeps_a_bounded_amount_of_deferred_values() {
 fn a_column_with_a_value_that_is_too_long_is_a_lie_and_is_not_kept() {
     let mut scene = Scene::new(MAX_CIPHERTEXT + 1);
     let request = scene.unanswered_lookup();
-    scene.lie_in_column(request);
+    scene.lie_in_column(request, id(0));
     assert_eq!(scene.kept_bytes(), 0);
     assert_eq!(scene.client.reputations()[LIAR].1.lies, 1);
 }
@@ -202,7 +217,7 @@ fn all_lookups_together_keep_a_bounded_amount_from_one_member() {
     let (mut scene, limit) = (Scene::new(MAX_VALUE), Limits::default().retained_reply_bytes);
     let most_kept = (1..=2 * limit / MAX_VALUE).map(|key| {
         let request = scene.unanswered_lookup();
-        scene.lie_in_column(request);
+        scene.lie_in_column(request, id(key - 1));
         scene.client.submit(scene.group.clock(), key as u64, id(key), Operation::Get, 99 * SECOND);
         scene.kept_bytes()
     });

@@ -1,30 +1,25 @@
 //! A revoked credential, against slow and lost disks.
 
-use quorate_protocol::batch::Batch;
-use quorate_protocol::credential::{Credential, Grant, Revocation, Role};
+use quorate_protocol::credential::{Grant, Role};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::record::{Key, Proof, Record};
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
-use crate::group::{Group, OPERATOR, Writer, id, key};
+use crate::eras::{self, revoke};
+use crate::group::{Group, OPERATOR, id, key};
 use crate::writes;
-
-pub fn revoke(group: &Group, writer: &Writer) -> Request {
-    let revocation = Revocation(writer.credential.holder());
-    let revocation = Signed::new(&group.map.cluster, &key(101), revocation);
-    Request::Learn(Fact::Revoked(Box::new((writer.credential.admission.clone(), revocation))))
-}
+use crate::writes::Writer;
 
 /// Saves a record, revokes its writer, and wipes member 3. Returns as soon as that votes again.
 fn revoked_then_rebuilt() -> (Group, Writer) {
     let mut group = Group::new();
     let writer = group.writer(1);
     for member in 0..4 {
-        let version = writes::version(1);
-        let item = writes::record(id(1), version, "value");
+        let ballot = writes::ballot(1);
+        let item = writes::item(id(1), ballot, "value");
         let caller = writer.call(&mut group, member);
         group.send(caller, writer.write(item));
     }
@@ -47,15 +42,15 @@ fn revoked_then_rebuilt() -> (Group, Writer) {
 #[test]
 fn a_rebuilt_replica_knows_a_revocation_before_it_votes() {
     let (mut group, writer) = revoked_then_rebuilt();
-    let caller = group.call(3, writer.key.public(), Some(writer.credential));
+    let caller = writer.connect(&mut group, 3);
     assert_eq!(group.replies(caller), [Reply::Denied(Denial::Revoked)]);
 }
 
 #[test]
 fn a_rebuilt_replica_takes_what_a_revoked_writer_had_saved() {
     let (group, writer) = revoked_then_rebuilt();
-    let record = group.disks[3].record(&Key { namespace: writer.namespace, id: id(1) }).unwrap();
-    assert_eq!(record.expect("it is saved").ciphertext, "value");
+    let record = group.disks[3].top(&Key { namespace: writer.namespace, id: id(1) });
+    assert_eq!(record.expect("it is saved").ciphertext(), "value");
 }
 
 /// The second caller offers what is no longer news, as a command that is run again does.
@@ -69,35 +64,27 @@ fn a_revocation_is_acknowledged_only_once_it_is_on_disk() {
         group.send(caller, revoke(&group, &writer));
         group.send(caller, Request::Status { request: 1 });
         let refused = Reply::Refused { request: 1, why: Refusal::Overloaded };
-        assert_eq!(group.replies(caller).last(), Some(&refused));
+        assert_eq!(group.answers(caller).last(), Some(&refused));
     }
     group.run(3 * SECOND);
     for caller in callers {
         group.send(caller, Request::Status { request: 2 });
-        assert!(matches!(group.replies(caller).last(), Some(Reply::Status { .. })));
+        assert!(matches!(group.answers(caller).last(), Some(Reply::Status { .. })));
     }
 }
 
-/// Whether any member stores a new record of the writer, which a reader passes on as a write-back.
+/// Whether any member stores a new write of the writer, which it sends itself, and a reader passes on.
 fn is_planted(mut group: Group, writer: &Writer) -> bool {
-    let (cluster, namespace) = (group.map.cluster, writer.namespace);
-    let version = writes::version(1);
-    let item = writes::record(id(1), version, "planted");
-    let (batch, tree) = Batch::sign(&cluster, &writer.key, namespace, vec![item.clone()]);
-    let proof =
-        Proof { signer: writer.key.public(), signature: batch.signature, path: tree.path(0) };
-    let record =
-        Record { key: Key { namespace, id: item.id }, version, ciphertext: item.ciphertext, proof };
-    let grant = Grant { namespace, holder: key(50).public(), role: Role::Reader, expires: None };
-    let reader =
-        Credential { grant: Signed::new(&cluster, &key(101), grant), ..writer.credential.clone() };
-    for member in 0..4 {
-        let caller = group.call(member, key(50).public(), Some(reader.clone()));
+    let reader = group.writer(1).issue(key(50), Role::Reader);
+    let write = writer.write(writes::item(id(1), writes::ballot(1), "planted"));
+    for (member, sender) in (0..4).flat_map(|member| [(member, &reader), (member, writer)]) {
+        eras::owner(&group).call(&mut group, member);
+        let caller = sender.connect(&mut group, member);
         group.send(caller, Request::Learn(Fact::Writer(writer.credential.clone().into())));
-        group.send(caller, Request::WriteBack { request: 1, record: record.clone().into() });
+        group.send(caller, write.clone());
     }
     group.run(SECOND);
-    group.disks.iter().any(|disk| disk.record(&record.key).unwrap().is_some())
+    group.disks.iter().any(|disk| disk.top(&writer.key_of(1)).is_some())
 }
 
 #[test]

@@ -1,35 +1,34 @@
-//! Records and proposals that an honest replica holds, and its peers can't accept. And the register,
-//! by which a careful owner signs no rival decrees.
+//! Writes that an honest replica holds, and its peers can't accept. And the register,
+//! by which a careful owner signs no rival charters.
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::credential::{Credential, Grant};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::proposal::{Ballot, Bid};
-use quorate_protocol::record::{Key, Version};
-use quorate_protocol::rotation::REGISTER_ID;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::REGISTER_ID;
+use quorate_protocol::record::Key;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Reply, Want};
+use quorate_protocol::wire::{Denial, Reply};
 
+use crate::eras::second_era;
 use crate::group::{Group, id, key};
-use crate::rotations::decree;
 use crate::writes;
+use crate::writes::Item;
 
-/// Has member 1 take `item` under a decree that the others then see replaced, or never see.
-fn rebuilds_in_spite_of(item: Item, serial: u32) {
+/// Has member 1 take `item` under a charter that the others then see replaced, or never see.
+fn rebuilds_in_spite_of(item: Item, serial: u64) {
     let mut group = Group::new();
     let tenant = group.writer(1);
     let callers = [0, 1, 2, 3].map(|member| tenant.call(&mut group, member));
-    group.send(callers[1], decree(&group, &tenant, 0, &[tenant.key.public()]));
+    group.send(callers[1], second_era(&group, 0, &[tenant.key.public()]));
     group.run(5 * MILLISECOND);
-    group.send(callers[1], tenant.ceiling(2, u64::MAX));
+    group.send(callers[1], tenant.ceiling(2, 10));
     group.send(callers[1], tenant.write(item));
-    let is_taken =
-        |reply: &Reply| matches!(reply, Reply::Written { outbid, .. } if outbid.is_empty());
-    assert!(group.replies(callers[1]).iter().any(is_taken));
+
+    assert!(group.replies(callers[1]).iter().any(writes::is_vote));
     for member in [0, 2, 3] {
-        group.send(callers[member], decree(&group, &tenant, serial, &[]));
+        group.send(callers[member], second_era(&group, serial, &[]));
     }
     group.run(5 * MILLISECOND);
     check_rebuilds(group);
@@ -39,9 +38,9 @@ fn rebuilds_in_spite_of(item: Item, serial: u32) {
 /// rebuilt, and nobody may be blamed.
 fn check_rebuilds(mut group: Group) {
     let neighbour = group.writer(2);
-    let version = writes::version(1);
+    let ballot = writes::ballot(1);
     let caller = neighbour.call(&mut group, 1);
-    group.send(caller, neighbour.write(writes::record(id(2), version, "v")));
+    group.send(caller, neighbour.write(writes::item(id(2), ballot, "v")));
     group.run(3 * SECOND);
 
     for member in [0, 2, 3] {
@@ -49,25 +48,14 @@ fn check_rebuilds(mut group: Group) {
         group.wipe(member);
         group.run(3 * SECOND);
         let saved = Key { namespace: neighbour.namespace, id: id(2) };
-        assert!(group.is_voting(member) && group.disks[member].record(&saved).unwrap().is_some());
-    }
-}
-
-const BASE: Version = Version { generation: 2, counter: 1, tag: 0, step: 0 };
-
-#[test]
-fn a_record_that_a_later_or_rival_decree_disowns_stops_no_rebuild() {
-    for serial in [0, 1] {
-        rebuilds_in_spite_of(writes::record(id(1), BASE, "v"), serial);
+        assert!(group.is_voting(member) && group.disks[member].top(&saved).is_some());
     }
 }
 
 #[test]
-fn a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild() {
-    let bid = Some(Bid { base: BASE, ballot: Ballot { time: 2 * SECOND, proposer: 0 } });
+fn a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild() {
     for serial in [0, 1] {
-        let version = Version { step: 1, ..BASE };
-        rebuilds_in_spite_of(writes::item(id(1), version, bid, "v"), serial);
+        rebuilds_in_spite_of(writes::item(id(1), Ballot::at(Era(2), 1), "v"), serial);
     }
 }
 
@@ -75,8 +63,8 @@ fn a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild() {
 fn a_record_whose_writers_credential_was_lost_stops_no_rebuild() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let (caller, version) = (writer.call(&mut group, 1), Version { generation: 1, ..BASE });
-    group.send(caller, writer.write(writes::record(id(1), version, "v")));
+    let (caller, ballot) = (writer.call(&mut group, 1), writes::ballot(1));
+    group.send(caller, writer.write(writes::item(id(1), ballot, "v")));
     group.run(5 * MILLISECOND);
     group.disks[1].lose(&Fact::Writer(writer.credential.into()));
     group.reboot(1);
@@ -93,12 +81,12 @@ fn a_first_prepare_is_answered_only_once_the_credential_is_on_disk() {
     writer.sibling(key(77)).call(&mut group, 0);
     group.run(SECOND);
     group.commit_time = SECOND;
-    let caller = writer.call(&mut group, 0);
-    group.send(caller, writes::prepare(1, id(1), Want::Fingerprint));
-    let is_answer = |reply: &Reply| matches!(reply, Reply::Promised { .. });
-    assert!(!group.replies(caller).iter().any(is_answer));
+    let caller = writer.connect(&mut group, 0);
+    group.send(caller, writes::prepare(id(1), writes::ballot(1), 0));
+
+    assert!(!group.replies(caller).iter().any(writes::is_promise));
     group.run(3 * SECOND);
-    assert!(group.replies(caller).iter().any(is_answer));
+    assert!(group.replies(caller).iter().any(writes::is_promise));
 }
 
 #[test]
@@ -111,12 +99,12 @@ fn only_the_owner_reaches_the_register_and_only_for_one_record() {
         let grant = Grant { namespace, holder, ..writer.credential.grant.body };
         let grant = Signed::new(&group.map.cluster, &key(101), grant);
         writer.credential = Credential { grant, ..writer.credential };
-        let (caller, version) = (writer.call(&mut group, 0), Version { generation: 1, ..BASE });
-        group.send(caller, writer.write(writes::record(id, version, "v")));
-        group.replies(caller).pop().unwrap()
+        let (caller, ballot) = (writer.call(&mut group, 0), writes::ballot(1));
+        group.send(caller, writer.write(writes::item(id, ballot, "v")));
+        group.answers(caller).pop().unwrap()
     };
     let (owner, other) = (101, 201);
-    assert!(matches!(write(owner, REGISTER_ID), Reply::Written { .. }));
+    assert!(matches!(write(owner, REGISTER_ID), Reply::Voted(_)));
     assert_eq!(write(owner, id(1)), Reply::Denied(Denial::Violation));
     assert_eq!(write(other, REGISTER_ID), Reply::Denied(Denial::BadCredential));
 }

@@ -1,286 +1,203 @@
-//! A rotation of the data key, against a replica that had missed a write.
+//! The era that a rotation of the data key begins, against missed writes, old ceilings and floods.
 
-mod old_ceilings;
-mod sweeps;
-
-use std::sync::Arc;
-
-use quorate_protocol::credential::Grant;
-use quorate_protocol::crypto::{PublicKey, Signed};
-use quorate_protocol::fact::Fact;
+use quorate_protocol::client::Operation;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::EraCertificate;
+use quorate_protocol::formats::messages::Verdict;
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling};
-use quorate_protocol::record::{Key, Version};
-use quorate_protocol::rotation::{Carried, Decree, Extension, Member, Rotation};
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Prepare, Reply, Request, Want};
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, Writer, id, key};
-use crate::writes;
+use crate::eras::{self, OWNER, rotation, second_era};
+use crate::group::{Group, LONG_AGO, NEVER, id, key};
+use crate::passes::{held, put, write};
+use crate::wired::Wired;
+use crate::writes::{self, Writer};
 
-/// Offers a decree that begins the second generation.
-pub fn decree(group: &Group, writer: &Writer, serial: u32, members: &[PublicKey]) -> Request {
-    let members =
-        members.iter().map(|&key| Member { key, generation: 2, share: "".into() }).collect();
-    let rotation =
-        Rotation { namespace: writer.namespace, generation: 2, complete: false, serial, members };
-    let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
-    let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));
-    Request::Learn(Fact::Rotation(decree))
+/// Begins the second era at every member. It keeps the owner and the namespace's writer.
+fn rotate(group: &mut Group) {
+    let charter = second_era(group, 0, &[group.writer(1).key.public(), key(OWNER).public()]);
+    eras::tell(group, 0..4, &charter);
 }
 
 #[test]
-fn a_merge_goes_back_for_an_old_record_that_repair_passed_over() {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    let callers = [0, 1, 2, 3].map(|member| writer.call(&mut group, member));
-    for &caller in &callers[1..] {
-        let version = writes::version(1);
-        let item = writes::record(id(1), version, "old");
-        group.send(caller, writer.write(item));
+fn a_member_that_missed_a_write_of_the_last_era_gets_it() {
+    for reboots in [false, true] {
+        let mut group = Group::new();
+        let writer = group.writer(1);
+        group.set_script(|_, to, _| if to == 0 { NEVER } else { MILLISECOND });
+        (1..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1, 1))));
+        rotate(&mut group);
+        assert!(!write(&mut group, &writer, 0, put(1, 1)), "it votes in the last era");
+        if reboots {
+            group.reboot(0);
+        }
+        group.set_script(|_, _, _| MILLISECOND);
+        group.run(10 * SECOND);
+        assert!(group.is_voting(0) && held(&group, 0, 1) == Some(1));
     }
-    group.run(5 * MILLISECOND);
-    for caller in callers {
-        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-    }
-    let record = Key { namespace: writer.namespace, id: id(1) };
-    let holds = |group: &Group| group.disks[0].record(&record).unwrap().is_some();
-    group.run(10 * SECOND);
-    assert!(!holds(&group), "a closed replica takes no old record");
-
-    group.reboot(0);
-    group.run(10 * SECOND);
-    assert!(group.is_voting(0) && holds(&group));
 }
 
-/// Prepares a key under a ballot and a ceiling, and says how member 0 answers.
-fn prepare(group: &mut Group, writer: &Writer, ceiling: Ceiling, time: Micros) -> Reply {
-    let caller = group.call(0, writer.key.public(), Some(writer.credential.clone()));
-    let ceiling = Signed::new(&group.map.cluster, &writer.key, ceiling);
-    group.send(caller, Request::Learn(Fact::Ceiling(ceiling)));
-    let (ballot, want) = (Ballot { time, proposer: 0 }, Want::Fingerprint);
-    let prepare = Prepare { id: id(1), ballot, want, turn: 0, pursuit: None };
-    group.send(caller, Request::Prepare { request: 1, prepare });
-    group.replies(caller).into_iter().find(|reply| reply.request() == Some(1)).unwrap()
+/// Prepares a key in an era and under a ceiling, and returns member 0's last verdict, if it gives one.
+fn prepare(
+    group: &mut Group,
+    writer: &Writer,
+    (era, ceiling): (u32, Micros),
+    counter: Micros,
+) -> Option<Verdict> {
+    let (caller, ballot) = (writer.connect(group, 0), Ballot::at(Era(era), counter));
+    group.send(caller, writer.ceiling(era, ceiling));
+    group.send(caller, writes::prepare(id(1), ballot, 0));
+    Some(writes::verdict(&group.answers(caller).pop().unwrap())?.1)
 }
 
 #[test]
-fn a_members_ceiling_from_a_closed_generation_never_counts_again() {
+fn a_members_ceiling_from_a_closed_era_never_counts_again() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let (namespace, signer) = (writer.namespace, writer.key.public());
-    let ceiling = |generation, time| Ceiling { namespace, signer, generation, time };
-    let last = prepare(&mut group, &writer, ceiling(1, Micros::MAX), Micros::MAX);
-    assert!(matches!(last, Reply::Promised { .. }), "{last:?}");
+    let last = prepare(&mut group, &writer, (1, Micros::MAX), Micros::MAX - 1);
+    assert_eq!(last, Some(Verdict::Promised));
 
-    // Each session offers the first generation's highest ceiling, as a liar could.
-    for member in [0, 1, 2, 3, 0, 1, 2, 3] {
-        let caller = writer.call(&mut group, member);
-        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-        group.run(5 * MILLISECOND);
+    rotate(&mut group);
+    for member in 0..4 {
+        let caller = writer.connect(&mut group, member);
+        group.send(caller, writer.ceiling(1, Micros::MAX));
     }
-    let first = prepare(&mut group, &writer, ceiling(2, 10), 10);
-    assert!(matches!(first, Reply::Promised { .. }), "{first:?}");
+    assert_eq!(prepare(&mut group, &writer, (2, 11), 10), Some(Verdict::Promised));
 
     group.reboot(0);
     group.run(10 * SECOND);
-    let repeated = prepare(&mut group, &writer, ceiling(2, 20), 10);
-    assert!(matches!(repeated, Reply::Outbid { .. }), "{repeated:?}");
-    let next = prepare(&mut group, &writer, ceiling(2, 20), 11);
-    assert!(matches!(next, Reply::Promised { .. }), "{next:?}");
+    assert_eq!(prepare(&mut group, &writer, (2, 20), 10), Some(Verdict::Preempted));
+    assert_eq!(prepare(&mut group, &writer, (2, 20), 11), Some(Verdict::Promised));
+}
+
+/// A thief has signed the highest ceiling of each era, and a liar shows one to a merge after the rotation.
+#[test]
+fn a_replayed_ceiling_blocks_no_update() {
+    for era in 1..=3 {
+        let mut group = Group::new();
+        let (writer, thief) = (group.writer(1), group.writer(1).sibling(key(77)));
+        assert!(write(&mut group, &thief, 3, put(0, 1)));
+        rotate(&mut group);
+        let highest = thief.signed_ceiling(era, Micros::MAX);
+        group.set_script(move |from, _, reply| {
+            if let (3, Reply::Pass { message, .. }) = (from, reply) {
+                message
+                    .reports
+                    .iter_mut()
+                    .for_each(|it| it.evidence.ceiling = Some(highest.clone()));
+            }
+            MILLISECOND
+        });
+        group.wipe(0);
+        group.run(3 * SECOND);
+        assert_eq!(prepare(&mut group, &writer, (2, 20), 10), Some(Verdict::Promised));
+    }
 }
 
 #[test]
 fn a_writer_that_was_left_behind_gets_no_promise() {
     let mut group = Group::new();
-    let (writer, mut thief) = (group.writer(1), group.writer(1));
-    thief.key = key(77);
-    let grant = Grant { holder: thief.key.public(), ..writer.credential.grant.body };
-    thief.credential.grant = Signed::new(&group.map.cluster, &key(101), grant);
-    let caller = writer.call(&mut group, 0);
-    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-    group.run(5 * MILLISECOND);
-
-    let (namespace, signer) = (writer.namespace, writer.key.public());
-    let ceiling = Ceiling { namespace, signer, generation: 2, time: 20 };
-    let member = prepare(&mut group, &writer, ceiling.clone(), 10);
-    assert!(matches!(member, Reply::Promised { .. }), "{member:?}");
-    let other = prepare(&mut group, &thief, ceiling, 20);
-    assert!(matches!(other, Reply::Refused { .. }), "{other:?}");
+    let (writer, thief) = (group.writer(1), group.writer(1).sibling(key(77)));
+    rotate(&mut group);
+    assert_eq!(prepare(&mut group, &writer, (2, 20), 10), Some(Verdict::Promised));
+    assert_eq!(prepare(&mut group, &thief, (2, 20), 19), None);
 }
 
 #[test]
-fn a_ceiling_that_names_no_generation_is_a_floor_until_the_next_rotation() {
+fn a_ceiling_is_a_minimum_after_a_merge_until_the_next_rotation() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let (namespace, signer) = (writer.namespace, writer.key.public());
-    let old =
-        Signed::new(&group.map.cluster, &writer.key, OldCeiling { namespace, signer, time: 50 });
-    let caller = group.call(1, signer, Some(writer.credential.clone()));
-    group.send(caller, writer.ceiling(1, 1));
-    group.send(caller, Request::Learn(Fact::OldCeiling(old)));
+    let caller = writer.connect(&mut group, 1);
+    group.send(caller, writer.ceiling(1, 50));
     group.run(5 * MILLISECOND);
     group.wipe(0);
-    group.run(10 * SECOND);
-    let ceiling = |generation| Ceiling { namespace, signer, generation, time: 20 };
-    let before = prepare(&mut group, &writer, ceiling(1), 10);
-    assert!(matches!(before, Reply::Outbid { .. }), "{before:?}");
-
-    let caller = group.call(0, signer, Some(writer.credential.clone()));
-    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-    group.run(5 * MILLISECOND);
-    let after = prepare(&mut group, &writer, ceiling(2), 10);
-    assert!(matches!(after, Reply::Promised { .. }), "{after:?}");
-}
-
-/// Sends `burst` as the owner, and returns what another client of the namespace is sent.
-fn overheard(group: &mut Group, burst: Vec<Request>) -> Vec<Reply> {
-    let mut owner = group.writer(1);
-    let listener = owner.call(group, 0);
-    owner.key = key(101);
-    let grant = Grant { holder: owner.key.public(), ..owner.credential.grant.body };
-    owner.credential.grant = Signed::new(&group.map.cluster, &owner.key, grant);
-    let caller = owner.call(group, 0);
-    group.replies(listener);
-    burst.into_iter().for_each(|request| group.send(caller, request));
-    group.replies(listener)
+    group.run_until(10 * SECOND, |group| group.is_voting(0));
+    assert_eq!(prepare(&mut group, &writer, (1, 20), 10), Some(Verdict::Preempted));
+    rotate(&mut group);
+    assert_eq!(prepare(&mut group, &writer, (2, 20), 10), Some(Verdict::Promised));
 }
 
 /// Replies are built before the network can push back, and a namespace may have thousands of sessions.
 #[test]
-fn a_burst_of_decrees_sends_each_session_few_replies() {
+fn a_burst_of_charters_sends_each_session_few_replies() {
     let mut group = Group::new();
-    let writer = group.writer(1);
-    let burst = (0..500).map(|serial| decree(&group, &writer, serial, &[])).collect();
-    let heard = overheard(&mut group, burst);
+    let [listener, owner] = [group.writer(1), eras::owner(&group)].map(|it| it.call(&mut group, 0));
+    group.replies(listener);
+    (0..500).for_each(|serial| group.send(owner, second_era(&group, serial, &[])));
+    let heard = group.replies(listener);
     assert!(heard.len() <= 6, "{} replies", heard.len());
-    let is_last = |r: &Reply| matches!(r, Reply::Rotation { decree, .. } if decree.serial == 499);
+    let is_last = |it: &Reply| matches!(it, Reply::Era(EraCertificate::Charter(it)) if it.1.body.serial == 499);
     assert!(heard.iter().any(is_last));
 }
 
+/// A finished rotation forgets whom it left out, and a restore can bring that writer's writes back.
 #[test]
-fn a_burst_of_reports_sends_each_session_few_replies() {
-    let mut group = Group::new();
-    let (writer, namespace) = (group.writer(1), group.writer(1).namespace);
-    let begin = vec![decree(&group, &writer, 0, &[])];
-    let Some(Reply::Checkpoint { ticket, .. }) = overheard(&mut group, begin).pop() else {
-        panic!("it was told no checkpoint");
-    };
-    let report = |slot| {
-        let slots = SlotSet::from_fn(|other| other == slot);
-        let carried = Some(Carried { generation: 2, slots, tickets: vec![ticket] });
-        Request::Checkpoint { namespace, carried }
-    };
-    let heard = overheard(&mut group, (0..500).map(report).collect());
-    let [Reply::Checkpoint { checkpoint, .. }] = &heard[..] else {
-        panic!("{} replies", heard.len());
-    };
-    assert!(checkpoint.covers(&SlotSet::from_fn(|slot| slot < 500), 2));
-}
-
-/// Release 0.1.0 took a dropped member off its decrees, and a restore can bring its records back.
-#[test]
-fn a_merge_takes_a_restored_record_whose_writer_is_no_longer_listed() {
+fn a_merge_takes_a_restored_write_whose_writer_is_no_longer_listed() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let callers = [1, 2, 3].map(|member| writer.call(&mut group, member));
-    for caller in callers {
-        group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-    }
-    group.run(5 * MILLISECOND);
-    let (namespace, members) = (writer.namespace, Vec::new());
-    let later = Rotation { namespace, generation: 4, complete: true, serial: 0, members };
-    let later = Signed::new(&group.map.cluster, &key(101), later);
-    let later = Decree(Arc::new((writer.credential.admission.clone(), later)));
-    let lagging = writer.call(&mut group, 0);
-    group.send(lagging, Request::Learn(Fact::Rotation(later)));
-    for caller in callers {
-        let version = Version { generation: 2, counter: 1, tag: 0, step: 0 };
-        let item = writes::record(id(1), version, "old");
-        group.send(caller, writer.write(item));
-    }
-    group.run(SECOND);
-    let holds = |group: &Group, member: usize| {
-        group.disks[member].record(&Key { namespace, id: id(1) }).unwrap().is_some()
-    };
-    assert_eq!([0, 1].map(|member| holds(&group, member)), [false, true]);
+    group.set_script(|_, _, _| NEVER);
+    let earlier = second_era(&group, 0, &[writer.key.public()]);
+    let later = Request::Era(eras::sign(&group, rotation(&group, 4, &[]).finish_rotation()));
+    eras::tell(&mut group, 1..4, &earlier);
+    eras::tell(&mut group, 0..1, &later);
+    let item = writes::item(id(1), Ballot::at(Era(2), 1), "old");
+    (1..4).for_each(|member| assert!(write(&mut group, &writer, member, item.clone())));
 
     group.reboot(0);
-    group.run(10 * SECOND);
-    assert!(group.is_voting(0) && holds(&group, 0));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run_until(10 * SECOND, |group| group.is_voting(0));
+    assert_eq!(held(&group, 0, 1), Some(1));
 }
 
 #[test]
-fn a_rotation_lists_a_key_whose_carry_was_accepted_and_never_stored() {
+fn a_rotation_lists_a_key_whose_write_is_not_decided() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let caller = writer.call(&mut group, 0);
-    group.send(caller, decree(&group, &writer, 0, &[writer.key.public()]));
-    group.run(5 * MILLISECOND);
-    let (namespace, signer) = (writer.namespace, writer.key.public());
-    prepare(&mut group, &writer, Ceiling { namespace, signer, generation: 2, time: 10 }, 10);
-    let base = Version { generation: 2, ..Version::ABSENT };
-    let bid = Some(Bid { base, ballot: Ballot { time: 10, proposer: 0 } });
-    let version = Version { tag: 7, step: 1, ..base };
-    group.send(caller, writer.write(writes::item(id(1), version, bid, "old")));
-    group.run(5 * MILLISECOND);
+    group.set_script(|_, _, _| NEVER);
+    rotate(&mut group);
+    assert!(write(&mut group, &writer, 0, writes::item(id(1), Ballot::at(Era(2), 1), "old")));
 
+    let caller = eras::owner(&group).connect(&mut group, 0);
     let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
     group.send(caller, Request::List { request: 9, slots, cursor, with_fingerprints: false });
-    let listed = group.replies(caller).into_iter().find(|reply| reply.request() == Some(9));
+    let listed = group.answers(caller).pop();
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }
 
-/// The number before a generation's need not be the one that is being closed.
+/// Two members hold each write, and have room for no other. Member 3 is silent, so either may be chosen.
 #[test]
-fn a_report_of_a_skipped_generation_voids_nothing() {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    let extension = Extension { previous: 1, ..Extension::implied(10) };
-    let (namespace, members) = (writer.namespace, vec![extension.entry(10)]);
-    let rotation = Rotation { namespace, generation: 10, complete: false, serial: 0, members };
-    let rotation = Signed::new(&group.map.cluster, &key(101), rotation);
-    let decree = Decree(Arc::new((writer.credential.admission.clone(), rotation)));
-    let begin = vec![Request::Learn(Fact::Rotation(decree))];
-    let Some(Reply::Checkpoint { ticket, .. }) = overheard(&mut group, begin).pop() else {
-        panic!("it was told no checkpoint");
-    };
-    for (generation, is_taken) in [(9, false), (10, true)] {
-        let slots = SlotSet::from_fn(|_| true);
-        let carried = Some(Carried { generation, slots, tickets: vec![ticket] });
-        let heard = overheard(&mut group, vec![Request::Checkpoint { namespace, carried }]);
-        assert_eq!(!heard.is_empty(), is_taken, "{generation}");
-    }
+fn an_era_completes_while_undecided_writes_fill_the_room() {
+    let mut group = Group::with(|it| it.passes.acceptor.open_writes = 1);
+    let (writer, owner) = (group.writer(1), eras::owner(&group));
+    group.set_script(|_, _, _| NEVER);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1 + member / 2, 1))));
+    rotate(&mut group);
+    group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+    let mut wired = Wired::join(group, &owner, 0);
+    wired.is_lost = |member, _| member == 3;
+    wired.run(LONG_AGO);
+    eras::complete(&mut wired.group, 0..3, 2);
+    (1..3).for_each(|key| assert_eq!(wired.perform(key, Operation::Get), Some("value".into())));
 }
 
-/// The records that the owner carried are not on the restored disks, so the old ones must not be void.
+/// The put is signed, and reaches nobody until the next era is complete.
 #[test]
-fn a_report_from_before_a_restore_voids_nothing() {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    let copies = Vec::from_iter(group.disks.iter().map(|disk| disk.copy()));
-    let begin = |group: &mut Group| {
-        let begin = vec![decree(group, &writer, 0, &[])];
-        let Some(Reply::Checkpoint { ticket, .. }) = overheard(group, begin).pop() else {
-            panic!("it was told no checkpoint");
-        };
-        ticket
-    };
-    let before = begin(&mut group);
-    group.disks = copies;
-    for member in 0..4 {
-        group.reboot(member);
-        group.run(5 * MILLISECOND);
-    }
-    group.run(SECOND);
-    assert!(group.is_voting(0));
-    let after = begin(&mut group);
+fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
+    for timeout in [SECOND, 100 * SECOND] {
+        let mut wired = Wired::new();
+        wired.is_lost = |_, request| matches!(request, Request::Write { .. });
+        let now = wired.group.clock();
+        wired.client.submit(now, 1, id(1), Operation::put("put".into()), now.steady + timeout);
+        wired.run(2 * SECOND);
+        let stranded = wired.last_lost.take().unwrap();
+        rotate(&mut wired.group);
+        eras::complete(&mut wired.group, 0..4, 2);
 
-    for (ticket, is_taken) in [(before, false), (after, true)] {
-        let slots = SlotSet::from_fn(|_| true);
-        let carried = Some(Carried { generation: 2, slots, tickets: vec![ticket] });
-        let report = Request::Checkpoint { namespace: writer.namespace, carried };
-        assert_eq!(!overheard(&mut group, vec![report]).is_empty(), is_taken);
+        wired.is_lost = |_, _| false;
+        wired.callers.iter().for_each(|&caller| wired.group.send(caller, stranded.clone()));
+        let is_saved = wired.finish(1).is_ok();
+        assert_eq!(is_saved, timeout > SECOND);
+        assert_eq!(wired.perform(1, Operation::Get), is_saved.then(|| "put".into()));
     }
 }

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use quorate_protocol::client::{
     Cause, Client, Config, Event, Failure, Operation, Output, Token, Tuning,
 };
+use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::limits::Limits;
-use quorate_protocol::record::Version;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::{Refusal, Reply, Request, Want};
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
-use crate::group::{Caller, Group, Plain, id};
+use crate::clients::Plain;
+use crate::group::{Caller, Group, NEVER, id};
+use crate::passes::{put, write};
 use crate::writes;
 
 /// What a member does with a request.
@@ -34,7 +36,7 @@ impl Scene {
     fn new(limits: Limits) -> Self {
         let mut group = Group::new();
         let writer = group.writer(1);
-        let callers = (0..3).map(|member| writer.call(&mut group, member)).collect();
+        let callers = (0..3).map(|member| writer.connect(&mut group, member)).collect();
         let (map, tuning) = (group.map.clone(), Tuning { limits, ..Tuning::default() });
         let (credential, key) = (writer.credential, writer.key);
         let client = Client::new(Config { map, credential, key, seed: [0; 32], tuning }, Plain);
@@ -64,16 +66,18 @@ impl Scene {
                     Output::Send(_, Request::Hello { .. }) => {}
                     Output::Send(node, request) => {
                         let member = (0..3).find(|&at| self.group.node(at) == node).unwrap();
-                        match (treat(member, &request), request.id()) {
-                            (Treatment::Refuse(why), Some(request)) => {
-                                let reply = Reply::Refused { request, why };
-                                self.client.handle(self.group.clock(), Event::Reply(node, reply));
-                            }
-                            (Treatment::Ignore, _) => {}
-                            (Treatment::ServeAs(other), _) => {
+                        match treat(member, &request) {
+                            Treatment::Refuse(why) => match writes::refusal(&request, why) {
+                                Some(it) => {
+                                    self.client.handle(self.group.clock(), Event::Reply(node, it))
+                                }
+                                None => self.group.send(self.callers[member], request),
+                            },
+                            Treatment::Ignore => {}
+                            Treatment::ServeAs(other) => {
                                 self.group.send(self.callers[member], other)
                             }
-                            _ => self.group.send(self.callers[member], request),
+                            Treatment::Serve => self.group.send(self.callers[member], request),
                         }
                     }
                     Output::Done(token, result) => {
@@ -132,10 +136,7 @@ fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failu
             Request::Lookup { request, lookup, .. } => {
                 Treatment::ServeAs(Request::Lookup { request, lookup, values: (0, 0) })
             }
-            Request::Read { id: key, .. } if key == id(1) => Treatment::Refuse(Refusal::Overloaded),
-            Request::Read { request, id, .. } => {
-                Treatment::ServeAs(Request::Read { request, id, want: Want::Record })
-            }
+            Request::Ask(key, _) if key == id(1) => Treatment::Refuse(Refusal::Overloaded),
             _ => Treatment::Serve,
         });
     }
@@ -148,11 +149,11 @@ fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failu
 #[test]
 fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
     let mut scene = Scene::new(Limits::default());
-    scene.group.script = Box::new(|_, _, _| 60 * SECOND);
+    scene.group.set_script(|_, _, _| 60 * SECOND);
     let writer = scene.group.writer(1);
     for (member, counter) in [(0, 1), (1, 2), (2, 2)] {
-        let (version, ciphertext) = (Version { counter, ..Version::ABSENT }, vec![counter as u8]);
-        let item = writes::record(id(1), version, ciphertext);
+        let (ballot, ciphertext) = (writes::ballot(counter), vec![counter as u8]);
+        let item = writes::item(id(1), ballot, ciphertext);
         let caller = writer.call(&mut scene.group, member);
         scene.group.send(caller, writer.write(item));
     }
@@ -164,9 +165,7 @@ fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
             Request::Lookup { request, lookup, .. } if member > 0 => {
                 Treatment::ServeAs(Request::Lookup { request, lookup, values: (0, 0) })
             }
-            Request::Read { want: Want::Value | Want::Record, .. } | Request::WriteBack { .. }
-                if member > 0 =>
-            {
+            Request::Ask(_, Ask::Read { .. }) if member > 0 => {
                 waiting.borrow_mut().entry(member).or_default().push(asked.clone());
                 Treatment::Ignore
             }
@@ -175,9 +174,8 @@ fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
         for (member, requests) in waiting.take() {
             let (caller, node) = (scene.callers[member], scene.group.node(member));
             scene.group.send(caller, requests[0].clone());
-            let refusals = requests[1..].iter().filter_map(Request::id);
             let refusals =
-                refusals.map(|request| Reply::Refused { request, why: Refusal::Overloaded });
+                requests[1..].iter().filter_map(|it| writes::refusal(it, Refusal::Overloaded));
             for reply in scene.group.replies(caller).into_iter().chain(refusals) {
                 scene.client.handle(scene.group.clock(), Event::Reply(node, reply));
             }
@@ -194,9 +192,9 @@ fn members_that_serve_other_reads_do_not_end_a_get_by_refusing_it() {
 }
 
 #[test]
-fn a_wait_for_room_for_proposals_does_not_count_as_overload() {
+fn a_wait_for_room_for_open_writes_does_not_count_as_overload() {
     let mut scene = Scene::new(Limits::default());
-    scene.submit(1, 1, Operation::Update(Box::new(|_| Some(vec![1]))));
+    scene.submit(1, 1, Operation::update(|_| Some(vec![1])));
     scene.run(2 * SECOND, |member, _| match member {
         0 => Treatment::Refuse(Refusal::Unfinished),
         _ => Treatment::Serve,
@@ -235,7 +233,7 @@ fn a_round_that_can_not_end_gives_up_the_room_for_replies() {
 
 #[test]
 fn a_signed_write_outwaits_an_overload() {
-    for operation in [Operation::put(vec![7]), Operation::Settle(Vec::new())] {
+    for operation in [Operation::put(vec![7]), Operation::settle()] {
         let mut scene = Scene::new(Limits::default());
         scene.submit(1, 1, operation);
         scene.run(3 * SECOND, |member, request| match request {
@@ -248,27 +246,28 @@ fn a_signed_write_outwaits_an_overload() {
     }
 }
 
+/// Otherwise a replica that is gone for good leaves its writer trying for ever.
 #[test]
-fn an_adoption_ends_with_the_session_that_offered_it() {
+fn an_offered_key_that_cannot_be_decided_is_given_up() {
     let mut scene = Scene::new(Limits::default());
-    let (now, offerer) = (scene.group.clock(), scene.group.node(0));
-    let writer = scene.group.writer(1);
-    let proposal = writer.proposal(id(1), vec![7].into());
-    scene.client.handle(now, Event::Reply(offerer, Reply::Writer(Box::new(writer.credential))));
-    scene.client.handle(now, Event::Reply(offerer, Reply::Abandoned(vec![proposal])));
-    let (prepares, releases) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
+    scene.group.set_script(|_, _, _| NEVER);
+    let (offerer, writer) = (scene.group.node(0), scene.group.writer(1));
+    assert!(write(&mut scene.group, &writer, 0, put(1, 1)));
+    scene.client.handle(scene.group.clock(), Event::Reply(offerer, Reply::Offer(vec![id(1)])));
+    let (prepares, leaves) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
     let count = |_, request: &Request| {
-        match request {
-            Request::Prepare { .. } => prepares.update(|count| count + 1),
-            Request::Release { .. } => releases.update(|count| count + 1),
-            _ => {}
-        }
-        Treatment::Ignore
+        let is_prepare = writes::prepared(request).is_some();
+        prepares.update(|count| count + usize::from(is_prepare));
+        leaves
+            .update(|count| count + usize::from(matches!(request, Request::Ask(_, Ask::Leave(_)))));
+        if is_prepare { Treatment::Ignore } else { Treatment::Serve }
     };
-    scene.run(10 * MILLISECOND, count);
-    assert_eq!((prepares.get(), releases.get()), (3, 0));
+    scene.run(2 * SECOND, count);
+    assert!(prepares.get() >= 3);
 
-    scene.client.handle(scene.group.clock(), Event::Connected(offerer));
-    scene.run(SECOND, count);
-    assert!(releases.get() > 0);
+    scene.run(60 * SECOND, count);
+    assert!(leaves.get() > 0);
+    prepares.set(0);
+    scene.run(20 * SECOND, count);
+    assert_eq!(prepares.get(), 0);
 }

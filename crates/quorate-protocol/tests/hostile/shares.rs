@@ -2,37 +2,45 @@
 
 use quorate_protocol::audit::{Challenge, MAX_CHALLENGES};
 use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::messages::{Ask, Round};
 use quorate_protocol::limits::Limits;
 use quorate_protocol::record::{Key, MAX_VALUE};
 use quorate_protocol::replica::Tuning;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Answer, Reply, Request, Want};
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, Writer, id};
+use crate::group::{Caller, Group, id};
 use crate::writes;
+use crate::writes::Writer;
 
 const SESSIONS: usize = 100;
 const VALUE: usize = 64 << 10;
 const SMALL_BUDGET: usize = 1 << 20;
 
 fn put(writer: &Writer, key: usize, length: usize) -> Request {
-    let version = writes::version(1);
-    writer.write(writes::record(id(key), version, vec![7; length]))
+    let ballot = writes::ballot(1);
+    writer.write(writes::item(id(key), ballot, vec![7; length]))
 }
 
 fn get(key: usize) -> Request {
-    Request::Read { request: 1, id: id(key), want: Want::Value }
+    writes::read(1, id(key))
 }
 
 fn has_value(replies: &[Reply]) -> bool {
-    replies.iter().any(|reply| matches!(reply, Reply::Holds { answer: Answer::Value { .. }, .. }))
+    replies.iter().any(|reply| writes::value(reply).is_some())
 }
 
 fn with_small_budgets() -> Group {
     let limits =
         Limits { turn_record_bytes: SMALL_BUDGET, cold_bytes: SMALL_BUDGET, ..Limits::default() };
-    Group::tuned(Tuning { max_staged_bytes: SMALL_BUDGET, limits, ..Tuning::default() })
+    forgetful(Tuning { max_staged_bytes: SMALL_BUDGET, limits, ..Tuning::default() })
+}
+
+/// A group that must read its disks for writes that are two seconds old.
+fn forgetful(mut tuning: Tuning) -> Group {
+    tuning.passes.acceptor.memory = SECOND;
+    Group::tuned(tuning)
 }
 
 /// Each of two namespaces stores key 0 at member 0. The first has many sessions, the second one.
@@ -60,7 +68,7 @@ fn most_read_in_a_turn(group: &mut Group, mut before: usize, turns: usize) -> us
 
 #[test]
 fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
-    let mut group = Group::new();
+    let mut group = forgetful(Tuning::default());
     let (crowd, other) = crowd_and_neighbour(&mut group, MAX_VALUE);
     let challenges = vec![Challenge { id: id(0), vote: Digest([0; 24]) }; MAX_CHALLENGES];
     let audit = Request::Audit { request: 1, challenges };
@@ -83,28 +91,20 @@ fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
     assert!(crowd[..2].iter().all(|&caller| is_answered(&mut group, caller)));
 }
 
-/// A prepare is shown the record, and a rival of the same version is compared by its digest. Each
-/// has the replica read and hash the whole record.
+/// To show a header, the replica reads and hashes the whole write.
 #[test]
 fn small_requests_read_a_bounded_amount_in_a_turn() {
     let mut group = with_small_budgets();
     let (crowd, _) = crowd_and_neighbour(&mut group, VALUE);
-    let prepare = writes::prepare(1, id(0), Want::Record);
-    let mut rival = group.writer(1).proposal(id(0), "rival".into()).ciphertext;
-    let held = Key { namespace: group.writer(1).namespace, id: id(0) };
-    let mut record = group.disks[0].record(&held).unwrap().unwrap();
-    let stamp = record.stamp();
-    while quorate_protocol::record::Stamp::of(record.version, &rival) > stamp {
-        rival = [&rival[..], b"x"].concat().into();
-    }
-    record.ciphertext = rival.clone();
-    let item = writes::record(id(0), record.version, rival);
-    let write = group.writer(1).write_all(vec![item; 2]);
-    for request in [prepare, Request::WriteBack { request: 1, record: record.into() }, write] {
+    let header = Request::Ask(id(0), Ask::Read { round: Round(1), wants_value: false });
+    let rival = group.writer(1).write(writes::item(id(0), writes::ballot(1), "rival"));
+    for (request, least) in
+        [(header, 1), (writes::prepare(id(0), writes::ballot(2), 0), 0), (rival, 0)]
+    {
         let before = group.disks[0].bytes_read();
         crowd.iter().for_each(|&caller| group.send(caller, request.clone()));
         let most = most_read_in_a_turn(&mut group, before, 10);
-        assert!((1..2 * SMALL_BUDGET).contains(&most), "{most} bytes for {request:?}");
+        assert!((least..2 * SMALL_BUDGET).contains(&most), "{most} bytes for {request:?}");
     }
 }
 
@@ -121,7 +121,7 @@ fn a_crowd_of_readers_leaves_room_in_a_turn_for_another_namespace() {
 #[test]
 fn a_crowd_of_cold_reads_leaves_room_and_a_turn_for_another_namespace() {
     let limits = Limits { cold_bytes: SMALL_BUDGET / 8, cold_reads: 1, ..Limits::default() };
-    let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
+    let mut group = forgetful(Tuning { limits, ..Tuning::default() });
     let (crowd, other) = crowd_and_neighbour(&mut group, 10);
     // Reads of one record would share a wait, and make no queue.
     let writer = group.writer(1);
@@ -144,27 +144,22 @@ fn flood_writes(group: &mut Group, crowd: &[Caller]) {
     for (key, &caller) in crowd.iter().enumerate() {
         group.send(caller, put(&writer, key + 1, VALUE));
     }
-    let last = group.replies(crowd[SESSIONS - 1]);
+    let last = group.answers(crowd[SESSIONS - 1]);
     assert!(matches!(last.last(), Some(Reply::Refused { .. })), "{last:?}");
 }
 
 #[test]
-fn a_crowd_of_writers_leaves_room_for_the_writes_and_write_backs_of_another_namespace() {
+fn a_crowd_of_writers_leaves_room_for_the_writes_of_another_namespace() {
     let mut group = with_small_budgets();
     let (crowd, other) = crowd_and_neighbour(&mut group, 10);
     let neighbour = group.writer(2);
-    let elsewhere = neighbour.call(&mut group, 1);
-    group.send(elsewhere, put(&neighbour, 2, 10));
-    group.replies(elsewhere);
-    let key = Key { namespace: neighbour.namespace, id: id(2) };
-    let record = Box::new(group.disks[1].record(&key).unwrap().unwrap());
 
     flood_writes(&mut group, &crowd);
     group.send(other, put(&neighbour, 1, 10));
-    group.send(other, Request::WriteBack { request: 2, record });
+
     group.run(2 * SECOND);
-    let replies = group.replies(other);
-    assert!(matches!(replies[..], [Reply::Holds { .. }, Reply::Written { .. }]), "{replies:?}");
+    let replies = group.answers(other);
+    assert!(matches!(replies[..], [Reply::Voted(_)]), "{replies:?}");
 }
 
 #[test]
@@ -181,5 +176,5 @@ fn a_crowd_of_writers_does_not_stop_repair() {
         group.run(10 * MILLISECOND);
     }
     let key = Key { namespace: neighbour.namespace, id: id(1) };
-    assert!(group.disks[0].record(&key).unwrap().is_some());
+    assert!(group.disks[0].top(&key).is_some());
 }

@@ -1,9 +1,11 @@
 //! A client whose link is slow, for a time or for good.
 
 use quorate_protocol::client::Operation;
+use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
+use crate::clients::overwrite;
 use crate::group::id;
 use crate::wired::{STEP, Wired};
 
@@ -19,32 +21,23 @@ fn assert_serves(wired: &mut Wired) {
     assert_eq!(wired.finish(2).err(), None, "the link is jammed");
 }
 
-fn serves_after_a_put_was_given_up(pause: Micros) {
-    let mut wired = Wired::new();
-    wired.up.speed = speed(2000);
-    wired.submit(1, Operation::put(vec![7; LARGE]));
-    assert!(wired.finish(1).unwrap_err().outcome_unknown);
-    wired.run(pause);
-    assert_serves(&mut wired);
-}
-
-/// Its proposal is adopted and stored, and each of those takes the link eight seconds.
 #[test]
 fn a_put_that_was_given_up_on_its_way_does_not_jam_the_link() {
-    serves_after_a_put_was_given_up(25 * SECOND);
+    for pause in [15 * SECOND, 25 * SECOND] {
+        let mut wired = Wired::new();
+        wired.up.speed = speed(2000);
+        wired.submit(1, Operation::put(vec![7; LARGE]));
+        assert!(wired.finish(1).unwrap_err().outcome_unknown);
+        wired.run(pause);
+        assert_serves(&mut wired);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the link is jammed")]
-fn known_issue_a_put_that_was_given_up_takes_the_link_again() {
-    serves_after_a_put_was_given_up(15 * SECOND);
-}
-
-#[test]
-fn offers_of_a_large_proposal_leave_its_adopter_time_to_finish_it() {
+fn offers_of_a_large_write_leave_its_writer_time_to_finish_it() {
     let mut wired = Wired::new();
     (wired.up.speed, wired.down.speed) = (speed(2000), speed(2000));
-    wired.submit(1, Operation::Update(Box::new(|_| Some(vec![7; LARGE]))));
+    wired.submit(1, Operation::update(|_| Some(vec![7; LARGE])));
     assert!(wired.finish(1).unwrap_err().outcome_unknown);
     wired.run(55 * SECOND);
     assert_serves(&mut wired);
@@ -70,20 +63,19 @@ fn bytes_to_read(operation: Operation, pause: Micros) -> usize {
 #[test]
 fn a_large_value_that_is_arriving_is_not_fetched_from_every_member() {
     assert!(bytes_to_read(Operation::Get, SECOND) < 3 * LARGE);
-    assert!(bytes_to_read(Operation::Update(Box::new(|_| None)), 3 * SECOND) < 3 * LARGE);
+    assert!(bytes_to_read(Operation::update(|_| None), 3 * SECOND) < 3 * LARGE);
 }
 
 #[test]
-#[should_panic(expected = "three copies")]
-fn known_issue_a_prepare_that_leaves_its_lookup_fetches_a_large_value_again() {
-    let bytes = bytes_to_read(Operation::Update(Box::new(|_| None)), SECOND);
+fn a_prepare_that_leaves_its_lookup_does_not_fetch_a_large_value_again() {
+    let bytes = bytes_to_read(Operation::update(|_| None), SECOND);
     assert!(bytes < 3 * LARGE, "three copies");
 }
 
 #[test]
 fn a_liar_that_never_ends_its_reply_does_not_stop_a_get() {
     fn is_read(request: &Request) -> bool {
-        matches!(request, Request::Read { .. })
+        matches!(request, Request::Ask(_, Ask::Read { .. }))
     }
     let liars: [fn(usize, &Request) -> bool; 4] = [
         |at, it| at == 0 && is_read(it),
@@ -116,7 +108,7 @@ fn one_member_on_a_slow_link_does_not_hold_up_an_update() {
         for key in 1..9 {
             let began = wired.group.now;
             wired.down.speeds[slow] = LARGE / 1000;
-            wired.submit(key, Operation::Update(Box::new(|_| Some(vec![8]))));
+            wired.submit(key, Operation::update(|_| Some(vec![8])));
             wired.finish(key).unwrap();
             assert!(wired.group.now - began < SECOND / 2, "{}", wired.group.now - began);
             wired.down.speeds[slow] = usize::MAX;
@@ -134,7 +126,7 @@ fn a_client_that_only_updates_recovers_from_a_slow_spell() {
         for _ in 0..seconds {
             wired.ended.clear();
             for _ in 0..10 {
-                let update = || Operation::Update(Box::new(|_| Some(vec![1])));
+                let update = || Operation::update(|_| Some(vec![1]));
                 keys.by_ref().take(150).for_each(|key| wired.submit(key, update()));
                 wired.run(SECOND / 10);
             }
@@ -155,8 +147,8 @@ fn an_overload_of_large_values_is_refused_unsigned() {
     const SIZE: usize = 200_000;
     let writes: [fn() -> Operation; 3] = [
         || Operation::put(vec![7; SIZE]),
-        || Operation::Overwrite(SIZE, Box::new(|_| Some(vec![7; SIZE]))),
-        || Operation::Update(Box::new(|_| Some(vec![7; SIZE]))),
+        || overwrite(SIZE),
+        || Operation::update(|_| Some(vec![7; SIZE])),
     ];
     let links = [(speed(96), 5 * SECOND), (speed(12), 1500 * MILLISECOND)];
     for (write, (speed, timeout)) in writes.into_iter().flat_map(|it| links.map(|link| (it, link)))
@@ -191,10 +183,10 @@ fn large_updates_that_wait_for_their_turns_do_not_stop_other_writes() {
     let mut wired = Wired::new();
     wired.is_lost = |_, request| match request {
         Request::Lookup { lookup, .. } => lookup.reads.iter().any(|key| *key != id(1)),
-        request => matches!(request, Request::Prepare { prepare, .. } if prepare.id != id(1)),
+        request => matches!(request, Request::Ask(key, Ask::Prepare(_)) if *key != id(1)),
     };
     for key in 10..14 {
-        wired.submit(key, Operation::Overwrite(LARGE, Box::new(|_| Some(vec![7; LARGE]))));
+        wired.submit(key, overwrite(LARGE));
     }
     wired.run(STEP);
     wired.submit(1, Operation::put(vec![7]));
@@ -206,8 +198,8 @@ fn large_updates_that_wait_for_their_turns_do_not_stop_other_writes() {
 fn one_writer_of_large_values_gets_no_small_write_refused() {
     const TIMEOUT: u64 = 1500 * MILLISECOND;
     let writes: [fn(usize) -> Operation; 3] = [
-        |size| Operation::Overwrite(size, Box::new(move |_| Some(vec![7; size]))),
-        |size| Operation::Update(Box::new(move |_| Some(vec![7; size]))),
+        overwrite,
+        |size| Operation::update(move |_| Some(vec![7; size])),
         |size| Operation::put(vec![7; size]),
     ];
     for large_write in writes {
@@ -245,7 +237,7 @@ fn an_overload_of_two_sizes_shares_one_limit() {
             let now = wired.group.clock();
             for caller in idle.drain(..) {
                 let size = if caller < small { 8000 } else { 30_000 };
-                let write = Operation::Overwrite(size, Box::new(move |_| Some(vec![7; size])));
+                let write = overwrite(size);
                 let deadline = now.steady + 1500 * MILLISECOND;
                 wired.client.submit(now, caller, id(caller as usize), write, deadline);
             }
@@ -260,13 +252,13 @@ fn an_overload_of_two_sizes_shares_one_limit() {
     }
 }
 
-/// The accept takes 16 s to reach the members, which forget a promise after 10 s.
+/// The accept takes 16 s to reach the members, whose minimum ballots trail their ceilings by 10 s.
 #[test]
-fn an_update_whose_accept_outlasts_its_promise_is_saved_on_its_next_try() {
+fn an_update_whose_accept_outlasts_its_promise_is_saved() {
     let mut wired = Wired::new();
     wired.up.speeds = [speed(16_000); 4];
-    let (now, update) = (wired.group.clock(), Box::new(|_: Option<&[u8]>| Some(vec![7; LARGE])));
-    wired.client.submit(now, 1, id(1), Operation::Update(update), now.steady + 120 * SECOND);
+    let (now, update) = (wired.group.clock(), Operation::update(|_| Some(vec![7; LARGE])));
+    wired.client.submit(now, 1, id(1), update, now.steady + 120 * SECOND);
     assert_eq!(wired.finish(1).err(), None, "the update had time for all of its rounds");
 }
 

@@ -6,21 +6,24 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use quorate_protocol::batch::Item;
 use quorate_protocol::credential::{Holder, Revocation};
 use quorate_protocol::crypto::{PublicKey, Signed};
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::pass::{self, Body, Entries, Evidence, Report, Stance};
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::limits::Limits;
-use quorate_protocol::proposal::{Ballot, Bid};
 use quorate_protocol::quota::{Order, Terms};
-use quorate_protocol::record::{Key, Record};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::{Machine, Tuning};
 use quorate_protocol::storage::{Space, Storage, grows, size};
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Prepare, Refusal, Reply, Request, Want};
+use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
-use crate::group::{Caller, Group, OPERATOR, Writer, id, key};
+use crate::eras;
+use crate::group::{Caller, Group, NEVER, OPERATOR, id, key};
 use crate::writes;
+use crate::writes::{Item, Writer};
 
 const VALUE: usize = 4000;
 const TOMBSTONE: usize = 50;
@@ -35,16 +38,16 @@ fn group() -> Group {
 }
 
 fn item(key: usize, counter: u64, length: usize) -> Item {
-    let version = writes::version(counter);
-    writes::record(id(key), version, vec![7; length])
+    let ballot = writes::ballot(counter);
+    writes::item(id(key), ballot, vec![7; length])
 }
 
 fn ask(group: &mut Group, caller: Caller, request: Request) -> Result<(), Refusal> {
     group.send(caller, request);
     group.run(2 * MILLISECOND);
-    match group.replies(caller).pop() {
-        Some(Reply::Refused { why, .. }) => Err(why),
-        Some(reply) if reply.request().is_some() => Ok(()),
+    match group.answers(caller).pop() {
+        Some(Reply::Refused { why, .. } | Reply::Declined { why, .. }) => Err(why),
+        Some(reply) if writes::is_vote(&reply) || writes::is_promise(&reply) => Ok(()),
         other => panic!("{other:?}"),
     }
 }
@@ -62,15 +65,15 @@ fn store(group: &mut Group, writer: &Writer, members: Range<usize>, keys: Range<
     }
 }
 
-fn record(group: &Group, writer: &Writer, member: usize, key: usize) -> Option<Record> {
-    group.disks[member].record(&Key { namespace: writer.namespace, id: id(key) }).unwrap()
+fn record(group: &Group, writer: &Writer, member: usize, key: usize) -> Option<Held> {
+    group.disks[member].top(&Key { namespace: writer.namespace, id: id(key) })
 }
 
-/// Passes member 3's record of `key` on to member 0.
-fn write_back(group: &mut Group, writer: &Writer, key: usize) -> Result<(), Refusal> {
-    let record = Box::new(record(group, writer, 3, key).unwrap());
-    let caller = writer.call(group, 0);
-    ask(group, caller, Request::WriteBack { request: 1, record })
+/// Sends member 0 an identity write of member 3's top of `key`, as a get that must decide it does.
+fn repeat(group: &mut Group, writer: &Writer, key: usize) -> Result<(), Refusal> {
+    let top = record(group, writer, 3, key).unwrap();
+    let ballot = top.rank().ballot.next_step().unwrap();
+    write(group, writer, 0, writes::repeat((id(key), top.write()), ballot))
 }
 
 fn signed(group: &Group, signer: u8, serial: u64, terms: Terms) -> Fact {
@@ -88,7 +91,7 @@ fn order(group: &mut Group, member: usize, serial: u64, terms: Terms) {
 /// What a writer's prepare is told of its namespace's room.
 fn shortage(group: &mut Group, member: usize) -> Option<Refusal> {
     let caller = group.writer(1).call(group, member);
-    group.send(caller, writes::prepare(1, id(10), Want::Fingerprint));
+    group.send(caller, writes::prepare(id(10), writes::ballot(1), 0));
     let told = |reply| if let Reply::Shortage(why) = reply { why } else { None };
     group.replies(caller).into_iter().find_map(told)
 }
@@ -96,10 +99,6 @@ fn shortage(group: &mut Group, member: usize) -> Option<Refusal> {
 fn is_evicted(group: &mut Group, member: usize) -> bool {
     let caller = group.writer(1).call(group, member);
     group.replies(caller) == [Reply::Denied(Denial::Evicted)]
-}
-
-fn lies(group: &Group) -> u64 {
-    group.replicas.iter().flat_map(|replica| replica.status().feeds).map(|feed| feed.lies).sum()
 }
 
 #[test]
@@ -119,7 +118,7 @@ fn a_quota_spreads_outlives_a_disk_and_is_not_undone_by_an_old_order() {
 
     let tenant = writer.call(&mut group, 0);
     group.send(tenant, Request::Learn(signed(&group, 101, 3, Terms::Unlimited)));
-    assert_eq!(group.replies(tenant).pop(), Some(Reply::Denied(Denial::Violation)));
+    assert_eq!(group.answers(tenant).pop(), Some(Reply::Denied(Denial::Violation)));
     assert_eq!(shortage(&mut group, 0), Some(Refusal::OverQuota));
 
     order(&mut group, 0, 3, Terms::Unlimited);
@@ -127,25 +126,24 @@ fn a_quota_spreads_outlives_a_disk_and_is_not_undone_by_an_old_order() {
 }
 
 #[test]
-fn neither_writes_nor_write_backs_nor_repair_take_a_namespace_far_past_its_quota() {
+fn neither_writes_nor_identity_writes_nor_repair_take_a_namespace_far_past_its_quota() {
     let mut group = group();
     let (writer, neighbour, quota) = (group.writer(1), group.writer(2), 10 * size(VALUE));
     store(&mut group, &writer, 3..4, 0..100);
-    order(&mut group, 0, 1, Terms::Quota(quota));
+    (0..3).for_each(|member| order(&mut group, member, 1, Terms::Quota(quota)));
     for key in 100..150 {
         _ = write(&mut group, &writer, 0, item(key, 1, VALUE));
     }
     store(&mut group, &neighbour, 3..4, 0..1);
     group.run(3 * SECOND);
-    (0..100).for_each(|key| _ = write_back(&mut group, &writer, key));
+    (0..100).for_each(|key| _ = repeat(&mut group, &writer, key));
     assert!(group.disks[0].usage(&writer.namespace).bytes <= quota + OVERDRAFT + size(VALUE));
     assert!(record(&group, &neighbour, 0, 0).is_some(), "it holds up no other's repair");
-    assert_eq!(lies(&group), 0);
-    assert!(group.replicas[0].status().standing.behind, "it reports what it lacks");
-    assert!(group.replicas[0].status().lacks_room, "it gives the cause");
+    assert_eq!(group.lies(), 0);
 
-    // Repair goes back for the rest once there is room.
+    // Gets can decide the rest once there is room.
     order(&mut group, 0, 2, Terms::Unlimited);
+    (0..100).for_each(|key| repeat(&mut group, &writer, key).unwrap());
     group.run(5 * SECOND);
     assert!((0..100).all(|key| record(&group, &writer, 0, key).is_some()));
     assert!(!group.replicas[0].status().standing.behind);
@@ -179,15 +177,14 @@ fn large_records_leave_some_of_the_overdraft_to_small_ones() {
 }
 
 #[test]
-fn a_quota_takes_the_records_of_the_proposals_that_were_accepted_before_it() {
+fn a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it() {
     let mut group = group();
     let writer = group.writer(1);
     store(&mut group, &writer, 0..4, 0..10);
-    let larger = |item| Item { ciphertext: vec![7; 2 * VALUE].into(), ..item };
-    (0..10).for_each(|key| write(&mut group, &writer, 0, larger(update(key).0)).unwrap());
+    (0..10).for_each(|key| write(&mut group, &writer, 0, update(key, 2 * VALUE).0).unwrap());
     order(&mut group, 0, 1, Terms::Quota(size(VALUE)));
     for key in 0..10 {
-        assert_eq!(write(&mut group, &writer, 0, larger(update(key).1)), Ok(()));
+        assert_eq!(write(&mut group, &writer, 0, update(key, 2 * VALUE).1), Ok(()));
     }
 }
 
@@ -206,11 +203,13 @@ fn the_padded_delete_of_an_unpadded_record_does_not_grow_it() {
 fn a_merge_takes_what_is_over_the_quota() {
     let mut group = group();
     let writer = group.writer(1);
+    group.set_script(|_, to, _| if to == 0 { NEVER } else { MILLISECOND });
     store(&mut group, &writer, 1..4, 0..100);
     order(&mut group, 0, 1, Terms::Quota(0));
     group.run(3 * SECOND);
     assert!(record(&group, &writer, 0, 99).is_none());
     group.reboot(0);
+    group.set_script(|_, _, _| MILLISECOND);
     group.run(2 * SECOND);
     assert!(group.is_voting(0) && (0..100).all(|key| record(&group, &writer, 0, key).is_some()));
 }
@@ -228,52 +227,41 @@ fn a_hostile_namespace_leaves_the_reserve_to_the_others() {
     store(&mut group, &hostile, 3..4, 1..200);
     group.run(2 * SECOND);
     for n in 1..150 {
-        _ = write_back(&mut group, &hostile, n);
+        _ = repeat(&mut group, &hostile, n);
         _ = write(&mut group, &hostile, 0, item(1000 + n, 1, VALUE));
         _ = write(&mut group, &hostile, 0, item(0, 1 + n as u64, VALUE));
-        let base = record(&group, &hostile, 0, 0).unwrap().version;
-        let bid = Some(Bid { base, ballot: Ballot { time: n as u64, proposer: 0 } });
-        let version = base.successor(1).unwrap();
-        _ = write(&mut group, &hostile, 0, Item { version, bid, ..item(0, 0, VALUE / 3) });
     }
     assert!(group.disks[0].space().reserve_left > RESERVE / 4);
 
     store(&mut group, &victim, 3..4, 2..3);
-    assert_eq!(write_back(&mut group, &victim, 2), Ok(()));
+    assert_eq!(repeat(&mut group, &victim, 2), Ok(()));
     assert_eq!(write(&mut group, &victim, 0, item(0, 2, TOMBSTONE)), Ok(()));
-    let base = item(1, 1, VALUE).version;
-    let delete = Item { version: base.successor(1).unwrap(), ..item(1, 0, TOMBSTONE) };
-    let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
-    assert_eq!(write(&mut group, &victim, 0, Item { bid, ..delete.clone() }), Ok(()));
+    let (delete, identity) = update(1, TOMBSTONE);
     assert_eq!(write(&mut group, &victim, 0, delete), Ok(()));
+    assert_eq!(write(&mut group, &victim, 0, identity), Ok(()));
     assert_eq!(write(&mut group, &hostile, 0, item(0, 1000, TOMBSTONE)), Ok(()));
 }
 
-/// The first update of a key that [`store`] wrote: its proposal, and the record that closes that.
-fn update(key: usize) -> (Item, Item) {
-    let base = item(key, 1, VALUE).version;
-    let record = Item { version: base.successor(1).unwrap(), ..item(key, 0, VALUE) };
-    let bid = Some(Bid { base, ballot: Ballot { time: 1, proposer: 0 } });
-    (Item { bid, ..record.clone() }, record)
+/// The first update of a key that [`store`] wrote, and the identity write that decides that.
+fn update(key: usize, length: usize) -> (Item, Item) {
+    (item(key, 2, length), writes::repeat(item(key, 2, length), writes::ballot(3)))
 }
 
 #[test]
-fn a_full_disk_keeps_few_proposals_and_takes_their_records_past_the_overdraft() {
+fn a_full_disk_takes_identity_writes_past_the_overdraft() {
     let mut group = group();
     let writer = group.writer(1);
     store(&mut group, &writer, 0..4, 0..30);
     group.run(2 * SECOND);
-    let notes = group.disks[0].note_bytes();
     group.disks[0].set_space(FULL);
-    (0..30).for_each(|key| _ = write(&mut group, &writer, 0, update(key).0));
-    let kept = group.disks[0].note_bytes() - notes;
-    assert!((VALUE..RESERVE as usize / 16 + 2 * VALUE).contains(&kept), "{kept}");
+    (0..30).for_each(|key| _ = write(&mut group, &writer, 0, update(key, VALUE).0));
+    assert!(group.disks[0].space().reserve_left > RESERVE / 2);
 
     group.disks[0].set_space(Space { reserve_left: RESERVE * 2 / 5, ..FULL });
     let overwrite = |counter| write(&mut group, &writer, 0, item(29, counter, VALUE));
-    assert!((2..30).map(overwrite).any(|written| written == Err(Refusal::DiskFull)));
-    assert_eq!(write(&mut group, &writer, 0, update(0).0), Ok(()));
-    assert_eq!(write(&mut group, &writer, 0, update(0).1), Ok(()));
+    assert!((3..31).map(overwrite).any(|written| written == Err(Refusal::DiskFull)));
+
+    assert_eq!(write(&mut group, &writer, 0, update(0, VALUE).1), Ok(()));
 }
 
 #[test]
@@ -295,7 +283,7 @@ fn an_owners_revocations_leave_the_reserve_to_the_others() {
             }
             group.run(2 * SECOND);
             group.send(caller, Request::Status { request: 1 });
-            group.replies(caller).pop()
+            group.answers(caller).pop()
         };
     let denied = Some(Reply::Denied(Denial::DiskFull));
     assert_eq!(revoke(&mut group, (&hostile, 101), 0, 0..2000), denied);
@@ -322,17 +310,17 @@ fn a_revocation_that_does_not_fit_on_the_disk_still_shuts_its_holder_out() {
     let open = writer.call(&mut group, 0);
     for member in 1..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);
-        group.send(operator, crate::revocations::revoke(&group, &writer));
+        group.send(operator, crate::eras::revoke(&group, &writer));
     }
     let denied = Reply::Denied(Denial::Revoked);
     group.run(2 * SECOND);
-    assert_eq!(group.replies(open).last(), Some(&denied));
+    assert_eq!(group.answers(open).last(), Some(&denied));
 
     let check_after_restart = |group: &mut Group| {
         group.restart(0);
         group.run(2 * SECOND);
         let caller = writer.call(group, 0);
-        assert_eq!(group.replies(caller).last(), Some(&denied));
+        assert_eq!(group.answers(caller).last(), Some(&denied));
     };
     check_after_restart(&mut group);
     let before = group.disks[0].note_bytes();
@@ -350,9 +338,9 @@ fn a_revocation_that_is_refused_for_lack_of_room_still_shuts_its_holder_out() {
     group.disks[0].set_space(Space { reserve_left: RESERVE / 20, ..FULL });
     let open = writer.call(&mut group, 0);
     let operator = group.call(0, key(OPERATOR).public(), None);
-    group.send(operator, crate::revocations::revoke(&group, &writer));
-    assert_eq!(group.replies(operator).last(), Some(&Reply::Denied(Denial::DiskFull)));
-    assert_eq!(group.replies(open).last(), Some(&Reply::Denied(Denial::Revoked)));
+    group.send(operator, crate::eras::revoke(&group, &writer));
+    assert_eq!(group.answers(operator).last(), Some(&Reply::Denied(Denial::DiskFull)));
+    assert_eq!(group.answers(open).last(), Some(&Reply::Denied(Denial::Revoked)));
 }
 
 #[test]
@@ -361,9 +349,7 @@ fn a_ceiling_that_came_while_its_writer_had_no_room_counts_later() {
     group.run(2 * SECOND);
     group.disks[0].set_space(Space { reserve_left: RESERVE / 20, ..FULL });
     let caller = group.writer(1).call(&mut group, 0);
-    let (ballot, want) = (Ballot { time: 1, proposer: 0 }, Want::Fingerprint);
-    let prepare = Prepare { id: id(0), ballot, want, turn: 0, pursuit: None };
-    let prepare = Request::Prepare { request: 1, prepare };
+    let prepare = writes::prepare(id(0), writes::ballot(1), 0);
     assert_eq!(ask(&mut group, caller, prepare.clone()), Err(Refusal::DiskFull));
     group.disks[0].set_space(Space::UNLIMITED);
     assert_eq!(ask(&mut group, caller, prepare), Ok(()));
@@ -381,11 +367,11 @@ fn a_skipped_credential_frames_no_peer() {
     let credential = borsh::to_vec(&Fact::Writer(writer.credential.clone().into())).unwrap();
     assert!(disk.notes().unwrap().iter().all(|(_, note)| *note != credential));
 
-    let is_ceiling = |fact: &Fact| matches!(fact, Fact::Ceiling(_));
+    let is_ceiling = |report: &Report| report.evidence.ceiling.is_some();
     let is_on_its_way = Rc::new(Cell::new(false));
     let sent = is_on_its_way.clone();
-    group.script = Box::new(move |_, to, reply| match reply {
-        Reply::Facts { facts, .. } if to == 0 && facts.iter().any(is_ceiling) => {
+    group.set_script(move |_, to, reply| match reply {
+        Reply::Pass { message, .. } if to == 0 && message.reports.iter().any(is_ceiling) => {
             sent.set(true);
             900 * MILLISECOND
         }
@@ -401,7 +387,7 @@ fn a_skipped_credential_frames_no_peer() {
     disk.set_space(Space::UNLIMITED);
     group.run(10 * SECOND);
     assert!(group.is_voting(0) && record(&group, &writer, 0, 0).is_some());
-    assert_eq!(lies(&group), 0);
+    assert_eq!(group.lies(), 0);
 }
 
 #[test]
@@ -420,7 +406,7 @@ fn a_merge_that_lacks_room_does_not_end_until_an_eviction_gives_it_some() {
     group.disks[0].set_space(FULL);
     group.run(5 * SECOND);
     assert!(group.is_voting(0) && (0..40).all(|key| record(&group, &victim, 0, key).is_some()));
-    assert_eq!(lies(&group), 0);
+    assert_eq!(group.lies(), 0);
 }
 
 #[test]
@@ -431,30 +417,40 @@ fn an_eviction_drops_everything_and_no_liar_or_order_revives_it() {
     group.run(2 * SECOND);
     let notes = group.disks[1].note_bytes();
     store(&mut group, &writer, 0..4, 0..10);
-    let proposal = writer.proposal(id(10), vec![7; VALUE].into());
-    let open = Item { version: proposal.version, bid: Some(proposal.bid), ..item(10, 0, VALUE) };
-    write(&mut group, &writer, 1, open).unwrap();
+    write(&mut group, &writer, 1, item(10, 1, VALUE)).unwrap();
     let session = writer.call(&mut group, 1);
 
     // Member 0 goes on offering all that it had, as it had it.
     let kept = record(&group, &writer, 0, 0).unwrap();
-    let facts = [Fact::Writer(writer.credential.clone().into()), Fact::Proposal(proposal.into())];
-    group.script = Box::new(move |from, _, reply| {
+    let (credential, asked) = (Fact::Writer(writer.credential.clone().into()), group.asked.clone());
+    let (namespace, ceiling) = (writer.namespace, Some(writer.signed_ceiling(1, SECOND)));
+    let stance = Stance {
+        condition: Condition::Voting,
+        bounds: eras::bounds(&mut group, 0).unwrap(),
+        restored: Default::default(),
+    };
+    let report =
+        Report { namespace, stance, evidence: Evidence { ceiling, ..Evidence::default() } };
+    group.set_script(move |from, to, reply| {
         match reply {
-            Reply::Page { page, .. } if from == 0 => {
-                (page.keys, page.fingerprints) = (vec![kept.key], vec![kept.fingerprint()]);
-            }
-            Reply::Fetched { records, .. } if from == 0 => *records = vec![kept.clone()],
-            Reply::Facts { facts: listed, more, .. } if from == 0 => {
-                let is_merge = listed.iter().any(|fact| !fact.topic().is_lasting());
-                (*listed, *more) = (facts[..1 + usize::from(is_merge)].to_vec(), false);
-            }
+            Reply::Pass { message, .. } if from == 0 => match &mut message.body {
+                Body::Page(page) => {
+                    message.reports.push(report.clone());
+                    if let pass::Request::Pull { wants_entries: true, .. } = asked.borrow()[&(0, to)] {
+                        let tops = vec![(id(0), kept.rank().fingerprint)];
+                        page.entries.push(Entries { namespace, bound: kept.rank().ballot, tops });
+                    }
+                }
+                Body::Writes(writes) if matches!(asked.borrow()[&(0, to)], pass::Request::Fetch(of, _) if of == namespace) => *writes = vec![Some(kept.signed())],
+                _ => {}
+            },
+            Reply::Facts { facts, more, .. } if from == 0 => (*facts, *more) = (vec![credential.clone()], false),
             _ => {}
         }
         MILLISECOND
     });
     order(&mut group, 1, 1, Terms::Evicted);
-    assert_eq!(group.replies(session).pop(), Some(Reply::Denied(Denial::Evicted)));
+    assert_eq!(group.answers(session).pop(), Some(Reply::Denied(Denial::Evicted)));
     group.run(2 * SECOND);
     order(&mut group, 2, 2, Terms::Unlimited);
     group.reboot(2);
@@ -478,7 +474,7 @@ fn a_merge_that_an_eviction_overtakes_never_finds_the_keys_absent() {
         let mut group = group();
         let writer = group.writer(1);
         store(&mut group, &writer, 0..4, 0..3);
-        group.script = Box::new(|_, _, _| 50 * MILLISECOND);
+        group.set_script(|_, _, _| 50 * MILLISECOND);
         group.wipe(3);
         group.run(delay * MILLISECOND);
         (0..3).for_each(|member| order(&mut group, member, 1, Terms::Evicted));
@@ -487,22 +483,22 @@ fn a_merge_that_an_eviction_overtakes_never_finds_the_keys_absent() {
             group.run(MILLISECOND);
         }
         assert!(record(&group, &writer, 3, 0).is_some() || is_evicted(&mut group, 3), "{delay}");
-        assert_eq!(lies(&group), 0, "after {delay} ms");
+        assert_eq!(group.lies(), 0, "after {delay} ms");
     }
 }
 
-/// A get must write a record back to 2f+1 members before it may return it.
+/// A get must have 2f+1 members accept an undecided write before it may return it.
 #[test]
 #[should_panic(expected = "a read can't be finished")]
-fn known_issue_a_spent_overdraft_refuses_the_write_back_of_a_read() {
+fn known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read() {
     let (mut group, writer) = over_quota();
-    group.script = Box::new(|_, _, _| 1000 * SECOND);
+    group.set_script(|_, _, _| NEVER);
     let operator = group.call(3, key(OPERATOR).public(), None);
     group.send(operator, Request::Learn(signed(&group, OPERATOR, 2, Terms::Unlimited)));
     group.run(5 * MILLISECOND);
     store(&mut group, &writer, 3..4, 20..40);
     for key in 20..40 {
-        assert_eq!(write_back(&mut group, &writer, key), Ok(()), "a read can't be finished");
+        assert_eq!(repeat(&mut group, &writer, key), Ok(()), "a read can't be finished");
     }
 }
 

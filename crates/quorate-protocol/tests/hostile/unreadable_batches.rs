@@ -6,8 +6,9 @@ use quorate_protocol::client::{Operation, Output};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::Request;
 
+use crate::clients::{connected_client, deliver_replies};
 use crate::damage::{damage_for_long, stocked};
-use crate::group::{connected_client, deliver_replies, id};
+use crate::group::id;
 
 /// It answers everything but writes.
 const LIAR: usize = 3;
@@ -37,7 +38,7 @@ fn an_unreadable_record_fails_no_other_key_of_its_batch() {
                     let member = (0..4).find(|&member| group.node(member) == node).unwrap();
                     match &request {
                         Request::Write { batch, .. } if member == LIAR => {
-                            was_shared |= batch.items.len() == 9;
+                            was_shared |= batch.writes.len() == 9;
                         }
                         _ => group.send(callers[member], request),
                     }

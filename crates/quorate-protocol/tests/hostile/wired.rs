@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use quorate_protocol::client::{
-    Client, Config, Event, Failure, Operation, Output, Success, Token, Tuning,
-};
+use quorate_protocol::client::{Client, Event, Failure, Operation, Output, Success, Token};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, Plain, id};
+use crate::clients::{Plain, client_of};
+use crate::group::{Caller, Group, id};
+use crate::writes::Writer;
 
 /// One direction. The sessions that have something to send share its speed.
 pub struct Way<T> {
@@ -49,18 +49,22 @@ impl<T: borsh::BorshSerialize> Way<T> {
     }
 }
 
+type Tamper = Box<dyn FnMut(usize, &mut Vec<Reply>)>;
+
 pub struct Wired {
     pub group: Group,
     pub client: Client<Plain>,
-    callers: Vec<Caller>,
+    pub callers: Vec<Caller>,
     /// Each way.
     pub delay: Micros,
     pub up: Way<Request>,
     pub down: Way<Reply>,
     /// Which requests are lost, given their member.
     pub is_lost: fn(usize, &Request) -> bool,
-    /// The id of the last request that was lost.
-    pub last_lost: Option<u64>,
+    /// The last request that was lost.
+    pub last_lost: Option<Request>,
+    /// Rewrites the replies that a member gives in one step.
+    pub tamper: Tamper,
     pub ended: BTreeMap<Token, Result<Success, Failure>>,
 }
 
@@ -71,20 +75,24 @@ impl Wired {
 
     /// One that has had this delay from the start.
     pub fn new_at(delay: Micros) -> Self {
-        let mut group = Group::new();
+        let group = Group::new();
         let writer = group.writer(1);
-        let callers = (0..4).map(|member| writer.call(&mut group, member)).collect();
-        let (map, credential, key) = (group.map.clone(), writer.credential, writer.key);
-        let config = Config { map, credential, key, seed: [0; 32], tuning: Tuning::default() };
+        Self::join(group, &writer, delay)
+    }
+
+    /// A client with the credential of `holder`, which has read key 0.
+    pub fn join(mut group: Group, holder: &Writer, delay: Micros) -> Self {
+        let callers = (0..4).map(|member| holder.connect(&mut group, member)).collect();
         let mut this = Self {
+            client: client_of(&group, holder, 0),
             group,
-            client: Client::new(config, Plain),
             callers,
             delay,
             up: Way::new(),
             down: Way::new(),
             is_lost: |_, _| false,
             last_lost: None,
+            tamper: Box::new(|_, _| {}),
             ended: BTreeMap::new(),
         };
         this.submit(0, Operation::Get);
@@ -110,6 +118,20 @@ impl Wired {
         }
     }
 
+    /// Runs an operation that must succeed, and returns what it found.
+    #[track_caller]
+    pub fn perform(&mut self, key: usize, operation: Operation) -> Option<Vec<u8>> {
+        self.submit(key, operation);
+        self.finish(key).unwrap().found
+    }
+
+    /// Restarts a member, and gives the client, which must be the first writer's, a new session to it.
+    pub fn restart(&mut self, member: usize) {
+        self.group.restart(member);
+        self.callers[member] = self.group.writer(1).connect(&mut self.group, member);
+        self.client.handle(self.group.clock(), Event::Connected(self.group.node(member)));
+    }
+
     /// Gives the client a reply at once.
     pub fn hear(&mut self, member: usize, reply: Reply) {
         self.client.handle(self.group.clock(), Event::Reply(self.group.node(member), reply));
@@ -125,7 +147,7 @@ impl Wired {
                     Output::Send(node, request) => {
                         let member = (0..4).position(|at| self.group.node(at) == node).unwrap();
                         match (self.is_lost)(member, &request) {
-                            true => self.last_lost = request.id(),
+                            true => self.last_lost = Some(request),
                             false => self.up.push(member, now.steady + self.delay, request),
                         }
                     }
@@ -137,7 +159,9 @@ impl Wired {
                 request.into_iter().for_each(|it| self.group.send(self.callers[member], it));
             }
             for member in 0..4 {
-                for reply in self.group.replies(self.callers[member]) {
+                let mut replies = self.group.replies(self.callers[member]);
+                (self.tamper)(member, &mut replies);
+                for reply in replies {
                     self.down.push(member, now.steady + self.delay, reply);
                 }
             }

@@ -8,7 +8,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{WRITERS, as_owner, holds, put, with_small_limits, writer};
-use crate::group::{Group, OPERATOR, key};
+use crate::group::{Group, NEVER, OPERATOR, key};
 
 /// What repair takes, and what merges may add to that.
 const BOUND: usize = (2 + 16) * WRITERS;
@@ -18,7 +18,7 @@ fn writers_at(group: &mut Group, member: usize) -> usize {
     let operator = group.call(member, key(OPERATOR).public(), None);
     let only = Some(group.writer(1).namespace);
     group.send(operator, Request::Usage { request: 1, only });
-    match group.replies(operator).pop() {
+    match group.answers(operator).pop() {
         Some(Reply::Usage { namespaces, .. }) => namespaces[0].writers as usize,
         other => panic!("{other:?}"),
     }
@@ -27,7 +27,7 @@ fn writers_at(group: &mut Group, member: usize) -> usize {
 /// Wipes member 3, whose merge member 2 holds up.
 fn begin_merge() -> Group {
     let mut group = with_small_limits();
-    group.script = Box::new(|from, to, _| if (from, to) == (2, 3) { SECOND } else { MILLISECOND });
+    group.set_script(|from, to, _| if (from, to) == (2, 3) { SECOND } else { MILLISECOND });
     group.wipe(3);
     group.run(100 * MILLISECOND);
     group
@@ -46,7 +46,7 @@ fn a_liar_cannot_fill_a_merging_replica_with_credentials() {
     let mut group = begin_merge();
     flood_from_a_peer(&mut group);
     assert_eq!(writers_at(&mut group, 3), BOUND);
-    group.script = Box::new(|_, _, _| MILLISECOND);
+    group.set_script(|_, _, _| MILLISECOND);
     group.run(10 * SECOND);
     assert!(group.is_voting(3));
 }
@@ -65,9 +65,9 @@ fn a_client_gives_a_merging_replica_no_more_credentials_than_any_other() {
 fn a_merge_does_not_end_without_a_credential_that_it_had_no_room_for() {
     let mut group = begin_merge();
     flood_from_a_peer(&mut group);
-    group.script = Box::new(|from, _, _| if from == 3 { 1000 * SECOND } else { MILLISECOND });
+    group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
     let late = writer(&group, 0);
-    assert!(matches!(put(&mut group, &late, 0, (0, 1)), Reply::Written { .. }));
+    assert!(matches!(put(&mut group, &late, 0, (0, 1)), Reply::Voted(_)));
     group.run(10 * SECOND);
     assert!(!group.is_voting(3) && !holds(&group, 3, 0));
 

@@ -1,30 +1,32 @@
 //! What a replica gives a credential that a completed rotation has not kept.
 
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::wire::{Refusal, Reply, Request, Want};
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
-use super::{connect, put, rotate, writer};
+use super::{put, rotate, writer};
 use crate::group::{Group, id};
+use crate::writes;
 
 #[test]
 fn a_dropped_credential_is_served_nothing() {
     let mut group = Group::new();
     let [kept, dropped] = [0, 1].map(|serial| writer(&group, serial));
     rotate(&mut group, 2, &[0]);
-    assert!(matches!(put(&mut group, &kept, 0, (0, 2)), Reply::Written { .. }));
+    assert!(matches!(put(&mut group, &kept, 0, (0, 2)), Reply::Voted(_)));
     let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
     let requests = [
-        Request::Read { request: 1, id: id(0), want: Want::Record },
+        writes::read(1, id(0)),
+        writes::lookup(1, vec![id(0)], 1),
         Request::List { request: 1, slots, cursor, with_fingerprints: true },
         Request::Status { request: 1 },
     ];
-    let refusal = Reply::Refused { request: 1, why: Refusal::Inapplicable };
+
     for request in requests {
         for (writer, is_refused) in [(&kept, false), (&dropped, true)] {
-            let caller = connect(&mut group, writer, 0);
+            let caller = writer.connect(&mut group, 0);
             group.send(caller, request.clone());
-            let answer = group.replies(caller).into_iter().find(|reply| reply.request().is_some());
-            assert_eq!(answer.unwrap() == refusal, is_refused, "{request:?}");
+            let why = writes::refused(&group.answers(caller)[0]);
+            assert_eq!(why, is_refused.then_some(Refusal::Inapplicable), "{request:?}");
         }
     }
 }

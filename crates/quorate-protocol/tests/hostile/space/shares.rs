@@ -1,16 +1,13 @@
 //! What a full namespace may still write once other writes of its own have used their share up.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use quorate_protocol::batch::Hint;
 use quorate_protocol::client::{Operation, Output};
-use quorate_protocol::composite::{Executor, PATIENCE, Setup, Spawner};
+
 use quorate_protocol::envelope::Envelope;
-use quorate_protocol::proposal::Reserve;
 
 use super::*;
-use crate::group::{connected_client, deliver_replies};
+use crate::clients::{connected_client, deliver_replies};
 
 /// Member 0 is full, with two fifths of its reserve, and overwrites have spent their overdraft there.
 fn low_on_reserve() -> (Group, Writer) {
@@ -25,45 +22,37 @@ fn low_on_reserve() -> (Group, Writer) {
 }
 
 #[test]
-fn a_member_that_takes_no_new_proposal_takes_an_adopted_one() {
+fn a_member_that_takes_no_new_write_takes_its_identity_write() {
     let (mut group, writer) = low_on_reserve();
-    for key in 0..5 {
-        let (proposal, record) = update(key);
-        assert_eq!(write(&mut group, &writer, 0, proposal.clone()), Err(Refusal::DiskFull));
-        let mut adoption = writer.write(proposal);
-        let Request::Write { batch, .. } = &mut adoption else { unreachable!() };
-        let reserve = Reserve { member: group.node(1), is_oldest: true };
-        Arc::make_mut(batch).hints = vec![(0, Hint::Adopted(reserve))];
-        let caller = writer.call(&mut group, 0);
-        assert_eq!(ask(&mut group, caller, adoption), Ok(()));
-        assert_eq!(write(&mut group, &writer, 0, record), Ok(()));
+    for (new, identity) in (0..5).map(|key| update(key, VALUE)) {
+        assert_eq!(write(&mut group, &writer, 0, new), Err(Refusal::DiskFull));
+        assert_eq!(write(&mut group, &writer, 0, identity), Ok(()));
     }
 }
 
 #[test]
-fn a_member_that_takes_no_overwrite_takes_the_proposal_of_a_delete() {
+fn a_member_that_takes_no_overwrite_takes_a_delete() {
     let (mut group, writer) = low_on_reserve();
-    let emptied = |item| Item { ciphertext: vec![7; TOMBSTONE].into(), ..item };
-    for (proposal, record) in (0..29).map(update) {
-        assert_eq!(write(&mut group, &writer, 0, emptied(proposal)), Ok(()));
-        assert_eq!(write(&mut group, &writer, 0, emptied(record)), Ok(()));
+    for (delete, identity) in (0..29).map(|key| update(key, TOMBSTONE)) {
+        assert_eq!(write(&mut group, &writer, 0, delete), Ok(()));
+        assert_eq!(write(&mut group, &writer, 0, identity), Ok(()));
     }
 }
 
 #[test]
-fn a_write_back_that_closes_a_proposal_has_the_room_of_a_delete() {
+fn an_identity_write_of_an_open_top_has_the_room_of_a_delete() {
     let mut group = group();
     let writer = group.writer(1);
     store(&mut group, &writer, 0..4, 0..2);
-    write(&mut group, &writer, 0, update(0).0).unwrap();
+    write(&mut group, &writer, 0, update(0, VALUE).0).unwrap();
     group.disks[0].set_space(Space { reserve_left: RESERVE / 2 - 1, ..FULL });
     let is_spent = |counter| {
         write(&mut group, &writer, 3, item(1, counter, VALUE)).unwrap();
-        write_back(&mut group, &writer, 1).is_err()
+        repeat(&mut group, &writer, 1).is_err()
     };
     assert!((2..40).any(is_spent));
-    write(&mut group, &writer, 3, update(0).1).unwrap();
-    assert_eq!(write_back(&mut group, &writer, 0), Ok(()));
+    write(&mut group, &writer, 3, update(0, VALUE).0).unwrap();
+    assert_eq!(repeat(&mut group, &writer, 0), Ok(()));
 }
 
 #[test]
@@ -88,23 +77,14 @@ fn perform(
     let (mut client, callers) = connected_client(group);
     deliver_replies(group, &mut client, &callers);
     let (mut saved, mut running) = (BTreeSet::new(), operations.len());
-    let (namer, notify) =
-        (Arc::new(|_, _: &[u8]| unreachable!("no key is named")), Box::new(|| {}));
-    let (_spawner, jobs) = Spawner::new();
-    let setup = Setup { namer, may_write: true, seed: [0; 32], patience: PATIENCE, notify, jobs };
-    let mut executor = Executor::new(setup);
-    for (key, mut operation) in (0..).zip(operations) {
-        let (now, id, deadline) = (group.clock(), id(key as usize), group.now + 5 * SECOND);
-        executor.follow(now, 1 + key, (id, &mut operation), &(deadline..=deadline));
-        client.submit(now, 1 + key, id, operation, deadline);
+    for (key, operation) in (0..).zip(operations) {
+        client.submit(group.clock(), 1 + key, id(key as usize), operation, group.now + 5 * SECOND);
     }
     while running > 0 {
         let (now, mut outputs) = (group.clock(), Vec::new());
-        executor.run(now, |token, id, operation, deadlines| {
-            client.submit_patiently(now, token, id, operation, deadlines)
-        });
+
         client.poll(now, &mut outputs);
-        executor.sift(&mut outputs, |_| {});
+
         for output in outputs {
             match output {
                 Output::Done(token @ 1.., outcome) => {
@@ -133,7 +113,7 @@ fn a_key_that_has_no_room_fails_no_other_key_of_its_batch() {
     let puts = (0..9).map(|_| Operation::put(vec![1; VALUE - 100])).collect();
     let saved = perform(&mut group, puts, |group, request| {
         // The room runs out just after the puts are signed.
-        if matches!(request, Request::Write { batch, .. } if batch.items.len() == 9)
+        if matches!(request, Request::Write { batch, .. } if batch.writes.len() == 9)
             && !std::mem::replace(&mut was_shared, true)
         {
             for member in 0..4 {
@@ -171,7 +151,7 @@ fn a_put_deletes_a_key_of_the_first_release_that_has_a_long_name() {
 fn an_update_deletes_a_key_of_the_first_release_that_has_a_long_name() {
     let mut group = full_of_long_names();
     let update = |value: Option<&'static [u8]>| {
-        Operation::Update(Box::new(move |_| Some(Envelope::plain(&NAME, value).encode())))
+        Operation::update(move |_| Some(Envelope::plain(&NAME, value).encode()))
     };
     let saved = perform(&mut group, vec![update(None), update(Some(b"larger"))], |_, _| {});
     assert_eq!(saved, BTreeSet::from([0]));
