@@ -35,6 +35,7 @@ That stays true for ever, so the testimonies need no order among themselves. A w
 - **Each round reads every member again,** since the standard can vanish. A member may be absent if its own horizon drops a write that a peer still shows.
 - **A differing fingerprint is no verdict.** One honest member can hold an undecided write for seconds. So such keys are read in full, and a member is inconsistent only if all then agree and its ordinary answers still differ.
 - **An unknown signer is no forgery by itself,** since a pass takes a decided write under any signature. It is one if the member calls the write final, and a later round shows 2f+1 members below it.
+- **A top without its value is asked for again.** The first version called that a forgery, and `writes_in_flight_get_no_honest_server_blamed` failed at once: the store shows a commit a moment before the replica hears of it, and the old value is then gone.
 - **A rotation excuses nothing any more,** because repair goes on through it.
 
 ## Files of earlier releases

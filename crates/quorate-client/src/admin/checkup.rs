@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::formats::ballot::Rank;
-use quorate_protocol::formats::messages::{Ask, Round, Tell};
+use quorate_protocol::formats::messages::{self, Ask, Round, Tell};
 use quorate_protocol::map::{GroupId, Map, Node, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;
@@ -17,6 +17,10 @@ use super::sampler::{SAMPLE, Sampler};
 use super::tops::{Preamble, Tops};
 use super::{Admin, Answers, Excuse, Fault, Finding, Heard, Problem, RETRY, Step, status_in, tap};
 use crate::Client;
+
+/// An honest replica shows a top without its value only in the moment when a commit replaces it. So it
+/// does not do that this often for one top, over half a timeout.
+const WITHHOLDINGS: usize = 10;
 
 /// What [`Admin::checkup`] found.
 #[derive(Debug, Default)]
@@ -391,7 +395,7 @@ impl Exam<'_> {
     }
 
     /// Sends each of `waiting` one request, and returns the replies with their times. It asks again
-    /// after a refusal, and blames those that have given no answer by the end.
+    /// after a refusal or a top without its value, and blames those that have given no answer by the end.
     fn round(
         &mut self,
         waiting: BTreeSet<NodeId>,
@@ -403,6 +407,13 @@ impl Exam<'_> {
         let mut waiting: BTreeMap<_, _> =
             waiting.into_iter().map(|n| (n, Problem::Silent)).collect();
         let (mut replies, mut failed) = (BTreeMap::new(), Vec::new());
+        let mut withheld = BTreeMap::new();
+        let mut may_be_passing = |node, shown: &messages::Shown| {
+            let times: &mut usize = withheld.entry((node, shown.top.fingerprint)).or_default();
+            *times += 1;
+            (shown.body.is_none() && !shown.top.is_absent())
+                && (*times < WITHHOLDINGS || began.elapsed() < self.timeout / 2)
+        };
         while !waiting.is_empty()
             && began.elapsed() < self.timeout
             && self.admin.map.epoch() == self.map.epoch()
@@ -419,6 +430,11 @@ impl Exam<'_> {
                 }
                 Heard::Reply(Reply::Refused { why, .. } | Reply::Declined { why, .. }) => {
                     waiting.entry(node).and_modify(|problem| *problem = Problem::Refused(why));
+                    due.insert(node, Instant::now() + RETRY);
+                }
+                Heard::Reply(Reply::Tell { tell: Tell::Shown(_, shown), .. })
+                    if may_be_passing(node, &shown) =>
+                {
                     due.insert(node, Instant::now() + RETRY);
                 }
                 Heard::Reply(reply) => {
