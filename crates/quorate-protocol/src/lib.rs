@@ -5,7 +5,6 @@
 
 mod allowance;
 pub mod audit;
-pub mod batch;
 pub mod certificate;
 pub mod client;
 pub mod composite;
@@ -22,7 +21,6 @@ pub mod map;
 pub mod merkle;
 pub mod offence;
 pub mod placement;
-pub mod proposal;
 pub mod quota;
 pub mod record;
 pub mod register;

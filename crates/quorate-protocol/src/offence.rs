@@ -9,8 +9,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub enum Offence {
     #[error("a record that no writer signed")]
     ForgedRecord,
-    #[error("a proposal that no writer signed")]
-    ForgedProposal,
     #[error("a vote with a false signature")]
     ForgedVote,
     #[error("a false credential")]
@@ -23,8 +21,6 @@ pub enum Offence {
     ForgedEviction,
     #[error("a false incarnation")]
     ForgedIncarnation,
-    #[error("a feed that lists a record which it does not hold")]
-    FalseListing,
     #[error("a reply that does not fit its request, or holds something false")]
     UnfitReply,
 }

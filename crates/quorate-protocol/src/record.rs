@@ -1,11 +1,10 @@
-//! Records: what writers sign and replicas keep.
+//! Keys, fingerprints and proofs, and the records that releases before 0.4.0 stored.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::credential::Holder;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signature, byte_string};
-use crate::formats::ballot::Era;
 use crate::merkle::Path;
 
 /// The longest key name, in bytes.
@@ -87,21 +86,6 @@ impl Version {
     pub fn height(&self) -> Height {
         Height { generation: self.generation, counter: self.counter }
     }
-
-    /// The version of an update of this one, encrypted under `generation`.
-    pub fn successor(&self, generation: u32) -> Option<Self> {
-        let step = self.step.checked_add(1)?;
-        (generation >= self.generation).then_some(Self { generation, step, ..*self })
-    }
-
-    /// Whether this is a successor of `base`. The first record of a rotated key may have any tag:
-    /// see [`crate::rotation::Generations::carried`].
-    pub fn follows(&self, base: &Self) -> bool {
-        let origin = Self { generation: self.generation, ..Self::ABSENT };
-        let is_origin = *base == origin && base.generation > Era::FIRST.0;
-        let tag = if is_origin { self.tag } else { base.tag };
-        Self { tag, ..*base }.successor(self.generation) == Some(*self)
-    }
 }
 
 /// The total order of one key's records: by version, then by the ciphertext's digest.
@@ -173,23 +157,5 @@ impl Record {
     /// Hashes the ciphertext and the header.
     pub fn fingerprint(&self) -> Fingerprint {
         Fingerprint::of(&self.stamp().leaf(&self.key))
-    }
-}
-
-/// A record with its hashes worked out.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Hashed {
-    /// The record.
-    pub record: Record,
-    /// Equal to [`Record::stamp`].
-    pub stamp: Stamp,
-    /// Equal to [`Record::fingerprint`].
-    pub fingerprint: Fingerprint,
-}
-
-impl From<Record> for Hashed {
-    fn from(record: Record) -> Self {
-        let stamp = record.stamp();
-        Self { fingerprint: Fingerprint::of(&stamp.leaf(&record.key)), stamp, record }
     }
 }

@@ -61,11 +61,6 @@ impl<T: Hash + Eq> RecentSet<T> {
         self.young.insert(member);
     }
 
-    pub(crate) fn clear(&mut self) {
-        self.young.clear();
-        self.old.clear();
-    }
-
     pub(crate) fn contains(&self, member: &T) -> bool {
         self.young.contains(member) || self.old.contains(member)
     }

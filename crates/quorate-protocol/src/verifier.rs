@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use rand::CryptoRng;
 
-use crate::batch::BatchRoot;
 use crate::credential::{Credential, Holder, Role};
 use crate::crypto::{
     Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Statement, Verified,
 };
 use crate::fact::Fact;
 use crate::formats::ballot::Era;
+use crate::formats::batch::BatchRoot;
 use crate::formats::era::{Charter, EraCertificate, REGISTER_ID};
 use crate::map::Map;
 use crate::record::{Id, Namespace, Proof};

@@ -1,9 +1,9 @@
 //! Lies about which write a replica holds, and what it knows of that.
 
 use bytes::Bytes;
-use quorate_protocol::batch::BatchRoot;
 use quorate_protocol::crypto::{Digest, Signature};
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::BatchRoot;
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::{Header, Write};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::batch::MAX_ITEMS;
+use quorate_protocol::formats::batch::MAX_ITEMS;
 use quorate_protocol::formats::messages::{Round, Tell};
 use quorate_protocol::formats::pass::Body;
 use quorate_protocol::incarnation::Condition;

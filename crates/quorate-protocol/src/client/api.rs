@@ -179,7 +179,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             min_hedge: 3 * MILLISECOND,
-            batch_items: crate::batch::MAX_ITEMS,
+            batch_items: crate::formats::batch::MAX_ITEMS,
             large_lookup: 256,
             max_in_flight: 1 << 17,
             discard_grain: NonZeroU32::new(24 * 3600).expect("a day is not zero"),

@@ -11,13 +11,23 @@ use smallvec::SmallVec;
 
 use super::ballot::Form;
 use super::write::{HashedWrite, Header, Write};
-use crate::batch::{BatchRoot, MAX_ITEMS};
 use crate::credential::Holder;
-use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Verified};
+use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Statement, Verified};
 use crate::merkle::Tree;
 use crate::record::{Id, Key, Proof, Record};
 use crate::storage::RecordRef;
 use crate::wire::MAX_FRAME;
+
+/// The most writes in a batch.
+pub const MAX_ITEMS: usize = 256;
+
+/// What a writer signs.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct BatchRoot(pub Digest);
+
+impl Statement for BatchRoot {
+    const DOMAIN: &'static str = "quorate/1/batch";
+}
 
 /// A batch as it is sent. The session's credential names its namespace and its signer.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,9 +8,9 @@ use std::ops::{BitAnd, BitOr, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::certificate::VoteSet;
-use crate::batch::MAX_ITEMS;
 use crate::certificate::Vote;
 use crate::crypto::{Digest, HashDomain};
+use crate::formats::batch::MAX_ITEMS;
 use crate::map::Epoch;
 use crate::merkle::{Path, Tree};
 

@@ -2,9 +2,9 @@ use std::collections::BTreeSet;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_protocol::batch::BatchRoot;
 use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::{Claim, Digest, PublicKey, Signature, encode};
+use quorate_protocol::formats::batch::BatchRoot;
 use quorate_protocol::proposal::Proposal;
 use quorate_protocol::record::Record;
 use quorate_protocol::verifier::Verifier;

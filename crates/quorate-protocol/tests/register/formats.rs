@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
 use proptest::prelude::*;
-use quorate_protocol::batch as old;
 use quorate_protocol::certificate::CertificateError;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::encode;
@@ -30,6 +29,7 @@ fn three() -> CheckedBatch {
 fn certificate(batch: &HashedBatch, index: usize, votes: Vec<VoteSet>) -> Certificate {
     let write = &batch.writes()[index];
     Certificate {
+        map: Default::default(),
         epoch: 1,
         key: *write.key(),
         chosen: write.link().clone(),
@@ -53,11 +53,13 @@ fn certify(batch: &HashedBatch, index: usize, accepted: &[&[usize]]) -> Certific
 
 /// A record as release 0.3.0 signs it.
 fn record(version: Version) -> Record {
-    let item =
-        old::Item { id: key(1).id, version, bid: None, ciphertext: b"value".to_vec().into() };
-    let (batch, tree) = old::Batch::sign(&cluster(), &writer(), NAMESPACE, vec![item.clone()]);
-    let proof = Proof { signer: writer().public(), signature: batch.signature, path: tree.path(0) };
-    Record { key: key(1), version, ciphertext: item.ciphertext, proof }
+    let ciphertext = bytes::Bytes::from("value");
+    let write = Write { header: Header::of_record(version), ciphertext: ciphertext.clone() };
+    let leaf = quorate_protocol::record::Stamp::of(version, &ciphertext).leaf(&key(1));
+    let batch = HashedBatch::sign(&cluster(), &writer(), vec![HashedWrite::new(key(1), write)]);
+    let signature = writer().sign(&cluster(), &quorate_protocol::formats::batch::BatchRoot(leaf));
+    let proof = Proof { signer: writer().public(), signature, path: batch.tree().path(0) };
+    Record { key: key(1), version, ciphertext, proof }
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::MAX_ITEMS;
 use quorate_protocol::crypto::{Cluster, Digest, HashDomain, SecretKey};
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::MAX_ITEMS;
 use quorate_protocol::formats::batch::{HashedBatch, Held, SignedWrite};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Write};

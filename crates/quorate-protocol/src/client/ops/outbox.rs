@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crate::batch::MAX_ITEMS;
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
 use crate::client::{Cipher, Tuning};
+use crate::formats::batch::MAX_ITEMS;
 use crate::formats::write::HashedWrite;
 use crate::map::GroupId;
 use crate::wire::FRAME_BUDGET;

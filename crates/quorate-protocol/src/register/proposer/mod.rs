@@ -158,7 +158,7 @@ impl Proposer {
             Tell::Shown(round, shown) if round >= self.first => {
                 let answer = self.known.shown(member, bounds, *shown);
                 self.promises.refine(answer);
-                self.recovery.hear(Some(round), answer);
+                self.recovery.hear_of_read(round, answer);
             }
             Tell::Verdict { ballot, verdict, tail, shown } if ballot == self.ballot() => {
                 self.promises.note(member, Some(verdict), tail);
@@ -181,7 +181,13 @@ impl Proposer {
         out: &mut Vec<WriteStep>,
     ) {
         let answer = shown.map(|shown| self.known.shown(member, bounds, *shown));
-        answer.into_iter().for_each(|answer| self.recovery.hear(None, answer));
+        if let Some(mut answer) = answer {
+            // A promise shows only that the member's earlier ones are below this ballot.
+            if verdict != Verdict::Queued {
+                answer.top.ballot = self.ballot();
+            }
+            self.recovery.hear_of_prepare(answer);
+        }
         match verdict {
             Verdict::Promised => answer.into_iter().for_each(|it| self.promises.promised(it)),
             Verdict::Recalled(recall) => {

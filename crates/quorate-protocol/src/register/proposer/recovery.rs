@@ -55,7 +55,7 @@ pub(super) struct Recovery {
     /// How many earlier ones never will.
     dead: usize,
     trace: Option<Trace>,
-    /// Every answer since the call began.
+    /// The answers to its prepares. Each bounds the member's earlier promises as well as its top.
     since_start: Tally,
 }
 
@@ -78,10 +78,12 @@ impl Recovery {
         Some((Found { attempt: self.dead + at, links: Vec::new() }, &self.attempts[at]))
     }
 
-    /// Takes in an answer, with its round if it answers a read.
-    pub(super) fn hear(&mut self, round: Option<Round>, answer: Answer) {
+    pub(super) fn hear_of_prepare(&mut self, answer: Answer) {
         self.since_start.add(answer);
-        if let Some(trace) = self.trace.as_mut().filter(|trace| round >= Some(trace.round)) {
+    }
+
+    pub(super) fn hear_of_read(&mut self, round: Round, answer: Answer) {
+        if let Some(trace) = self.trace.as_mut().filter(|trace| round >= trace.round) {
             trace.later.add(answer);
         }
     }

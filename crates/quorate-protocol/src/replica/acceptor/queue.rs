@@ -89,6 +89,11 @@ impl Queue {
         self.turn.map(|turn| turn.ballot)
     }
 
+    /// The highest ballot that has a promise.
+    pub(super) fn promised(&self) -> Ballot {
+        self.binding.max(self.holder().unwrap_or_default())
+    }
+
     /// Whether `ballot` has the turn, and its time is not up.
     pub(super) fn is_held_by(&self, ballot: Ballot, now: Micros) -> bool {
         self.turn.is_some_and(|turn| turn.ballot == ballot && now < turn.ends)

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::ChaCha12Rng;
 
-use crate::batch::BatchRoot;
 use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, Verified};
+use crate::formats::batch::BatchRoot;
 use crate::formats::batch::{Batch, HashedBatch, Held, SignedWrite};
 use crate::formats::horizon::Scope;
 use crate::formats::pass::{Body, Evidence, Reply, Report};

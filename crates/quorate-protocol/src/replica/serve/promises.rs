@@ -161,7 +161,10 @@ impl<S: Storage> Replica<S> {
             self.tell_ceiling(session, set, key.namespace);
         }
         let shown = matches!(verdict, Verdict::Queued | Verdict::Promised).then(|| {
-            let Top { rank, state } = self.top(set, &key);
+            let Top { mut rank, state } = self.top(set, &key);
+            if verdict == Verdict::Queued {
+                rank = self.acceptor(set, &key).bound_for_queued(&key.id, rank);
+            }
             let recent = self.acceptor(set, &key).durable_write(&key.id);
             let body = recent.filter(|_| verdict == Verdict::Promised).map(|write| {
                 match write.ciphertext().len() {

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
-use quorate_protocol::batch::BatchRoot;
 use quorate_protocol::crypto::{Claim, Digest, SecretKey, encode};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
+use quorate_protocol::formats::batch::BatchRoot;
 use quorate_protocol::formats::batch::HashedBatch;
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::certificate::Certificate;

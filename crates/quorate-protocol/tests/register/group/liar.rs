@@ -99,8 +99,14 @@ impl Liar {
         votes.votes.extend([self.vote(batch.tree()), self.vote(batch.tree())]);
         let (_, votes) = votes.by_write(batch.tree(), Bitmap::from_iter([*index])).pop()?;
         let (key, chosen) = (*held.key(), held.link().clone());
-        let certificate =
-            Certificate { epoch: self.epoch, key, chosen, ancestors: Vec::new(), votes };
+        let certificate = Certificate {
+            map: Default::default(),
+            epoch: self.epoch,
+            key,
+            chosen,
+            ancestors: Vec::new(),
+            votes,
+        };
         let ciphertext =
             Some(if self.is_spiteful() { vec![9; 8].into() } else { held.ciphertext().clone() });
         Some(Tell::Certified(Arc::new(Certified { certificate, ciphertext })))

@@ -180,6 +180,9 @@ impl Member {
     ) {
         let mut shown =
             matches!(verdict, Verdict::Queued | Verdict::Promised).then(|| self.fingerprint(id));
+        if let (Some(shown), Verdict::Queued) = (&mut shown, verdict) {
+            shown.top = self.acceptor().bound_for_queued(&id, shown.top);
+        }
         if let (Some(shown), Verdict::Promised) = (&mut shown, verdict) {
             shown.body = self.acceptor().durable_write(&id).map(|write| Body::Value(write.write()));
         }

@@ -70,7 +70,7 @@ impl Overtaken {
             let locked = self.has_locked(handle, self.missing.first().map(|(key, _)| *key));
             let (read, held, has_locked) = try_join3(get(record), get(self.held.0), locked).await?;
             let status = Status::decode(self.id.status, read.found.as_deref())?;
-            let is_next = open_at.and_then(|it| it.successor(it.generation)) == read.version;
+            let is_next = open_at < read.version;
             match status.entry(self.id).map(|entry| (entry, &entry.writes)) {
                 _ if has_locked => return Ok(None),
                 // Only a later round can find a renewal that is too large for its entry.

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
-use crate::batch::MAX_ITEMS;
 use crate::crypto::Digest;
 use crate::formats::ballot::Rank;
+use crate::formats::batch::MAX_ITEMS;
 use crate::formats::pass::{Entries, MAX_NAMESPACES, Page, Receipt, Reply, Report, Request};
 use crate::formats::votes::Bitmap;
 use crate::record::{Id, Namespace};
