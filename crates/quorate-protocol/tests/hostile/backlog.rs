@@ -1,7 +1,6 @@
 //! A backlog that arrives faster than the disk takes it.
 
 use bytes::Bytes;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use crate::group::{Group, id};

@@ -2,7 +2,6 @@
 
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::map::SlotSet;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
@@ -15,7 +14,7 @@ use crate::writes::{Writer, read};
 fn stalled() -> (Group, Writer, Caller) {
     let mut group = Group::new();
     let writer = group.writer(1);
-    assert!(write(&mut group, &writer, 0, put(0, 5)));
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 5))));
     group.run(LONG_AGO);
     let caller = writer.call(&mut group, 0);
     group.replies(caller);

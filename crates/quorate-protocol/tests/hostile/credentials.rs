@@ -15,13 +15,13 @@ use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::era::{Charter, MAX_MEMBERS};
 use quorate_protocol::limits::Limits;
 use quorate_protocol::record::Key;
-use quorate_protocol::replica::{Machine, Tuning};
-use quorate_protocol::storage::Storage;
+use quorate_protocol::replica::Tuning;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::eras::{self, OWNER, second_era};
 use crate::group::{Caller, Group, NEVER, id, key};
+use crate::passes::{self, write};
 use crate::writes;
 use crate::writes::Writer;
 
@@ -258,11 +258,11 @@ fn writers_are_bounded_and_a_rotation_makes_room() {
 fn a_merge_takes_the_records_of_writers_that_repair_had_no_room_for() {
     let mut group = with_small_limits();
     let keys = fill_with_different_writers(&mut group);
-    assert_eq!(keys.clone().filter(|&key| holds(&group, 3, key)).count(), 2 * WRITERS);
+    assert_eq!(merges::writers_at(&mut group, 3), 2 * WRITERS);
 
     // They hold up no other namespace's repair.
     let neighbour = group.writer(2);
-    put(&mut group, &neighbour, 0, (0, 1));
+    (0..3).for_each(|member| assert!(write(&mut group, &neighbour, member, passes::put(0, 1))));
     group.run(2 * SECOND);
     let key = Key { namespace: neighbour.namespace, id: id(0) };
     assert!(group.disks[3].top(&key).is_some());

@@ -71,13 +71,14 @@ fn no_merge_or_listing_passes_over_an_unreadable_top() {
     assert_eq!(group.replicas[0].status().unreadable, 1);
 }
 
-/// The liar answers first, with the right contents under a signature that would never check.
+/// The liar is whoever is asked first. It gives the right contents under a signature that would never check.
 #[test]
 fn a_copy_with_a_false_proof_mends_nothing() {
     let (mut group, key) = stocked();
     let (record, standing) = (group.disks[0].write(&key), group.replicas[0].status().standing);
-    group.set_script(|from, _, reply| match body(reply) {
-        Some(Body::Writes(writes)) if from == 3 => {
+    let mut liar = None;
+    group.set_script(move |from, _, reply| match body(reply) {
+        Some(Body::Writes(writes)) if from == *liar.get_or_insert(from) => {
             writes.iter_mut().flatten().for_each(|write| write.proof.path.sides ^= 1);
             MILLISECOND
         }

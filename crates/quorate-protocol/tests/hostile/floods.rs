@@ -79,7 +79,8 @@ fn a_client_takes_in_the_last_of_a_burst_of_standings_later() {
 
 #[test]
 fn a_replica_checks_few_of_a_liars_forgeries() {
-    for forgery in forgeries(&Group::new()) {
+    // Certificates come to it only among facts.
+    for forgery in forgeries(&Group::new()).into_iter().filter(|it| !matches!(it, Reply::Era(_))) {
         let mut group = Group::new();
         for _ in 0..FLOOD {
             group.tell(3, Event::PeerReply(group.node(0), forgery.clone()));
@@ -134,8 +135,7 @@ fn a_replica_takes_in_the_last_of_a_burst_of_standings_later() {
 #[test]
 fn a_session_gets_few_costly_answers_in_a_turn() {
     let mut group = Group::new();
-    let (peer, reader) =
-        (group.call(3, group.key(0).public(), None), group.writer(1).call(&mut group, 3));
+    let (peer, reader) = (passes::follow(&mut group, 0, 3), group.writer(1).call(&mut group, 3));
     let (request, slots) = (1, SlotSet::from_fn(|_| true));
     for (caller, costly) in [
         (peer, passes::request(pass::Request::Open(slots.clone()))),
@@ -150,7 +150,8 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
     ] {
         (0..128).for_each(|_| group.send(caller, costly.clone()));
         let is_served = |r: &&Reply| r.request().is_some() && !matches!(r, Reply::Refused { .. });
-        assert!((1..=4).contains(&group.replies(caller).iter().filter(is_served).count()));
+        let served = group.replies(caller).iter().filter(is_served).count();
+        assert!((1..=4).contains(&served), "{served} of {costly:?}");
     }
 }
 

@@ -9,7 +9,6 @@ use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::{Shown, Tell, Verdict};
 use quorate_protocol::record::{Fingerprint, Key};
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 

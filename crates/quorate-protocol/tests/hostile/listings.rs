@@ -2,7 +2,6 @@
 
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Key;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Cursor, Reply, Request};
 

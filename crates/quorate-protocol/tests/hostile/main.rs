@@ -20,6 +20,7 @@ mod group;
 mod holds;
 mod lapses;
 mod late;
+mod liars;
 mod lines;
 mod listings;
 mod lookups;

@@ -5,7 +5,6 @@ use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::messages::{Ask, Verdict};
 use quorate_protocol::formats::pass::{self, MAX_ASKED};
 use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_VALUE};
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{MAX_FRAME, Request};
 
@@ -93,7 +92,7 @@ fn ceilings_do_not_pile_up_while_the_disk_is_full() {
 
 #[test]
 fn the_longest_replies_that_a_peer_can_ask_for_fit_in_a_frame() {
-    let mut group = Group::with(|it| it.passes.page = 1 << 16);
+    let mut group = Group::with(|it| it.passes.page = MAX_ASKED);
     group.set_script(|_, _, _| NEVER);
     let writer = group.writer(1);
     let (caller, namespace) = (writer.call(&mut group, 0), writer.namespace);

@@ -1,5 +1,6 @@
 //! One namespace's writer, against the memory that all share.
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::MAX_VALUE;
@@ -7,6 +8,7 @@ use quorate_protocol::replica::{Event, Tuning};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
+use crate::group;
 use crate::group::{Caller, Group, NEVER, id};
 use crate::passes::put;
 use crate::writes;
@@ -25,9 +27,10 @@ pub fn offer(group: &mut Group, writer: &Writer, caller: Caller, item: Item) -> 
 #[test]
 fn writes_that_are_never_decided_are_bounded() {
     let mut group = Group::with(|it| it.passes.acceptor.open_writes = 64);
-    group.set_script(|_, _, _| NEVER);
     let [hoarder, other] = [1, 2].map(|namespace| group.writer(namespace));
     let caller = hoarder.call(&mut group, 0);
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
     assert_eq!(
         (0..100).filter(|&key| offer(&mut group, &hoarder, caller, put(key, 10))).count(),
         64
@@ -96,8 +99,12 @@ fn notes_that_nobody_waits_for_keep_no_writer_out() {
                 assert!(offer(&mut group, &writer, caller, put(key, 1)), "key {key}");
             }
         }
-        // Long enough for each to move its watermark, whose note is larger than the room.
+        // A credential's note is larger than the room, and is in no hurry.
+        let credential = writer.sibling(group::key(key as u8 + 50)).credential;
         group.run(500 * MILLISECOND);
+        callers.iter().for_each(|&it| {
+            group.send(it, Request::Learn(Fact::Writer(credential.clone().into())))
+        });
     }
     assert!(refusals > 0);
 }

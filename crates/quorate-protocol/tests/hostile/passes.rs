@@ -27,9 +27,9 @@ pub fn write(group: &mut Group, writer: &Writer, member: usize, item: Item) -> b
     has_voted
 }
 
-/// The counter of a member's top.
+/// The counter of a member's top, or of the write which that repeats.
 pub fn held(group: &Group, member: usize, key: usize) -> Option<u64> {
-    group.disks[member].top(&group.writer(1).key_of(key)).map(|top| top.rank().ballot.counter)
+    group.disks[member].top(&group.writer(1).key_of(key)).map(|top| top.header().origin().counter)
 }
 
 pub fn body(reply: &mut Reply) -> Option<&mut Body> {

@@ -27,8 +27,10 @@ fn a_record_that_no_holder_can_read_is_not_given_up() {
     group.run(70 * SECOND);
     assert!((0..4).all(|member| group.is_voting(member)));
     group.disks.iter().for_each(|disk| disk.recover());
-    group.run(3 * SECOND);
-    assert!(group.disks.iter().all(|disk| disk.top(&key).is_some()));
+    assert!(group.disks[..3].iter().all(|disk| disk.top(&key).is_some()));
+    group.run_until(3 * SECOND + group.tuning.passes.longest_pause, |group| {
+        group.disks[3].top(&key).is_some()
+    });
 }
 
 /// It may be chosen until the peers' minimum ballots have passed it.

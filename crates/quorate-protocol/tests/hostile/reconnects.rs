@@ -29,6 +29,7 @@ fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
     (0..4).for_each(|member| client.handle(group.clock(), Event::Connected(group.node(member))));
 
     let (mut has_begun, mut reads, mut outputs) = (false, 0, Vec::new());
+    let mut has_answered = false;
     let found = 'get: loop {
         client.poll(group.clock(), &mut outputs);
         for output in outputs.drain(..) {
@@ -51,8 +52,8 @@ fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
                 (BUSY, Some(refusal)) if has_begun && reads < 2 => {
                     client.handle(group.clock(), Event::Reply(node, refusal));
                 }
-                (LIAR, _) if matches!(request, Request::Ask(..)) => {
-                    reads += 1;
+                (LIAR, Some(_)) if has_begun && std::mem::replace(&mut has_answered, true) => {
+                    (reads, has_answered) = (reads + 1, false);
                     client.handle(group.clock(), Event::Disconnected(node, "reset".into()));
                     callers[LIAR] = call(&mut group, LIAR);
                     client.handle(group.clock(), Event::Connected(node));

@@ -4,7 +4,6 @@ use quorate_protocol::credential::{Grant, Role};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::record::Key;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 

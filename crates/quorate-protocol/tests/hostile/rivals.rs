@@ -7,12 +7,12 @@ use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::era::REGISTER_ID;
 use quorate_protocol::record::Key;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Reply};
 
 use crate::eras::second_era;
 use crate::group::{Group, id, key};
+use crate::passes::{put, write};
 use crate::writes;
 use crate::writes::Item;
 
@@ -38,9 +38,7 @@ fn rebuilds_in_spite_of(item: Item, serial: u64) {
 /// rebuilt, and nobody may be blamed.
 fn check_rebuilds(mut group: Group) {
     let neighbour = group.writer(2);
-    let ballot = writes::ballot(1);
-    let caller = neighbour.call(&mut group, 1);
-    group.send(caller, neighbour.write(writes::item(id(2), ballot, "v")));
+    (1..4).for_each(|member| assert!(write(&mut group, &neighbour, member, put(2, 1))));
     group.run(3 * SECOND);
 
     for member in [0, 2, 3] {

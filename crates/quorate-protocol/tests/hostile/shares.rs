@@ -6,7 +6,6 @@ use quorate_protocol::formats::messages::{Ask, Round};
 use quorate_protocol::limits::Limits;
 use quorate_protocol::record::{Key, MAX_VALUE};
 use quorate_protocol::replica::Tuning;
-use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -14,12 +13,14 @@ use crate::group::{Caller, Group, id};
 use crate::writes;
 use crate::writes::Writer;
 
+/// A counter that replicas take for some seconds after [`crowd_and_neighbour`].
+const LATER: u64 = LONG_AGO;
 const SESSIONS: usize = 100;
 const VALUE: usize = 64 << 10;
 const SMALL_BUDGET: usize = 1 << 20;
 
 fn put(writer: &Writer, key: usize, length: usize) -> Request {
-    let ballot = writes::ballot(1);
+    let ballot = writes::ballot(LATER);
     writer.write(writes::item(id(key), ballot, vec![7; length]))
 }
 
@@ -34,22 +35,25 @@ fn has_value(replies: &[Reply]) -> bool {
 fn with_small_budgets() -> Group {
     let limits =
         Limits { turn_record_bytes: SMALL_BUDGET, cold_bytes: SMALL_BUDGET, ..Limits::default() };
-    forgetful(Tuning { max_staged_bytes: SMALL_BUDGET, limits, ..Tuning::default() })
+    Group::tuned(Tuning { max_staged_bytes: SMALL_BUDGET, limits, ..Tuning::default() })
 }
 
-/// A group that must read its disks for writes that are two seconds old.
-fn forgetful(mut tuning: Tuning) -> Group {
-    tuning.passes.acceptor.memory = SECOND;
-    Group::tuned(tuning)
-}
-
-/// Each of two namespaces stores key 0 at member 0. The first has many sessions, the second one.
+/// Two namespaces have stored key 0 long ago, and the first also has a small value for each later session.
+/// It has many sessions to member 0, and the second has one.
 fn crowd_and_neighbour(group: &mut Group, length: usize) -> (Vec<Caller>, Caller) {
     let [crowd, neighbour] = [1, 2].map(|namespace| group.writer(namespace));
+    let item = |key, length| writes::item(id(key), writes::ballot(1), vec![7; length]);
+    for member in 0..4 {
+        assert!(
+            write(group, &crowd, member, item(0, length))
+                && write(group, &neighbour, member, item(0, 10))
+        );
+        let caller = crowd.call(group, member);
+        group.send(caller, crowd.write_all((1..SESSIONS).map(|key| item(key, 10)).collect()));
+    }
+    group.run(LONG_AGO);
     let callers: Vec<Caller> = (0..SESSIONS).map(|_| crowd.call(group, 0)).collect();
     let other = neighbour.call(group, 0);
-    group.send(callers[0], put(&crowd, 0, length));
-    group.send(other, put(&neighbour, 0, 10));
     group.run(2 * SECOND);
     group.replies(other);
     (callers, other)
@@ -68,7 +72,7 @@ fn most_read_in_a_turn(group: &mut Group, mut before: usize, turns: usize) -> us
 
 #[test]
 fn audits_read_little_in_a_turn_and_hold_up_no_other_namespace() {
-    let mut group = forgetful(Tuning::default());
+    let mut group = Group::new();
     let (crowd, other) = crowd_and_neighbour(&mut group, MAX_VALUE);
     let challenges = vec![Challenge { id: id(0), vote: Digest([0; 24]) }; MAX_CHALLENGES];
     let audit = Request::Audit { request: 1, challenges };
@@ -99,7 +103,7 @@ fn small_requests_read_a_bounded_amount_in_a_turn() {
     let header = Request::Ask(id(0), Ask::Read { round: Round(1), wants_value: false });
     let rival = group.writer(1).write(writes::item(id(0), writes::ballot(1), "rival"));
     for (request, least) in
-        [(header, 1), (writes::prepare(id(0), writes::ballot(2), 0), 0), (rival, 0)]
+        [(header, 1), (writes::prepare(id(0), writes::ballot(LATER), 0), 0), (rival, 0)]
     {
         let before = group.disks[0].bytes_read();
         crowd.iter().for_each(|&caller| group.send(caller, request.clone()));
@@ -121,12 +125,9 @@ fn a_crowd_of_readers_leaves_room_in_a_turn_for_another_namespace() {
 #[test]
 fn a_crowd_of_cold_reads_leaves_room_and_a_turn_for_another_namespace() {
     let limits = Limits { cold_bytes: SMALL_BUDGET / 8, cold_reads: 1, ..Limits::default() };
-    let mut group = forgetful(Tuning { limits, ..Tuning::default() });
+    let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
     let (crowd, other) = crowd_and_neighbour(&mut group, 10);
-    // Reads of one record would share a wait, and make no queue.
-    let writer = group.writer(1);
-    (1..SESSIONS).for_each(|key| group.send(crowd[0], put(&writer, key, 10)));
-    group.run(2 * SECOND);
+    // Reads of one key would share a wait, and make no queue.
     group.disks[0].stall(true);
     crowd.iter().enumerate().for_each(|(key, &caller)| group.send(caller, get(key)));
     group.send(other, get(0));

@@ -134,7 +134,7 @@ fn neither_writes_nor_identity_writes_nor_repair_take_a_namespace_far_past_its_q
     for key in 100..150 {
         _ = write(&mut group, &writer, 0, item(key, 1, VALUE));
     }
-    store(&mut group, &neighbour, 3..4, 0..1);
+    store(&mut group, &neighbour, 1..4, 0..1);
     group.run(3 * SECOND);
     (0..100).for_each(|key| _ = repeat(&mut group, &writer, key));
     assert!(group.disks[0].usage(&writer.namespace).bytes <= quota + OVERDRAFT + size(VALUE));

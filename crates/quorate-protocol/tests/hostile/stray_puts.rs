@@ -24,7 +24,11 @@ fn a_comparison_ends_though_its_prepares_and_its_gets_find_different_values() {
     }
 
     let mut wired = Wired::join(group, &writer, 0);
-    wired.is_lost = |member, request| member == writes::prepared(request).map_or(LIAR, |_| FAR);
+    wired.is_lost = |member, request| match request {
+        Request::Lookup { lookup, .. } if lookup.prepare.is_none() => member == LIAR,
+        Request::Lookup { .. } | Request::Ask(..) => member == FAR,
+        _ => false,
+    };
     let swap = |found: Option<&[u8]>| (found == Some(b"saved")).then(|| b"swapped".to_vec());
     assert_eq!(wired.perform(1, Operation::update(swap)), Some("stray".into()));
     let tops = wired.group.disks.iter().filter_map(|disk| disk.top(&writer.key_of(1)));

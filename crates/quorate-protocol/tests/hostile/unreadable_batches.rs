@@ -14,7 +14,7 @@ use crate::group::id;
 const LIAR: usize = 3;
 
 #[test]
-fn an_unreadable_record_fails_no_other_key_of_its_batch() {
+fn an_unreadable_record_fails_no_key_of_its_batch() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
     let (mut client, callers) = connected_client(&mut group);
@@ -49,5 +49,5 @@ fn an_unreadable_record_fails_no_other_key_of_its_batch() {
         deliver_replies(&mut group, &mut client, &callers);
     }
     assert!(was_shared);
-    assert_eq!(saved, (1..9).collect());
+    assert_eq!(saved, (0..9).collect());
 }

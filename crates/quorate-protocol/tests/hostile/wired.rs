@@ -49,6 +49,9 @@ impl<T: borsh::BorshSerialize> Way<T> {
     }
 }
 
+/// A key that no test writes.
+const UNUSED: usize = 1 << 40;
+
 type Tamper = Box<dyn FnMut(usize, &mut Vec<Reply>)>;
 
 pub struct Wired {
@@ -80,8 +83,15 @@ impl Wired {
         Self::join(group, &writer, delay)
     }
 
-    /// A client with the credential of `holder`, which has read key 0.
-    pub fn join(mut group: Group, holder: &Writer, delay: Micros) -> Self {
+    /// A client with the credential of `holder`, whose first get has opened its sessions.
+    pub fn join(group: Group, holder: &Writer, delay: Micros) -> Self {
+        let mut this = Self::connect(group, holder, delay);
+        assert!(this.finish(UNUSED).is_ok());
+        this
+    }
+
+    /// The same, with that get under way.
+    pub fn connect(mut group: Group, holder: &Writer, delay: Micros) -> Self {
         let callers = (0..4).map(|member| holder.connect(&mut group, member)).collect();
         let mut this = Self {
             client: client_of(&group, holder, 0),
@@ -95,11 +105,11 @@ impl Wired {
             tamper: Box::new(|_, _| {}),
             ended: BTreeMap::new(),
         };
-        this.submit(0, Operation::Get);
+        this.submit(UNUSED, Operation::Get);
         for member in 0..4 {
             this.client.handle(this.group.clock(), Event::Connected(this.group.node(member)));
         }
-        assert!(this.finish(0).is_ok());
+
         this
     }
 

@@ -64,5 +64,6 @@ fn a_liar_voids_no_key_while_its_group_is_restored_in_turn() {
         group.reboot(member);
     }
     group.run(3 * SECOND);
-    assert!((0..LIAR).all(|member| group.is_voting(member) && holds(&group, member, 0)));
+    let states = [0, 1, 2].map(|member| (group.is_voting(member), holds(&group, member, 0)));
+    assert_eq!(states, [(true, true); 3]);
 }

@@ -14,7 +14,7 @@ use crate::group::{Group, NEVER, OPERATOR, key};
 const BOUND: usize = (2 + 16) * WRITERS;
 const FLOOD: usize = 4 * BOUND;
 
-fn writers_at(group: &mut Group, member: usize) -> usize {
+pub fn writers_at(group: &mut Group, member: usize) -> usize {
     let operator = group.call(member, key(OPERATOR).public(), None);
     let only = Some(group.writer(1).namespace);
     group.send(operator, Request::Usage { request: 1, only });

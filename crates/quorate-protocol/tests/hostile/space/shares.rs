@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::client::{Operation, Output};
-
-use quorate_protocol::envelope::Envelope;
+use quorate_protocol::client::{Decision, Operation, Output, Replacement, Write};
+use quorate_protocol::register::Goal;
 
 use super::*;
 use crate::clients::{connected_client, deliver_replies};
@@ -46,10 +45,7 @@ fn an_identity_write_of_an_open_top_has_the_room_of_a_delete() {
     store(&mut group, &writer, 0..4, 0..2);
     write(&mut group, &writer, 0, update(0, VALUE).0).unwrap();
     group.disks[0].set_space(Space { reserve_left: RESERVE / 2 - 1, ..FULL });
-    let is_spent = |counter| {
-        write(&mut group, &writer, 3, item(1, counter, VALUE)).unwrap();
-        repeat(&mut group, &writer, 1).is_err()
-    };
+    let is_spent = |counter| write(&mut group, &writer, 0, item(1, counter, VALUE)).is_err();
     assert!((2..40).any(is_spent));
     write(&mut group, &writer, 3, update(0, VALUE).0).unwrap();
     assert_eq!(repeat(&mut group, &writer, 0), Ok(()));
@@ -127,34 +123,32 @@ fn a_key_that_has_no_room_fails_no_other_key_of_its_batch() {
     assert_eq!(saved, (1..9).collect());
 }
 
-/// A record of 0.1.0 with this name and no value is as long as a padded one, and its delete is longer.
-const NAME: [u8; 164] = [b'n'; 164];
-
-/// A full namespace that has two such records.
+/// A full namespace with two records of 0.1.0 that have long names and no values. Their deletes are longer.
 fn full_of_long_names() -> Group {
     let mut group = group();
-    let put = || Operation::put([&NAME[..], &[164, 0, 0, 1]].concat());
+    let put = || Operation::put(vec![1; 168]);
     assert_eq!(perform(&mut group, vec![put(), put()], |_, _| {}).len(), 2);
     (0..4).for_each(|member| order(&mut group, member, 1, Terms::Quota(0)));
     group
 }
 
+fn lengthen(goal: Goal, is_delete: bool) -> Operation {
+    let new = Replacement { adds_nothing: is_delete, ..Replacement::new(vec![2; 224]) };
+    Write { goal, ..Write::new(move |_| Decision::Write(new.clone())) }.into()
+}
+
 /// The third key has no record, so its delete would be a new one.
 #[test]
 fn a_put_deletes_a_key_of_the_first_release_that_has_a_long_name() {
-    let deletes = (0..3).map(|_| Operation::put(Envelope::plain(&NAME, None).encode()));
+    let deletes = (0..3).map(|_| lengthen(Goal::Overwrite, true));
     let saved = perform(&mut full_of_long_names(), deletes.collect(), |_, _| {});
     assert_eq!(saved, BTreeSet::from([0, 1]));
 }
 
 #[test]
 fn an_update_deletes_a_key_of_the_first_release_that_has_a_long_name() {
-    let mut group = full_of_long_names();
-    let update = |value: Option<&'static [u8]>| {
-        Operation::update(move |_| Some(Envelope::plain(&NAME, value).encode()))
-    };
-    let saved = perform(&mut group, vec![update(None), update(Some(b"larger"))], |_, _| {});
-    assert_eq!(saved, BTreeSet::from([0]));
+    let updates = [true, false].map(|is_delete| lengthen(Goal::Update, is_delete));
+    assert_eq!(perform(&mut full_of_long_names(), updates.into(), |_, _| {}), BTreeSet::from([0]));
 }
 
 #[test]
