@@ -10,6 +10,7 @@ use quorate_protocol::wire::Request;
 
 use crate::group::{Group, NEVER, OPERATOR, id, key};
 use crate::passes::{held, put, write};
+use crate::wired::Wired;
 
 #[test]
 fn orphans_stall_no_merge_from_every_member() {

@@ -9,7 +9,8 @@ use quorate_protocol::replica::Tuning;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Caller, Group, id};
+use crate::group::{Caller, Group, LONG_AGO, id};
+use crate::passes::write;
 use crate::writes;
 use crate::writes::Writer;
 

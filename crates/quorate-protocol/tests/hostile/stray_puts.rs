@@ -3,6 +3,7 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Form};
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Request;
 
 use crate::group::{Group, NEVER, id};
 use crate::passes::write;
