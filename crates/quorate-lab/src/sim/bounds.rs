@@ -26,9 +26,10 @@ use super::world::World;
 const WRITE: usize = 700;
 /// How many keys a run has for its bursts. Other operations leave those alone.
 const BURST_KEYS: usize = 8;
-/// What replicas keep for `proposal_memory`, so that only some runs wait for it.
-const REMEMBERED: [&str; 2] = ["bytes of superseded proposals", "promises"];
-const STAGED: &str = "staged bytes";
+/// What replicas keep for some seconds, so that only some runs wait for it.
+const REMEMBERED: [&str; 2] = ["entries of acceptors", "entries of passes"];
+/// What liars can refill without end.
+const CHURNED: [&str; 2] = ["staged bytes", "entries of passes"];
 const LONGEST_DRAIN: Micros = 2 * PATIENCE + 20 * SECOND;
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
@@ -210,14 +211,17 @@ impl World {
 
     /// Each bounded thing must be empty at some moment, with a writer connected to every group.
     ///
-    /// Liars can sign new incarnations without end, and each is staged. So staged bytes may instead be
+    /// Liars can sign new incarnations and invent hints without end. So what those fill may instead be
     /// empty on each replica at a moment of its own, and then on all at once when the liars stop.
     fn demand_drained(&mut self, is_patient: bool) {
         let names = self.backlog().into_keys();
         for name in names.filter(|name| is_patient || !REMEMBERED.contains(name)) {
-            let may_churn = name == STAGED && self.servers.values().any(|server| server.liar);
+            let may_churn =
+                CHURNED.contains(&name) && self.servers.values().any(|server| server.liar);
             let mut outcome = self.drain(name, if may_churn { SECOND } else { LONGEST_DRAIN });
-            if may_churn && outcome.as_ref().is_err_and(BTreeSet::is_empty) {
+            if may_churn
+                && outcome.as_ref().is_err_and(|it| it.is_empty() || REMEMBERED.contains(&name))
+            {
                 self.env.count("calm: liars kept some replica staging");
                 outcome = self.drain_without_liars(name);
             }

@@ -43,6 +43,8 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
+use rayon::prelude::*;
+
 pub use self::command::Args;
 use self::directed::{SCHEDULES, Schedule};
 pub use self::env::Coverage;
@@ -104,7 +106,7 @@ pub fn run_directed(only: Option<&str>, trace: bool) -> usize {
         let finding = runs.find_map(|run| run.finding);
         finding.inspect(|finding| println!("schedule {name}: {finding}")).is_some()
     };
-    picked.filter(fails).count()
+    Vec::from_iter(picked).into_par_iter().filter(fails).count()
 }
 
 fn simulate(

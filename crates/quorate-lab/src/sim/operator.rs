@@ -41,8 +41,10 @@ pub struct Operator {
     reports: Reports,
     /// Overrides that it has signed, which anybody may replay.
     orders: Vec<Signed<Override>>,
-    /// Its last word on each group, and the certificate of a salvage that is part of that emergency.
-    emergencies: BTreeMap<GroupId, (Signed<Emergency>, Option<EraCertificate>)>,
+    /// Its last word on each group.
+    emergencies: BTreeMap<GroupId, Signed<Emergency>>,
+    /// The certificate of each salvage that is under way.
+    salvages: BTreeMap<GroupId, EraCertificate>,
 }
 
 fn enlist(env: &mut Env, keys: &mut Vec<SecretKey>) -> Node {
@@ -73,6 +75,7 @@ impl Operator {
             reports: Reports::new(),
             orders: Vec::new(),
             emergencies: BTreeMap::new(),
+            salvages: BTreeMap::new(),
         }
     }
 
@@ -305,15 +308,21 @@ impl World {
             Remedy::Declare(_) => DECLARE,
             Remedy::Salvage => SALVAGE,
         };
-        if remedy != Remedy::Vouch {
-            let group = self.server(node.0 as usize).group;
-            self.set_emergency(group, true);
-            if remedy == Remedy::Salvage && self.operator.emergencies[&group].1.is_none() {
-                let certificate = self.sign_salvage(group);
-                self.operator.emergencies.entry(group).and_modify(|it| it.1 = Some(certificate));
+        let group = self.server(node.0 as usize).group;
+        match &remedy {
+            Remedy::Declare(faulty) => {
+                let group_of = |node: &NodeId| self.servers[&(node.0 as usize)].group;
+                let mut groups = BTreeMap::<_, Vec<_>>::new();
+                faulty.iter().for_each(|it| groups.entry(group_of(it)).or_default().push(*it));
+                groups.into_iter().for_each(|(group, absent)| self.set_emergency(group, absent));
             }
-            self.tell_emergencies(node);
+            Remedy::Salvage if !self.operator.salvages.contains_key(&group) => {
+                let certificate = self.sign_salvage(group);
+                self.operator.salvages.insert(group, certificate);
+            }
+            _ => {}
         }
+        self.tell_emergencies(node);
         self.server(node.0 as usize).vouched |= request == VOUCH;
         let Operator { key, maps, orders, .. } = &mut self.operator;
         let body = Override { node, ticket, remedy };
@@ -323,20 +332,21 @@ impl World {
         self.instruct(node, Request::Override { request, order });
     }
 
-    fn set_emergency(&mut self, group: GroupId, is_on: bool) {
+    /// One that names nobody ends the last.
+    fn set_emergency(&mut self, group: GroupId, absent: Vec<NodeId>) {
         let Operator { key, maps, emergencies, .. } = &mut self.operator;
-        if emergencies.get(&group).is_some_and(|(signed, _)| signed.body.is_on) != is_on {
-            let emergency = Emergency { group, serial: self.oracle.tick(), is_on };
+        if emergencies.get(&group).map_or(&[][..], |signed| &signed.body.absent) != absent {
+            let emergency = Emergency { group, serial: self.oracle.tick(), absent };
             self.env.trace(Host::Operator, format_args!("signs {emergency:?}"));
-            let salvage = emergencies.remove(&group).and_then(|it| it.1).filter(|_| !is_on);
-            emergencies.insert(group, (Signed::new(&maps[0].cluster, key, emergency), salvage));
+            emergencies.insert(group, Signed::new(&maps[0].cluster, key, emergency));
         }
     }
 
     fn tell_emergencies(&mut self, node: NodeId) {
-        for (emergency, salvage) in self.operator.emergencies.clone().into_values() {
-            self.instruct(node, Request::Learn(Fact::Emergency(emergency)));
-            salvage.into_iter().for_each(|it| self.instruct(node, Request::Era(it)));
+        let Operator { emergencies, salvages, .. } = &self.operator;
+        let facts = emergencies.values().cloned().map(Fact::Emergency).map(Request::Learn);
+        for request in Vec::from_iter(facts.chain(salvages.values().cloned().map(Request::Era))) {
+            self.instruct(node, request);
         }
     }
 
@@ -345,20 +355,25 @@ impl World {
         self.poll_by(Host::Operator, self.env.now + pause);
         let is_needed = self.operator.maps.len() > 1
             || self.plan.impatient
-            || !self.operator.emergencies.is_empty()
+            || !self.operator.orders.is_empty()
             || self.servers.values().any(|s| {
                 let may_be_stuck = (s.liar || s.ever_harmed) && s.serves().is_none();
                 s.fate == Fate::Dead || self.nemesis.over && may_be_stuck
             });
+        // A merge may wait for a writer to decide a key.
+        if self.nemesis.over && !self.is_settled() {
+            self.keep_writer_connected(4 * self.plan.storm);
+        }
         if !is_needed {
             return;
         }
         if !self.plan.directed || self.nemesis.over {
             self.advance_change();
         }
-        for group in Vec::from_iter(self.operator.emergencies.keys().copied()) {
+        for group in BTreeSet::from_iter(self.servers.values().map(|server| server.group)) {
             if self.honest_members().all(|it| it.group != group || it.serves().is_some()) {
-                self.set_emergency(group, false);
+                self.set_emergency(group, Vec::new());
+                self.operator.salvages.remove(&group);
             }
         }
         let map = self.operator.map().clone();

@@ -1,6 +1,8 @@
 //! The shape of one run. Each seed turns on its own few kinds of trouble, so that no kind hides
 //! another.
 
+use std::num::NonZeroU32;
+
 use quorate_protocol::replica::{acceptor, pass};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{client, replica};
@@ -306,6 +308,7 @@ impl Plan {
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
                 batch_items: env.one_of([1, 2, 64, 256]),
                 large_lookup: env.one_of([1, 256]),
+                discard_grain: NonZeroU32::MIN,
                 ..Default::default()
             },
             replica: replica::Tuning {

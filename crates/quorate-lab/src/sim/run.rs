@@ -17,7 +17,7 @@ use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
 
-const LONGEST_WAIT: Micros = 600 * SECOND;
+const LONGEST_WAIT: Micros = 200 * SECOND;
 
 impl World {
     /// Runs until `done` holds, which it must.

@@ -5,6 +5,7 @@ use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
+use quorate_protocol::status::Status;
 use quorate_protocol::storage::{Commit, DiskFull, Storage};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -93,6 +94,8 @@ pub struct Server {
     pub machine: Option<Box<dyn Machine>>,
     /// As of its last poll, while it is up.
     pub standing: Option<Standing>,
+    /// Whether it then had yet to merge the users' namespace, though it may vote in others.
+    is_unmerged: bool,
     pub in_flight: Option<InFlight>,
     commits: u64,
     checks: Vec<replica::Check>,
@@ -130,6 +133,7 @@ impl Server {
             stuck_since: None,
             machine: None,
             standing: None,
+            is_unmerged: false,
             in_flight: None,
             commits: 0,
             checks: Vec::new(),
@@ -142,14 +146,16 @@ impl Server {
 
     /// Whether it votes, and has no damage.
     pub fn is_sound(&self) -> bool {
-        self.standing.as_ref().is_some_and(Standing::is_voting)
+        self.standing
+            .as_ref()
+            .is_some_and(|it| it.is_voting() && (it.adopting || !self.is_unmerged))
             && !self.store.image.borrow().is_damaged()
     }
 
     /// The epoch in which it answers for all of its slots, if it does.
     pub fn serves(&self) -> Option<u64> {
         let standing = self.standing.as_ref()?;
-        (standing.condition == Condition::Voting && !standing.adopting).then_some(standing.epoch)
+        (standing.is_voting() && !standing.adopting && !self.is_unmerged).then_some(standing.epoch)
     }
 
     fn apply(&mut self, commit: &Commit) {
@@ -297,12 +303,19 @@ impl World {
         if self.nemesis.over {
             self.scrub(index);
         }
-        let Some(machine) = &mut self.server(index).machine else { return };
+        let Some(Server { machine: Some(machine), node, .. }) = self.servers.get_mut(&index) else {
+            return;
+        };
         let mut outputs = Vec::new();
         machine.poll(now, &mut outputs);
-        let (wake, standing) = (machine.next_wake(), machine.status().standing);
+        let (wake, Status { standing, wait, .. }) = (machine.next_wake(), machine.status());
+        let is_refused = |key: &Key| {
+            let layout = &machine.map().layout;
+            layout.members(layout.group_of(&key.id)).contains(node) && machine.answer(key).is_none()
+        };
+        let is_unmerged = wait.is_some() && self.keys.iter().any(is_refused);
         self.wake_at(host, wake);
-        self.note_standing(index, standing);
+        self.note_standing(index, standing, is_unmerged);
         for output in outputs {
             if self.servers[&index].machine.is_some() {
                 self.obey_server(index, output);
@@ -355,9 +368,10 @@ impl World {
             && image.keys().iter().filter(|key| image.is_bad(key)).all(is_elsewhere)
     }
 
-    fn note_standing(&mut self, index: usize, standing: Standing) {
+    fn note_standing(&mut self, index: usize, standing: Standing, is_unmerged: bool) {
         let server = self.servers.get_mut(&index).expect("the server exists");
-        if server.standing.as_ref() == Some(&standing) {
+        let was_unmerged = std::mem::replace(&mut server.is_unmerged, is_unmerged);
+        if server.standing.as_ref() == Some(&standing) && was_unmerged == is_unmerged {
             return;
         }
         self.env.trace(Host::Server(index), format_args!("is {}", trace::standing(&standing)));

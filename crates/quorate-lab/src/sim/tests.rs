@@ -73,14 +73,7 @@ fn a_seed_replays_identically() {
 
 #[test]
 fn directed_schedules_pass() {
-    let play = |schedule: &Schedule| run_directed(Some(schedule.name), false);
-    let failures: usize = std::thread::scope(|scope| {
-        let share = |first| {
-            scope.spawn(move || SCHEDULES.iter().skip(first).step_by(6).map(play).sum::<usize>())
-        };
-        [0, 1, 2, 3, 4, 5].map(share).map(|thread| thread.join().unwrap()).iter().sum()
-    });
-    assert_eq!(failures, 0);
+    assert_eq!(run_directed(None, false), 0);
 }
 
 #[test]

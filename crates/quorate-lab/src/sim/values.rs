@@ -41,8 +41,8 @@ pub fn lineage(plaintext: &[u8]) -> Lineage {
         }
         _ => Some(Lineage::new()),
     };
-    if plaintext.is_empty() {
-        // A client writes this to make sure that an absent key stays so.
+    if plaintext.ends_with(b"/absent\0") {
+        // A client writes this placeholder to make sure that an absent key stays so.
         return Lineage::new();
     }
     let decoded = Plaintext::decode(&Bytes::copy_from_slice(plaintext), Ballot::ZERO);

@@ -25,7 +25,7 @@ use super::trial::Trial;
 use super::user::User;
 
 /// A run that takes more steps than this is going round in circles.
-const MAX_STEPS: u64 = 10_000_000;
+const MAX_STEPS: u64 = 3_000_000;
 
 /// The wall clock at time 0.
 pub const EPOCH: Micros = 1_800_000_000 * SECOND;

@@ -236,7 +236,10 @@ impl<S: Storage> Machine for Replica<S> {
         Some((self.top(set, key), self.sets[set].bounds(&key.namespace)?))
     }
 
-    fn backlog(&self, _namespace: &Namespace) -> Vec<(&'static str, usize)> {
-        vec![("staged bytes", self.staged_bytes()), ("entries of passes", self.sets.backlog())]
+    fn backlog(&self, namespace: &Namespace) -> Vec<(&'static str, usize)> {
+        [("staged bytes", self.staged_bytes())]
+            .into_iter()
+            .chain(self.sets.backlog(namespace))
+            .collect()
     }
 }

@@ -263,6 +263,11 @@ impl Passes {
     pub fn backlog(&self) -> usize {
         self.namespaces.iter().map(Pass::backlog).sum()
     }
+
+    /// The same for one namespace, since only its writers can put it at rest.
+    pub fn backlog_of(&self, namespace: &Namespace) -> usize {
+        self.namespaces.get(namespace).map_or(0, Pass::backlog)
+    }
 }
 
 /// The group.

@@ -113,12 +113,14 @@ impl Sets {
     }
 
     /// How many entries the passes and acceptors hold in memory.
-    pub(crate) fn backlog(&self) -> usize {
-        let of_set = |Set { passes, .. }: &Set| {
-            let acceptors = self.namespaces.iter().filter_map(|it| passes.acceptor(it));
-            passes.backlog() + acceptors.map(|acceptor| acceptor.backlog()).sum::<usize>()
-        };
-        self.each.iter().map(of_set).sum()
+    pub(crate) fn backlog(&self, namespace: &Namespace) -> [(&'static str, usize); 3] {
+        let passes = || self.each.iter().map(|set| &set.passes);
+        let acceptors = || passes().filter_map(|it| it.acceptor(namespace));
+        [
+            ("open writes", acceptors().map(|it| it.open_writes()).sum()),
+            ("entries of acceptors", acceptors().map(|it| it.backlog()).sum()),
+            ("entries of passes", passes().map(|it| it.backlog_of(namespace)).sum()),
+        ]
     }
 
     pub(super) fn in_role(&self, role: Role) -> impl Iterator<Item = &Set> {
