@@ -1,17 +1,18 @@
-//! Any bytes as a record's plaintext, which any writer of the namespace may have made.
+//! Any bytes as a write's plaintext, which any writer of the namespace may have made.
 #![no_main]
 
-use quorate_protocol::envelope::{self, Envelope};
+use bytes::Bytes;
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::transactions::plaintext::Plaintext;
+use quorate_protocol::transactions::status::Status;
 
 libfuzzer_sys::fuzz_target!(|plaintext: &[u8]| {
-    let Some(found) = Envelope::decode(plaintext) else {
-        return assert_eq!(envelope::unless_plain(plaintext), None);
-    };
-    assert_eq!(Envelope::decode(&found.encode()), Some(found));
-    let deadline = found.content.and_then(|content| content.deadline);
-    let is_plain = deadline.is_none() && found.mark.is_none() && found.intent.is_none();
-    assert_eq!(envelope::unless_plain(plaintext), (!is_plain).then_some(found));
-    if let Ok(content) = envelope::into_content(found.name, Some(plaintext.into())) {
-        assert_eq!(content, found.content.map(|content| content.owned()));
+    let (plaintext, later) = (Bytes::copy_from_slice(plaintext), Ballot::at(Era::FIRST, 2));
+    for form in [Form::Record, Form::Write] {
+        let origin = Ballot { form, ..Ballot::at(Era::FIRST, 1) };
+        if let Some(found) = Plaintext::decode(&plaintext, origin) {
+            assert_eq!(Plaintext::decode(&found.encode(later).into(), later), Some(found));
+        }
+        Status::decode(0, &plaintext, origin).plaintext(0, later).encode(later);
     }
 });

@@ -5,32 +5,38 @@
 use std::sync::LazyLock;
 
 use quorate_fuzz::Edit;
-use quorate_fuzz::keys::{CREDENTIAL, KEYS, MAP, NAMESPACE, WRITER};
-use quorate_protocol::batch::{Batch, Item};
-use quorate_protocol::record::{Id, Key, Proof, Record, Version};
+use quorate_fuzz::keys::{KEYS, MAP, NAMESPACE, WRITER};
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::batch::{HashedBatch, Held};
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::write::{HashedWrite, Header, Write};
+use quorate_protocol::record::{Id, Key};
+use quorate_protocol::storage::writes::{Change, Update, WriteStore};
 use quorate_protocol::storage::{Commit, Storage};
-use quorate_protocol::verifier::Verifier;
 use quorate_store::{Options, open};
-use rand::SeedableRng;
 
-/// Each has one record, of a key of its own, and one note.
-static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
-    let mut verifier = Verifier::new(MAP.cluster, 0);
-    verifier.learn_writer(&CREDENTIAL);
-    let commit = |number: u8| {
-        let (id, version) = (Id([number; 16]), Version { counter: 1, ..Version::ABSENT });
-        let item = Item { id, version, bid: None, ciphertext: vec![number; 300].into() };
-        let (mut batch, tree) = Batch::sign(&MAP.cluster, &KEYS[WRITER], NAMESPACE, vec![item]);
-        let (signer, signature) = (KEYS[WRITER].public(), batch.signature);
-        let proof = Proof { signer, signature, path: tree.path(0) };
-        let (key, ciphertext) =
-            (Key { namespace: NAMESPACE, id }, batch.items.remove(0).ciphertext);
-        let mut rng = rand::rngs::ChaCha8Rng::seed_from_u64(0);
-        let records = verifier.records(vec![Record { key, version, ciphertext, proof }], &mut rng);
-        let records = records.unwrap().into_iter().map(Into::into).collect();
-        Commit { records, notes: vec![(vec![number], Some(vec![number]))], ..Commit::default() }
+/// Writes of both forms, each of a key of its own.
+static WRITES: LazyLock<Vec<Held>> = LazyLock::new(|| {
+    let sign = |number: u8| {
+        let form = if number < 2 { Form::Record } else { Form::Write };
+        let header =
+            Header { ballot: Ballot { form, ..Ballot::at(Era::FIRST, 1) }, ..Header::default() };
+        let key = Key { namespace: NAMESPACE, id: Id([number; 16]) };
+        let write = HashedWrite::new(key, Write { header, ciphertext: vec![number; 300].into() });
+        Held::Batched(HashedBatch::sign(&MAP.cluster, &KEYS[WRITER], vec![write]).into(), 0)
     };
-    (0..8).map(commit).collect()
+    (0..8).map(sign).collect()
+});
+
+/// Each has one of those, and one note.
+static COMMITS: LazyLock<Vec<Commit>> = LazyLock::new(|| {
+    let commit = |(number, write): (u8, &Held)| {
+        let state = [State::Final, State::Accepted, State::Copied][usize::from(number % 3)];
+        let keys = vec![(write.key().id, Change::Top(Some(write.clone()), state))];
+        let updates = vec![(NAMESPACE, Update { keys, dead: None })];
+        Commit { updates, notes: vec![(vec![number], Some(vec![number]))], ..Commit::default() }
+    };
+    (0..).zip(&*WRITES).map(commit).collect()
 });
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
@@ -57,11 +63,10 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
 
     let Ok(store) = open(&dir, options) else { return };
     let notes = store.reader.notes().unwrap_or_default();
-    drop(store.reader.feed(0, 100));
-    for (number, commit) in COMMITS.iter().enumerate() {
-        let written = &commit.records[0].record();
-        match store.reader.record(&written.key) {
-            Ok(Some(record)) => assert_eq!(record, *written),
+    drop((store.reader.try_list(&NAMESPACE, 0, 100), store.reader.open_tops()));
+    for (number, written) in WRITES.iter().enumerate() {
+        match store.reader.write(written.key()) {
+            Ok(Some(write)) => assert_eq!(write, written.signed()),
             Ok(None) => assert!(store.damaged || number >= notes.len(), "a record vanished"),
             Err(_) => {}
         }

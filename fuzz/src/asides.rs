@@ -1,6 +1,8 @@
 //! Messages that a healthy cluster never sends, put where their receivers look for them, so that
 //! edits can start from them too.
 
+use quorate_protocol::formats::messages::{Ask, Recall, Round};
+use quorate_protocol::record::Fingerprint;
 use quorate_protocol::wire::{Reply, Request, RequestId};
 
 use crate::keys::KEY;
@@ -10,25 +12,29 @@ const REQUEST: RequestId = 1 << 40;
 
 /// What a writer may send after `request`.
 pub fn after(request: &Request) -> Vec<Request> {
-    let waiting = |ballot| vec![Request::Waiting { id: KEY.id, ballot }];
+    let about = |ballot| {
+        let headers = Ask::Headers { from: Fingerprint::ABSENT, until: ballot };
+        let read = Ask::Read { round: Round(REQUEST), wants_value: true };
+        let asks = [Ask::Watch(ballot), Ask::HandBack(Recall(0)), headers, read];
+        asks.map(|ask| Request::Ask(KEY.id, ask)).into()
+    };
     match request {
         Request::Hello { .. } => vec![Request::Clock { request: REQUEST }],
         Request::Write { .. } => {
             [true, false].map(|is_on| Request::Hold { request: REQUEST, is_on }).into()
         }
-        Request::Prepare { prepare, .. } => waiting(prepare.ballot),
-        Request::Lookup { lookup, .. } => {
-            lookup.prepares.as_ref().map_or(Vec::new(), |prepares| waiting(prepares.ballot))
-        }
+        Request::Ask(_, Ask::Prepare(prepare)) => about(prepare.ballot),
+        Request::Lookup { lookup, .. } => lookup.prepare.map_or(Vec::new(), |it| about(it.ballot)),
         _ => Vec::new(),
     }
 }
 
 /// What a liar may send before `reply`.
 pub fn before(reply: &Reply) -> Option<Reply> {
-    match *reply {
-        Reply::Done { .. } => Some(Reply::Discarded(vec![KEY])),
-        Reply::Written { request, .. } => Some(Reply::Unreadable { request, items: vec![0] }),
+    match reply {
+        Reply::Bounds(_) => Some(Reply::WantClock),
+        Reply::Found { .. } => Some(Reply::Offer(vec![KEY.id])),
+        Reply::Voted(voted) => Some(Reply::WantVotes(voted.root)),
         _ => None,
     }
 }

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::client::{self, Cipher, Client, Failure, Operation, Success};
 use quorate_protocol::crypto::encode;
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::record::{Key, Version};
+use quorate_protocol::record::Key;
 use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -30,15 +31,15 @@ pub enum Edited {
 struct Plain;
 
 impl Cipher for Plain {
-    fn generation(&self) -> u32 {
+    fn keyed_hash(&self, _: &[u8; 16]) -> u32 {
         0
     }
 
-    fn seal(&mut self, _: &Key, _: &Version, plaintext: &[u8]) -> Bytes {
+    fn seal(&mut self, _: &Key, _: Ballot, plaintext: &[u8]) -> Bytes {
         Bytes::copy_from_slice(plaintext)
     }
 
-    fn open(&mut self, _: &Key, _: &Version, ciphertext: &[u8]) -> Option<Vec<u8>> {
+    fn open(&mut self, _: &Key, _: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>> {
         Some(ciphertext.to_vec())
     }
 }
@@ -146,7 +147,9 @@ impl Cluster<'_> {
                 client::Output::Connect(to, _) => self.connect(WRITER, to),
                 client::Output::Send(to, request) => self.send(WRITER, to, request),
                 client::Output::Done(_, result) => self.result = Some(result),
-                client::Output::Disconnect(_) | client::Output::NewMap(_) => {}
+                client::Output::Disconnect(_)
+                | client::Output::NewMap(_)
+                | client::Output::NewEras(_) => {}
             }
         }
     }

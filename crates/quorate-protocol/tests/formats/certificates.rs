@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use quorate_protocol::certificate::{Certificate, CertificateError, Vote};
+use quorate_protocol::certificate::{CertificateError, RecordCertificate, Vote};
 use quorate_protocol::map::{Map, NodeId};
 
 use crate::samples::{certificate, map, operator, vote};
@@ -53,7 +53,7 @@ fn votes_hold_in_their_own_epoch_only() {
     let next = Map::sign(map(1).draft_next(), &operator()).unwrap();
     let old = certificate(votes(&[0, 1, 2]));
     assert_eq!(old.verify(&next), Err(CertificateError::WrongEpoch { certificate: 1, map: 2 }));
-    let relabelled = Certificate { epoch: 2, ..old };
+    let relabelled = RecordCertificate { epoch: 2, ..old };
     assert_eq!(relabelled.verify(&next), Err(CertificateError::BadVote(NodeId(0))));
 }
 

@@ -8,10 +8,10 @@ use proptest::sample::Index;
 use quorate_protocol::map::MapBody;
 use quorate_protocol::wire::{FrameError, MAX_FRAME, Reply, Request, read_frame, write_frame};
 
-use crate::samples;
+use crate::messages;
 
-static REQUESTS: LazyLock<Vec<(&str, Request)>> = LazyLock::new(samples::requests);
-static REPLIES: LazyLock<Vec<(&str, Reply)>> = LazyLock::new(samples::replies);
+static REQUESTS: LazyLock<Vec<(&str, Request)>> = LazyLock::new(messages::requests);
+static REPLIES: LazyLock<Vec<(&str, Reply)>> = LazyLock::new(messages::replies);
 
 trait Message: BorshSerialize + BorshDeserialize + PartialEq + Debug {
     fn map(&self) -> Option<&MapBody>;
@@ -92,7 +92,7 @@ proptest! {
     }
 
     #[test]
-    fn random_frames_are_refused_or_canonical(kind in 0..20u8, body in vec(0..3u8, 0..120)) {
+    fn random_frames_are_refused_or_canonical(kind in 0..32u8, body in vec(0..3u8, 0..120)) {
         let bytes = [&(body.len() as u32 + 1).to_le_bytes()[..], &[kind], &body].concat();
         prop_assert!(is_refused_or_canonical::<Request>(&bytes));
         prop_assert!(is_refused_or_canonical::<Reply>(&bytes));
@@ -119,7 +119,7 @@ fn a_body_of_the_wrong_length_is_malformed() {
 
 #[test]
 fn a_list_longer_than_its_frame_is_malformed() {
-    let mut bytes = frame(&Request::Fetch { request: 0, keys: Vec::new() });
+    let mut bytes = frame(&Request::Revoked { request: 0, keys: Vec::new() });
     *bytes.last_chunk_mut().unwrap() = u32::MAX.to_le_bytes();
     assert!(matches!(read_frame::<Request>(&bytes, MAX_FRAME), Err(FrameError::Malformed(_))));
 }

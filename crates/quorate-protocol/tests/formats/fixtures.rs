@@ -9,7 +9,7 @@ use quorate_protocol::crypto::encode;
 use quorate_protocol::wire::write_frame;
 use sha2::{Digest, Sha256};
 
-use crate::samples;
+use crate::{messages, samples};
 
 fn line(name: &str, bytes: &[u8]) -> String {
     match bytes.len() {
@@ -41,12 +41,12 @@ fn framed<T: BorshSerialize>((name, message): (&'static str, T)) -> (&'static st
 
 #[test]
 fn requests_are_pinned() {
-    pin("requests.txt", samples::requests().into_iter().map(framed));
+    pin("requests.txt", messages::requests().into_iter().map(framed));
 }
 
 #[test]
 fn replies_are_pinned() {
-    pin("replies.txt", samples::replies().into_iter().map(framed));
+    pin("replies.txt", messages::replies().into_iter().map(framed));
 }
 
 #[test]
@@ -57,5 +57,16 @@ fn signed_bytes_are_pinned() {
 #[test]
 fn certificates_are_pinned() {
     let votes = (0..3).map(|node| samples::vote(node, 1, &[1, 2, 3, 4])).collect();
-    pin("certificate.txt", [("certificate", encode(&samples::certificate(votes)))]);
+    pin(
+        "certificate.txt",
+        [
+            ("certificate", encode(&samples::certificate(votes))),
+            ("write-certificate", encode(&samples::write_certificate())),
+        ],
+    );
+}
+
+#[test]
+fn stored_facts_are_pinned() {
+    pin("facts.txt", samples::facts().iter().map(|fact| ("fact", encode(fact))));
 }

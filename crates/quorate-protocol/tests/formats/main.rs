@@ -5,6 +5,7 @@ mod codecs;
 mod fixtures;
 mod maps;
 mod merkle;
+mod messages;
 mod samples;
 mod signatures;
 mod versions;

@@ -1,34 +1,34 @@
-//! A fixed cluster, and one message of every kind.
+//! A fixed cluster, and one of everything that it signs or stores.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::batch::{Batch, BatchRoot, Hint, Item};
-use quorate_protocol::certificate::{Certificate, Vote, VoteRoot, batch_leaf};
+use quorate_protocol::audit::Testimony;
+use quorate_protocol::certificate::{Certificate, RecordCertificate, Vote, VoteRoot, batch_leaf};
 use quorate_protocol::credential::{Admission, Credential, Grant, Revocation, Role};
 use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement};
-use quorate_protocol::fact::{Fact, Topic};
-use quorate_protocol::incarnation::{Condition, Incarnation, Override, Remedy, Standing};
-use quorate_protocol::map::{
-    Draft, Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet,
-};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::batch::{BatchRoot, HashedBatch, Held};
+use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::certificate::VoteSet;
+use quorate_protocol::formats::era::{self, Charter, Recovery};
+use quorate_protocol::formats::horizon::Endorsement;
+use quorate_protocol::formats::votes::acceptance;
+use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Write};
+use quorate_protocol::incarnation::{Emergency, Incarnation, Override, Remedy};
+use quorate_protocol::map::{Draft, Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS};
 use quorate_protocol::merkle::Tree;
-use quorate_protocol::proposal::{Ballot, Bid, Ceiling, OldCeiling, Proposal, Reserve};
-use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Version};
-use quorate_protocol::rotation::{Carried, Checkpoint};
-use quorate_protocol::status::{Counters, FeedStatus, Status, Wait};
-use quorate_protocol::wire::{
-    Answer, Cell, Cursor, Denial, Found, Lookup, Notice, Page, Prepare, Prepares, Pursuit, Refusal,
-    Reply, Request, Scope, Want,
-};
+use quorate_protocol::quota::{Order, Terms};
+use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Stamp, Version};
+use quorate_protocol::replica::acceptor::CheckedBatch;
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
 /// In group 0.
 pub const KEY: Key = Key { namespace: NAMESPACE, id: Id([1; 16]) };
 const BASE: Version = Version { generation: 1, counter: 2, tag: 3, step: 4 };
 const NEXT: Version = Version { step: 5, ..BASE };
-const BALLOT: Ballot = Ballot { time: 6, proposer: 7 };
-const BID: Bid = Bid { base: BASE, ballot: BALLOT };
+pub const BALLOT: Ballot = Ballot { writer: 7, step: 8, ..Ballot::at(Era(2), 6) };
 
 pub fn operator() -> SecretKey {
     SecretKey::from_seed([200; 32])
@@ -87,88 +87,148 @@ pub fn credential(role: Role) -> Credential {
     Credential { admission: signed(&operator(), admission), grant: signed(&owner(), grant) }
 }
 
-/// Two records and a proposal.
-pub fn batch() -> (Batch, Tree) {
-    let item = |id, version, bid| Item { id, version, bid, ciphertext: Bytes::from("sealed") };
-    let items = vec![
-        item(KEY.id, BASE, None),
-        item(KEY.id, NEXT, Some(BID)),
-        item(Id([2; 16]), BASE, None),
-    ];
-    Batch::sign(&cluster(), &writer(), NAMESPACE, items)
+/// The tree of a batch of release 0.3.0, with a proposal between two records.
+fn old_tree() -> Tree {
+    let leaf = |id| Stamp::of(BASE, b"sealed").leaf(&Key { id, ..KEY });
+    let proposal = "d379721ddb8f82cc644a50e48fd911bf31ab51c20d2983d3".parse().unwrap();
+    Tree::new(vec![leaf(KEY.id), proposal, leaf(Id([2; 16]))])
 }
 
-/// The same, with the record's ciphertext left out and the proposal's base named.
-fn brief() -> Batch {
-    let (mut batch, digest) = (batch().0, record().stamp().digest);
-    batch.items[0].ciphertext.clear();
-    batch.hints = vec![(0, Hint::Accepted { base: BASE, digest }), (1, Hint::Base(digest))];
-    batch
+/// A write of [`KEY`] that has every field, and one of another key that has none to spare.
+pub fn batch() -> CheckedBatch {
+    let bare = Header { ballot: BALLOT, ..Header::default() };
+    let (inherited_origin, discard) = (Some(BASE.into()), Some(DiscardTime(9)));
+    let full = Header {
+        inherited_origin,
+        discard,
+        trail: [record().fingerprint()].into_iter().collect(),
+        ..bare
+    };
+    let hash = |(id, header)| {
+        HashedWrite::new(Key { id, ..KEY }, Write { header, ciphertext: "sealed".into() })
+    };
+    Arc::new(HashedBatch::sign(
+        &cluster(),
+        &writer(),
+        [(KEY.id, full), (Id([2; 16]), bare)].map(hash).into(),
+    ))
 }
 
-/// The same, by a writer that has adopted the proposal.
-fn adoption() -> Batch {
-    Batch {
-        hints: vec![(1, Hint::Adopted(Reserve { member: NodeId(2), is_oldest: true }))],
-        ..batch().0
-    }
+pub fn write() -> Held {
+    Held::Batched(batch(), 0)
 }
 
 fn proof(index: usize) -> Proof {
-    let (batch, tree) = batch();
-    Proof { signer: writer().public(), signature: batch.signature, path: tree.path(index) }
+    let signature = writer().sign(&cluster(), &BatchRoot(old_tree().root()));
+    Proof { signer: writer().public(), signature, path: old_tree().path(index) }
 }
 
 pub fn record() -> Record {
     Record { key: KEY, version: BASE, ciphertext: Bytes::from("sealed"), proof: proof(0) }
 }
 
-pub fn proposal() -> Proposal {
-    let ciphertext = Bytes::from("sealed");
-    Proposal { key: KEY, bid: BID, version: NEXT, ciphertext, proof: proof(1) }
+/// That proposal, passed off as a record.
+pub fn proposal() -> Record {
+    Record { version: NEXT, proof: proof(1), ..record() }
 }
 
-/// A vote for [`batch`], among two others.
+/// A vote for the batch of [`record`].
 pub fn vote(node: u32, epoch: Epoch, incarnations: &[u32]) -> Vote {
-    let tree = Tree::new(vec![Digest([1; 24]), batch_leaf(&batch().1.root()), Digest([2; 24])]);
+    vote_for(&old_tree().root(), node, epoch, incarnations)
+}
+
+/// A vote for `subject`, among two others.
+fn vote_for(subject: &Digest, node: u32, epoch: Epoch, incarnations: &[u32]) -> Vote {
+    let tree = Tree::new(vec![Digest([1; 24]), batch_leaf(subject), Digest([2; 24])]);
     let statement = VoteRoot { epoch, incarnations, root: tree.root() };
     let signature = server(node).sign(&cluster(), &statement);
     Vote { node: NodeId(node), incarnations: incarnations.into(), path: tree.path(1), signature }
 }
 
 /// For [`record`], in epoch 1.
-pub fn certificate(votes: Vec<Vote>) -> Certificate {
+pub fn certificate(votes: Vec<Vote>) -> RecordCertificate {
     let Record { key, proof, .. } = record();
-    Certificate {
+    RecordCertificate {
         epoch: 1,
         key,
         stamp: record().stamp(),
         path: proof.path,
         votes: votes.into(),
-        map: Default::default(),
     }
 }
 
-fn incarnation() -> Signed<Incarnation> {
+pub fn incarnation() -> Signed<Incarnation> {
     signed(&server(1), Incarnation { node: NodeId(1), number: 2, nonce: 3 })
 }
 
-fn old_ceiling() -> Signed<OldCeiling> {
-    signed(&writer(), OldCeiling { namespace: NAMESPACE, signer: writer().public(), time: 11 })
+/// For [`write`], in epoch 1.
+pub fn write_certificate() -> Certificate {
+    let votes =
+        (0..3).map(|node| vote_for(&acceptance(&batch().root()), node, 1, &[1; 4])).collect();
+    let votes = vec![VoteSet { path: batch().tree().path(0), votes }];
+    Certificate::new(1, KEY, write().link().clone(), votes)
 }
 
-fn ceiling() -> Signed<Ceiling> {
+pub fn charter() -> Signed<Charter> {
+    let shares = [(writer().public(), "share".into())].into();
+    let rotated = Charter::first(NAMESPACE).rotate(Era(2), shares).unwrap();
+    signed(&owner(), rotated.revoke(Era(3), &[server(9).public()]).unwrap())
+}
+
+fn recovery() -> Signed<Recovery> {
+    let remedy = era::Remedy::Restore { floor: BALLOT };
+    signed(&operator(), Recovery { namespace: NAMESPACE, era: Era(4), group: 1, remedy })
+}
+
+fn emergency() -> Signed<Emergency> {
+    signed(&operator(), Emergency { group: 0, serial: 5, absent: vec![NodeId(2)] })
+}
+
+pub fn quota() -> Signed<Order> {
+    signed(&operator(), Order { namespace: NAMESPACE, serial: 5, terms: Terms::Quota(6) })
+}
+
+pub fn endorsement() -> Signed<Endorsement> {
+    let (scope, incarnations) = (Digest([4; 24]), vec![1, 2, 3, 4]);
     signed(
-        &writer(),
-        Ceiling { namespace: NAMESPACE, signer: writer().public(), generation: 1, time: 11 },
+        &server(1),
+        Endorsement { scope, namespace: NAMESPACE, watermark: BALLOT, clock: 5, incarnations },
     )
 }
 
-fn revocation() -> Signed<Revocation> {
+pub fn testimony() -> Signed<Testimony> {
+    let testimony = Testimony {
+        node: NodeId(1),
+        epoch: 2,
+        incarnation: 3,
+        vote: Digest([4; 24]),
+        key: KEY,
+        holds: write().rank(),
+        watermark: BALLOT,
+        horizon: BASE.into(),
+        recovered: Era(5),
+    };
+    signed(&server(1), testimony)
+}
+
+pub fn ceiling() -> Signed<Ceiling> {
+    signed(
+        &writer(),
+        Ceiling {
+            namespace: NAMESPACE,
+            signer: writer().public(),
+            era: Era(2),
+            counter: 11,
+            clock: 12,
+        },
+    )
+}
+
+pub fn revocation() -> Signed<Revocation> {
     signed(&owner(), Revocation(credential(Role::Writer).holder()))
 }
 
-fn order(remedy: Remedy) -> Signed<Override> {
+pub fn order(remedy: Remedy) -> Signed<Override> {
     signed(&operator(), Override { node: NodeId(1), ticket: 12, remedy })
 }
 
@@ -177,9 +237,10 @@ pub fn facts() -> Vec<Fact> {
         Fact::Incarnation(incarnation()),
         Fact::Writer(Box::new(credential(Role::Writer))),
         Fact::Revoked(Box::new((credential(Role::Writer).admission, revocation()))),
-        Fact::OldCeiling(old_ceiling()),
-        Fact::Ceiling(ceiling()),
-        Fact::Proposal(Box::new(proposal())),
+        Fact::Order(quota()),
+        Fact::Charter(Box::new((credential(Role::Writer).admission, charter()))),
+        Fact::Recovery(Box::new(recovery())),
+        Fact::Emergency(emergency()),
     ]
 }
 
@@ -193,230 +254,21 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
         entry(&credential(Role::Reader).admission.body),
         entry(&credential(Role::Reader).grant.body),
         entry(&revocation().body),
-        entry(&BatchRoot(batch().1.root())),
+        entry(&BatchRoot(old_tree().root())),
         entry(&VoteRoot { epoch: 1, incarnations: &[1, 2, 3, 4], root: Digest([5; 24]) }),
         entry(&incarnation().body),
-        entry(&old_ceiling().body),
-        entry(&ceiling().body),
         entry(&order(Remedy::Vouch).body),
         entry(&draft().body),
+        entry(&quota().body),
+        entry(&ceiling().body),
+        entry(&charter().body),
+        entry(&recovery().body),
+        entry(&emergency().body),
+        entry(&endorsement().body),
+        entry(&testimony().body),
     ]
 }
 
-fn draft() -> Arc<Signed<Draft>> {
+pub fn draft() -> Arc<Signed<Draft>> {
     Arc::new(signed(&operator(), Draft(map(1).draft_next())))
-}
-
-fn lookup() -> Lookup {
-    Lookup {
-        reads: vec![KEY.id; 3],
-        patience: 7,
-        prepares: Some(Prepares { ballot: Ballot { time: 8, proposer: 9 }, turn: 10 }),
-    }
-}
-
-fn found() -> Found {
-    let Record { version, ciphertext, .. } = record();
-    let cells = vec![
-        (0, Cell::Value { version, ciphertext }),
-        (1, Cell::Record(Box::new(record()))),
-        (2, Cell::Deferred),
-    ];
-    Found { fingerprints: vec![record().fingerprint(); 3], cells, clock: 21 }
-}
-
-pub fn requests() -> Vec<(&'static str, Request)> {
-    let (request, id) = (13, KEY.id);
-    let credential = Some(Box::new(credential(Role::Reader)));
-    let pursuit = Some(Pursuit { base: BASE, since: BALLOT });
-    let prepare = Prepare { id, ballot: BALLOT, want: Want::Record, turn: 14, pursuit };
-    let cursor = Cursor { issuer: 15, position: 16 };
-    let after = Some(Topic::Proposal(KEY, BASE));
-    let order = order(Remedy::Declare(vec![NodeId(2)]));
-    vec![
-        ("hello", Request::Hello { credential, epoch: 1 }),
-        ("map", Request::Map(map(1).signed().clone())),
-        ("learn", Request::Learn(Fact::Ceiling(ceiling()))),
-        ("read", Request::Read { request, id, want: Want::Value }),
-        ("write", Request::Write { request, batch: Arc::new(batch().0) }),
-        ("write-adopted", Request::Write { request, batch: Arc::new(adoption()) }),
-        ("write-back", Request::WriteBack { request, record: Box::new(record()) }),
-        ("prepare", Request::Prepare { request, prepare }),
-        ("lookup", Request::Lookup { request: 1, lookup: lookup().into(), values: (0, 1) }),
-        ("write-brief", Request::Write { request, batch: Arc::new(brief()) }),
-        ("release", Request::Release { id, ballot: BALLOT }),
-        ("fence", Request::Fence { request, incarnation: incarnation() }),
-        (
-            "facts",
-            Request::Facts {
-                request,
-                after,
-                lasting: true,
-                since: Some(Cursor { issuer: 18, position: 19 }),
-            },
-        ),
-        ("pull", Request::Pull { request, cursor, scope: Scope::Records(1) }),
-        ("fetch", Request::Fetch { request, keys: vec![(KEY, None)] }),
-        ("status", Request::Status { request }),
-        ("sync", Request::Sync),
-        ("lock", Request::Lock { request }),
-        (
-            "reserve",
-            Request::Reserve {
-                request,
-                draft: Box::new(draft().body.clone()),
-                signature: Some(draft().signature),
-            },
-        ),
-        ("hold", Request::Hold { request, is_on: true }),
-        ("waiting", Request::Waiting { id: KEY.id, ballot: BALLOT }),
-        ("clock", Request::Clock { request }),
-        ("ping", Request::Ping),
-        (
-            "checkpoint",
-            Request::Checkpoint {
-                namespace: KEY.namespace,
-                carried: Some(Carried {
-                    generation: 2,
-                    slots: SlotSet::from_fn(|slot| slot < 3),
-                    tickets: vec![4],
-                }),
-            },
-        ),
-        ("revoked", Request::Revoked { request, keys: vec![proof(0).signer] }),
-        ("override", Request::Override { request, order }),
-        (
-            "list",
-            Request::List {
-                request,
-                slots: SlotSet::from_fn(|slot| slot < 3),
-                cursor,
-                with_fingerprints: true,
-            },
-        ),
-        ("superseded", Request::Superseded { request, since: 19, after: Some((KEY, BASE)) }),
-    ]
-}
-
-pub fn replies() -> Vec<(&'static str, Reply)> {
-    let request = 13;
-    let standing = Standing {
-        epoch: 1,
-        map: map(1).digest(),
-        condition: Condition::Unproven,
-        adopting: true,
-        behind: false,
-        leftovers: None,
-        is_overridden: false,
-        incarnations: vec![incarnation()],
-    };
-    let status = Status {
-        standing: standing.clone(),
-        wait: Some(Wait {
-            ticket: 1,
-            needed: 2,
-            missing: vec![NodeId(3)],
-            lost: vec![NodeId(0)],
-            may_vouch: true,
-            needs_salvage: false,
-        }),
-        feeds: vec![FeedStatus {
-            peer: NodeId(3),
-            connected: true,
-            lag: 4,
-            lies: 5,
-            last_offence: Some(quorate_protocol::offence::Offence::ForgedRecord),
-        }],
-        copied: true,
-        seconds_left: Some(6),
-        disk_full: false,
-        lacks_room: false,
-        free_bytes: 13,
-        unreadable: 9,
-        commit_age: 8,
-        reached_by: 9,
-        release: [10, 11, 12],
-        sessions: 7,
-        counters: Counters::default(),
-    };
-    let page = Page {
-        fingerprints: vec![record().fingerprint()],
-        keys: vec![KEY],
-        next: Cursor { issuer: 15, position: 16 },
-        remaining: 17,
-        facts: Cursor { issuer: 18, position: 19 },
-    };
-    let holds = |answer| Reply::Holds { request, answer };
-    let Vote { path, signature, .. } = vote(0, 1, &[1; 4]);
-    let proposals = vec![proposal()];
-    vec![
-        ("standing", Reply::Standing(Arc::new(standing))),
-        ("map", Reply::Map(map(1).signed().clone())),
-        ("writer", Reply::Writer(Box::new(credential(Role::Writer)))),
-        ("found", Reply::Found { request: 1, found: Box::new(found()) }),
-        ("shortage", Reply::Shortage(Some(Refusal::DiskFull))),
-        ("denied", Reply::Denied(Denial::Revoked)),
-        ("holds-fingerprint", holds(Answer::Fingerprint(record().fingerprint()))),
-        ("holds-value", holds(Answer::Value { version: BASE, ciphertext: record().ciphertext })),
-        ("holds-record", holds(Answer::Record(Box::new(record())))),
-        ("written", Reply::Written { request, path, signature, outbid: vec![(1, BALLOT)] }),
-        (
-            "promised",
-            Reply::Promised {
-                request,
-                answer: Answer::Absent,
-                proposals,
-                forgotten: true,
-                accepted: Some(proposal().bid),
-            },
-        ),
-        (
-            "checkpoint",
-            Reply::Checkpoint {
-                namespace: KEY.namespace,
-                ticket: 4,
-                checkpoint: Checkpoint::from_fn(|slot| 3 - slot.min(2) as u32),
-            },
-        ),
-        ("notice", Reply::Notice { request, notice: Notice::Decided(record().stamp()) }),
-        ("clock", Reply::Clock { request, time: 20 }),
-        ("pong", Reply::Pong),
-        ("unreadable", Reply::Unreadable { request, items: vec![0, 2] }),
-        ("reserved", Reply::Reserved { request, rival: draft() }),
-        ("draft", Reply::Draft(draft())),
-        ("discarded", Reply::Discarded(vec![KEY])),
-        ("abandoned", Reply::Abandoned(vec![proposal()])),
-        (
-            "outbid",
-            Reply::Outbid {
-                request,
-                promised: BALLOT,
-                ceiling: Some(Box::new(Fact::Ceiling(ceiling()))),
-            },
-        ),
-        ("facts", Reply::Facts { request, facts: facts(), more: true }),
-        ("page", Reply::Page { request, page: Box::new(page) }),
-        ("fetched", Reply::Fetched { request, records: vec![record(), record()], covered: 2 }),
-        ("status", Reply::Status { request, status: Box::new(status) }),
-        ("done", Reply::Done { request }),
-        ("refused", Reply::Refused { request, why: Refusal::DiskFull }),
-        (
-            "listed",
-            Reply::Listed {
-                request,
-                ids: vec![KEY.id],
-                fingerprints: vec![record().fingerprint()],
-                next: Cursor { issuer: 15, position: 16 },
-                more: true,
-            },
-        ),
-        (
-            "superseded",
-            Reply::Superseded {
-                request,
-                proposals: vec![proposal()],
-                gaps: Some(vec![KEY.namespace]),
-            },
-        ),
-    ]
 }

@@ -4,8 +4,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::{Claim, Digest, PublicKey, Signature, encode};
-use quorate_protocol::formats::batch::BatchRoot;
-use quorate_protocol::proposal::Proposal;
+use quorate_protocol::formats::batch::{BatchRoot, SignedWrite};
+
 use quorate_protocol::record::Record;
 use quorate_protocol::verifier::Verifier;
 use rand::SeedableRng;
@@ -62,7 +62,7 @@ fn verifier(role: Role) -> Verifier {
 }
 
 fn accepts(verifier: &mut Verifier, record: Record) -> bool {
-    verifier.records(vec![record], &mut ChaCha8Rng::seed_from_u64(0)).is_some()
+    verifier.signed(record.key.namespace, record.stamp().leaf(&record.key), &record.proof)
 }
 
 /// Each value that differs from `value` in one byte of its encoding.
@@ -81,6 +81,16 @@ fn every_byte_of_a_record_is_covered_even_once_its_root_is_cached() {
     assert!(accepts(&mut verifier, record()));
     for edited in neighbours(&record()) {
         assert!(!accepts(&mut verifier, edited.clone()), "{edited:?}");
+        assert!(SignedWrite::from(edited.clone()).verify(&cluster(), edited.key).is_none());
+    }
+}
+
+#[test]
+fn every_byte_of_a_write_is_covered() {
+    let write = samples::write().signed();
+    assert!(write.clone().verify(&cluster(), samples::KEY).is_some());
+    for edited in neighbours(&write) {
+        assert!(edited.clone().verify(&cluster(), samples::KEY).is_none(), "{edited:?}");
     }
 }
 
@@ -97,14 +107,13 @@ fn every_byte_of_a_fact_is_covered() {
 
 #[test]
 fn a_proposal_does_not_pass_as_a_record() {
-    let Proposal { key, version, ciphertext, proof, .. } = proposal();
-    assert!(!accepts(&mut verifier(Role::Writer), Record { key, version, ciphertext, proof }));
+    assert!(!accepts(&mut verifier(Role::Writer), proposal()));
+    assert!(SignedWrite::from(proposal()).verify(&cluster(), samples::KEY).is_none());
 }
 
 #[test]
 fn a_reader_signs_nothing() {
     assert!(!accepts(&mut verifier(Role::Reader), record()));
-    assert!(!verifier(Role::Reader).proposal(&proposal()));
 }
 
 #[test]

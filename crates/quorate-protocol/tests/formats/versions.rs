@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
 use quorate_protocol::record::{Stamp, Version};
 
 use crate::samples;
@@ -14,6 +15,11 @@ fn version() -> impl Strategy<Value = Version> {
     })
 }
 
+fn ballot() -> impl Strategy<Value = Ballot> {
+    let form = prop_oneof![Just(Form::Record), Just(Form::Write)];
+    (version(), form).prop_map(|(version, form)| Ballot { form, ..version.into() })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(4096))]
 
@@ -22,25 +28,21 @@ proptest! {
         let fields = |v: Version| (v.generation, v.counter, v.tag, v.step);
         prop_assert_eq!(a.cmp(&b), fields(a).cmp(&fields(b)));
         prop_assert!(Version::ABSENT <= a);
-        prop_assert!(a.height() >= b.height() || a < b);
+        prop_assert_eq!(a.cmp(&b), Ballot::from(a).cmp(&b.into()));
     }
 
     #[test]
-    fn nothing_falls_between_a_version_and_its_successor(base in version(), other in version()) {
-        match base.successor(base.generation) {
+    fn nothing_falls_between_a_ballot_and_its_neighbours(base in ballot(), other in ballot()) {
+        match base.next_step() {
             Some(next) => prop_assert!(base < next && (other <= base || other >= next)),
             None => prop_assert_eq!(base.step, u64::MAX),
         }
+        prop_assert!(base == Ballot::ZERO || (other <= base.previous()) == (other < base));
     }
 
     #[test]
-    fn a_successor_is_higher_and_of_no_older_generation(base in version(), next in version()) {
-        // The record that carries a key into a rotated generation may have any tag.
-        let origin = Version { generation: 2, ..Version::ABSENT };
-        let carries = base == origin && next == Version { tag: next.tag, step: 1, ..origin };
-        let succeeds = base.successor(next.generation) == Some(next);
-        prop_assert_eq!(next.follows(&base), succeeds || carries);
-        prop_assert!(!next.follows(&base) || (next > base && next.generation >= base.generation));
+    fn a_write_outranks_every_record_of_its_era(record in version(), era in 0..3u32) {
+        prop_assert_eq!(Ballot::first_of(Era(era)) > record.into(), era >= record.generation);
     }
 
     #[test]

@@ -169,10 +169,10 @@ fn a_peer_that_fetches_without_end_gets_only_a_share() {
     let (writer, peer) = (group.writer(1), follow(&mut group, 0, 3));
     let reader = writer.call(&mut group, 3);
     let fetch = request(pass::Request::Fetch(writer.namespace, (0..1000).map(id).collect()));
+    group.send(peer, fetch.clone());
     // Nothing else may speak for that peer meanwhile, and the loop turns ten times a millisecond.
     let mut fetched_in_100_ms = |is_live: bool| {
         let (mut fetched, mut outputs) = (0, Vec::new());
-        group.send(peer, fetch.clone());
         for _ in 0..1000 {
             group.now += 100;
             if is_live {

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_protocol::client::{
-    Cipher, Client, Config, Decision, Event, Operation, Replacement, Tuning, Write,
+    Cipher, Client, Config, Decision, Event, Failure, Operation, Output, Replacement, Success,
+    Tuning, Write,
 };
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Key;
 use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::Reply;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Caller, Group, id};
 use crate::writes::Writer;
@@ -63,6 +64,26 @@ pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, call
             client.handle(group.clock(), Event::Reply(group.node(caller.0), reply));
         }
     }
+}
+
+/// Has `client` send its requests and hear the replies. Returns how an operation ended, if one did.
+pub fn exchange(
+    group: &mut Group,
+    client: &mut Client<Plain>,
+    callers: &[Caller],
+) -> Option<Result<Success, Failure>> {
+    let (mut outputs, mut ended) = (Vec::new(), None);
+    client.poll(group.clock(), &mut outputs);
+    for output in outputs {
+        match output {
+            Output::Send(_, Request::Hello { .. }) => {}
+            Output::Send(node, request) => group.send(callers[group.member(node)], request),
+            Output::Done(_, result) => ended = Some(result),
+            _ => {}
+        }
+    }
+    deliver_replies(group, client, callers);
+    ended
 }
 
 /// What a member shows of a namespace that nobody has written.

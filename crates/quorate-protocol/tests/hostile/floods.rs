@@ -10,6 +10,7 @@ use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::Standing;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::{Event, Machine};
+use quorate_protocol::rules::eras::Eras;
 
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{self, MAX_FRAME, Reply, Request};
@@ -141,7 +142,13 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         (peer, passes::request(pass::Request::Open(slots.clone()))),
         (peer, passes::request(pass::Request::Fetch(group.writer(1).namespace, vec![id(0)]))),
         (peer, Request::Facts { request, after: None, since: None }),
-        (reader, Request::Survey { request, known: Vec::new() }),
+        (
+            reader,
+            Request::Survey {
+                request,
+                known: vec![Eras::new(group.writer(1).namespace).summary()],
+            },
+        ),
         (
             reader,
             Request::List { request, slots, cursor: Default::default(), with_fingerprints: false },

@@ -179,7 +179,7 @@ impl Group {
         *self.map.nodes.keys().nth(member).unwrap()
     }
 
-    fn member(&self, node: NodeId) -> usize {
+    pub fn member(&self, node: NodeId) -> usize {
         self.map.nodes.keys().position(|other| *other == node).unwrap()
     }
 

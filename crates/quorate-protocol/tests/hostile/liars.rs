@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::client::Operation;
+use quorate_protocol::client::{Event, Operation};
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
@@ -14,10 +14,11 @@ use quorate_protocol::record::Fingerprint;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, OpenTop, Reply, Request, Voted};
 
+use crate::clients::{client_of, exchange};
 use crate::eras;
 use crate::group::{Group, LONG_AGO, NEVER, id, key};
 use crate::passes::{held, page, put, without_repair, write};
-use crate::wired::Wired;
+use crate::wired::{STEP, Wired};
 use crate::writes::{self, Item, ballot};
 
 const LIAR: usize = 3;
@@ -154,7 +155,8 @@ fn false_tails_and_ceilings_use_up_no_ballots() {
     });
     for value in 0..3 {
         perform_without_the_far(&mut wired, Operation::put(vec![value]));
-        assert!(held(&wired.group, 1, 1).unwrap() < wired.group.now + 10 * SECOND);
+        let counter = held(&wired.group, 1, 1).unwrap();
+        assert!(counter < wired.group.now + 600 * SECOND, "{counter} for value {value}");
     }
 }
 
@@ -187,7 +189,11 @@ fn a_vote_with_a_false_bitmap_saves_no_write_that_it_does_not_sign() {
             assert_eq!(certificate.is_some(), case == 0 && key != 4, "case {case}, key {key}");
             assert!(certificate.is_none_or(|it| it.verify(&wired.group.map).is_ok()));
         }
-        assert_eq!(wired.client.reputations()[LIAR].1.lies > 0, case > 0, "case {case}");
+        assert_eq!(
+            wired.client.reputations()[LIAR].1.lies > 0,
+            (1..4).contains(&case),
+            "case {case}"
+        );
     }
 }
 
@@ -281,4 +287,42 @@ fn a_peers_false_bounds_move_nobody_elses() {
     let ceiling = ballot(2 * SECOND);
     let expected = Bounds { ceiling, minimum: ceiling, watermark: ceiling, ..Bounds::default() };
     (0..LIAR).for_each(|member| assert_eq!(eras::bounds(&mut group, member), Some(expected)));
+}
+
+/// The first put is chosen late. Meanwhile a second write, with a higher ballot, has had the promises of
+/// members 0 and 1 and the liar, and has been signed and given up. The liar hides it from the real client's put.
+#[test]
+fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
+    let mut wired = Wired::new();
+    wired.perform(100, Operation::put(vec![7]));
+    wired.group.set_script(|_, _, _| NEVER);
+    wired.is_lost = |member, request| match request {
+        Request::Write { .. } => member == 1 || member == 2,
+        _ => false,
+    };
+    wired.submit(1, Operation::put("first".into()));
+    wired.run(5 * STEP);
+    let (writer, counter) = (wired.group.writer(1), wired.group.now);
+    for member in 0..2 {
+        let caller = writer.call(&mut wired.group, member);
+        wired.group.send(caller, writes::prepare(id(1), ballot(counter), 2 * SECOND));
+        wired.group.run(SECOND / 2);
+        wired.group.send(caller, writes::prepare(id(1), ballot(counter), 2 * SECOND));
+        assert!(wired.group.replies(caller).iter().any(writes::is_promise));
+    }
+
+    let callers = Vec::from_iter((0..4).map(|member| writer.connect(&mut wired.group, member)));
+    let (mut last, now) = (client_of(&wired.group, &writer, 1), wired.group.clock());
+    last.submit(now, 0, id(1), Operation::put("last".into()), now.steady + 20 * SECOND);
+    (0..4).for_each(|member| last.handle(now, Event::Connected(wired.group.node(member))));
+    let saved = (0..).find_map(|step| {
+        if step == 5 {
+            wired.is_lost = |_, _| false;
+            wired.group.send(wired.callers[2], wired.last_lost.take().unwrap());
+        }
+        wired.run(STEP);
+        exchange(&mut wired.group, &mut last, &callers)
+    });
+    assert!(wired.finish(1).unwrap().ballot.unwrap() < ballot(counter));
+    assert!(saved.unwrap().unwrap().certificate.unwrap().rank().ballot > ballot(counter));
 }

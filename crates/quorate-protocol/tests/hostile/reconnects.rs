@@ -1,7 +1,7 @@
 //! A liar that drops its session, and takes a new one, whenever a client is about to get somewhere.
 
 use quorate_protocol::client::{Event, Operation, Output};
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Refusal, Request};
 
 use crate::clients::client;
@@ -17,7 +17,7 @@ const LIAR: usize = 3;
 fn a_liar_that_reconnects_does_not_put_off_a_timeout() {
     let mut group = Group::new();
     let (writer, mut client) = (group.writer(1), client(&group));
-    group.set_script(|_, to, _| if to == LIAR { NEVER } else { MILLISECOND });
+    group.set_script(|_, _, _| NEVER);
     for member in 0..LIAR {
         let ballot = writes::ballot(1);
         let item = writes::item(id(1), ballot, "value");
