@@ -37,9 +37,10 @@ impl<S: Storage> Replica<S> {
     /// The one that was heard last is the likeliest to be awake. But it may ignore the request, so
     /// half the time any other does.
     fn choose_writer(&mut self, namespace: Namespace) -> Option<SessionId> {
-        let era = self.verifier.latest_era(&namespace);
+        let charter = self.verifier.charter(&namespace);
         let writers = self.sessions.writers_of(namespace);
-        let able = writers.filter(|(_, open)| self.verifier.may_sign(&namespace, &open.key, era));
+        let able =
+            writers.filter(|(_, open)| charter.is_none_or(|it| it.allows(&open.key, it.era)));
         let able = Vec::from_iter(able.map(|(session, open)| (open.heard, session)));
         let chosen = if self.rng.random() { able.iter().max() } else { able.choose(&mut self.rng) };
         chosen.map(|(_, session)| *session)

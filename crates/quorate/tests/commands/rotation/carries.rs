@@ -17,7 +17,9 @@ fn a_carry_that_lost_does_not_come_back_in_the_next_rotation() {
     drop(client);
 
     // Only the first server is left with a later put.
-    with_each_disk(&mut dev, copy);
+    dev.stop();
+    dev.manifest().nodes.iter().for_each(copy);
+    dev.resume("");
     crate::harness::kill(dev.manifest().nodes[3].pid);
     dev.run("--config kept.toml put balance unsaved").ok();
     let holder = dev.manifest().nodes[0].name.clone();

@@ -27,7 +27,8 @@ fn a_rotation_that_stops_after_its_last_key_is_resumed() {
 fn fill_the_charter(dev: &Dev, first: &str) {
     let (owner, mut rotator) = rotator(dev);
     let others = (2..MAX_MEMBERS).map(|_| owner.issue(Role::Reader, None).key.public());
-    rotator.rotate(&Vec::from_iter(others.chain([first.parse().unwrap()]))).unwrap();
+    rotator.begin(&Vec::from_iter(others.chain([first.parse().unwrap()]))).unwrap();
+    dev.run(&format!("namespace rotate {OWNER}")).ok();
 }
 
 #[test]

@@ -201,7 +201,8 @@ fn a_rotation_that_outlives_a_restore_overwrites_no_later_write() {
         dev.run(&line).ok();
     }
     let values = client.multi_get(&names).wait().into_iter().map(Result::unwrap);
-    assert_eq!(values.filter(|value| value.as_deref() != Some(b"later")).count(), 0);
+    let undone = values.filter(|value| value.as_deref() != Some(b"later"));
+    assert_eq!(Vec::from_iter(undone.map(|value| value.map(String::from_utf8))), []);
 }
 
 /// The disks that come back never saw the rotation, and alone have the key.
