@@ -6,14 +6,15 @@ use quorate_protocol::client::{Operation, Output};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::Request;
 
+use crate::clients::{connected_client, deliver_replies};
 use crate::damage::{damage_for_long, stocked};
-use crate::group::{connected_client, deliver_replies, id};
+use crate::group::id;
 
 /// It answers everything but writes.
 const LIAR: usize = 3;
 
 #[test]
-fn an_unreadable_record_fails_no_other_key_of_its_batch() {
+fn an_unreadable_record_fails_no_key_of_its_batch() {
     let (mut group, key) = stocked();
     damage_for_long(&mut group, key);
     let (mut client, callers) = connected_client(&mut group);
@@ -37,7 +38,7 @@ fn an_unreadable_record_fails_no_other_key_of_its_batch() {
                     let member = (0..4).find(|&member| group.node(member) == node).unwrap();
                     match &request {
                         Request::Write { batch, .. } if member == LIAR => {
-                            was_shared |= batch.items.len() == 9;
+                            was_shared |= batch.writes.len() == 9;
                         }
                         _ => group.send(callers[member], request),
                     }
@@ -48,5 +49,5 @@ fn an_unreadable_record_fails_no_other_key_of_its_batch() {
         deliver_replies(&mut group, &mut client, &callers);
     }
     assert!(was_shared);
-    assert_eq!(saved, (1..9).collect());
+    assert_eq!(saved, (0..9).collect());
 }

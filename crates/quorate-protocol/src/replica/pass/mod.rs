@@ -263,13 +263,19 @@ impl Passes {
     pub fn backlog(&self) -> usize {
         self.namespaces.iter().map(Pass::backlog).sum()
     }
+
+    /// The same for one namespace, since only its writers can put it at rest.
+    pub fn backlog_of(&self, namespace: &Namespace) -> usize {
+        self.namespaces.get(namespace).map_or(0, Pass::backlog)
+    }
 }
 
 /// The group.
 impl Passes {
     /// Takes in a member's incarnation whose signature has been checked. The next commit must store it.
     pub fn learn_incarnation(&mut self, node: NodeId, number: u32) {
-        assert!(node != self.view.node, "its own incarnation changes only with a merge");
+        let may_change = node != self.view.node || self.view.has_switched();
+        assert!(may_change, "the incarnation in which it votes changes only with a merge");
         let is_news = self.view.learn(node, number);
         if let Some(member) = self.view.member(node).filter(|_| is_news) {
             self.follower.supersede(&self.view, &mut self.namespaces, member);
@@ -352,6 +358,13 @@ impl Passes {
             self.namespaces.for_each(|_| ());
         }
         true
+    }
+
+    /// Lets it endorse no watermark of a namespace above `most`, since other slots will share its horizon.
+    pub fn limit_endorsements(&mut self, namespace: &Namespace, most: Ballot) {
+        if self.namespaces.get(namespace).is_some_and(|pass| pass.most_endorsable() != most) {
+            self.namespaces.get_mut(namespace).expect("it is open").limit_endorsements(most);
+        }
     }
 
     /// Forgets the overrides, once their wait is over.

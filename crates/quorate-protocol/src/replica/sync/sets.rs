@@ -113,26 +113,43 @@ impl Sets {
     }
 
     /// How many entries the passes and acceptors hold in memory.
-    pub(crate) fn backlog(&self) -> usize {
-        let of_set = |Set { passes, .. }: &Set| {
-            let acceptors = self.namespaces.iter().filter_map(|it| passes.acceptor(it));
-            passes.backlog() + acceptors.map(|acceptor| acceptor.backlog()).sum::<usize>()
-        };
-        self.each.iter().map(of_set).sum()
+    pub(crate) fn backlog(&self, namespace: &Namespace) -> [(&'static str, usize); 3] {
+        let passes = || self.each.iter().map(|set| &set.passes);
+        let acceptors = || passes().filter_map(|it| it.acceptor(namespace));
+        [
+            ("open writes", acceptors().map(|it| it.open_writes()).sum()),
+            ("entries of acceptors", acceptors().map(|it| it.backlog()).sum()),
+            ("entries of passes", passes().map(|it| it.backlog_of(namespace)).sum()),
+        ]
     }
 
     pub(super) fn in_role(&self, role: Role) -> impl Iterator<Item = &Set> {
         self.each.iter().filter(move |set| set.duty.role == role)
     }
 
-    /// Whether its own sets could be one. A horizon that f+1 honest watermarks don't back can stall a key
-    /// for good, so the lowest watermark must first reach the highest horizon.
-    pub(super) fn are_joinable(&self) -> bool {
-        let is_joinable = |namespace: &Namespace| {
-            let bounds = || self.in_role(Role::Owner).filter_map(|it| it.passes.bounds(namespace));
-            bounds().map(|it| it.watermark).min() >= bounds().map(|it| it.horizon.ballot).max()
-        };
-        self.in_role(Role::Owner).count() < 2 || self.namespaces.iter().all(is_joinable)
+    /// The sets that it merges from groups that it is no member of.
+    pub(super) fn outside(&self) -> impl Iterator<Item = &Set> {
+        self.each.iter().filter(|set| set.duty.role.is_outside())
+    }
+
+    /// Prepares its own sets to be one, and returns whether they could be.
+    ///
+    /// A horizon that f+1 honest watermarks don't back can stall a key for good. So the lowest watermark must
+    /// first reach the highest horizon, and meanwhile no set endorses more than that watermark.
+    pub(super) fn align(&mut self) -> bool {
+        let owners =
+            Vec::from_iter(self.ids().filter(|it| self.each[*it].duty.role == Role::Owner));
+        let has_newcomers = self.in_role(Role::Newcomer).next().is_some();
+        let mut are_aligned = true;
+        for namespace in self.namespaces.iter().filter(|_| owners.len() > 1 && !has_newcomers) {
+            let bounds = || owners.iter().filter_map(|it| self.each[*it].passes.bounds(namespace));
+            let lowest = bounds().map(|it| it.watermark).min().unwrap_or_default();
+            are_aligned &= bounds().all(|it| it.horizon.ballot <= lowest);
+            owners
+                .iter()
+                .for_each(|it| self.each[*it].passes.limit_endorsements(namespace, lowest));
+        }
+        are_aligned
     }
 }
 
