@@ -35,7 +35,7 @@ use crate::map::{Map, MapError, NodeId, SignedMap};
 use crate::offence::Offence;
 use crate::record::Id;
 use crate::rules::eras::Eras;
-use crate::table::{RecentSet, SerialTable, Table, table};
+use crate::table::{SerialTable, Table, table};
 use crate::time::{Micros, Now};
 use crate::verifier::Verifier;
 use crate::wire::RequestId;
@@ -75,8 +75,6 @@ pub struct Client<C> {
     /// The tasks that get each key alone.
     gets: Table<Id, SmallVec<[RequestId; 2]>>,
     writes: Table<Id, Writes>,
-    /// The keys that members have lately offered.
-    offers: RecentSet<(NodeId, Id)>,
     /// The keys whose writes have heard something, and the tasks that have.
     stirred: Vec<Id>,
     stirred_tasks: BTreeSet<RequestId>,
@@ -125,7 +123,6 @@ impl<C: Cipher> Client<C> {
             contended: Contended::new(seed),
             gets: table(seed),
             writes: table(seed),
-            offers: RecentSet::new(ops::offers::REMEMBERED, seed),
             stirred: Vec::new(),
             stirred_tasks: BTreeSet::new(),
             with_votes: BTreeSet::new(),

@@ -107,6 +107,9 @@ impl<C: Cipher> Client<C> {
             _ if !counts => return,
             Reply::Tell { id, .. } | Reply::Declined { id, .. }
                 if self.cx.group_of(&id) != group => {}
+            Reply::Tell { tell, .. } if !tell.is_well_formed() => {
+                self.cx.caught_lying(node, Offence::UnfitReply)
+            }
             Reply::Tell { id, tell, clock } => {
                 self.take_tell((group, place), id, tell, (clock, bytes))
             }

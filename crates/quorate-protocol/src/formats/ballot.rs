@@ -90,6 +90,15 @@ impl Ballot {
         Some(Self { step: self.step.checked_add(1)?, ..self })
     }
 
+    /// The lowest ballot of its era above this one.
+    pub fn next(self) -> Option<Self> {
+        let next_writer = || Some(Self { writer: self.writer.checked_add(1)?, step: 0, ..self });
+        let next_counter =
+            || Some(Self { counter: self.counter.checked_add(1)?, writer: 0, step: 0, ..self });
+        let first_write = (self.form == Form::Record).then_some(Self::first_of(self.era));
+        self.next_step().or_else(next_writer).or_else(next_counter).or(first_write)
+    }
+
     /// The highest ballot below this one, which turns a ceiling into an upper bound. Zero has none, and stays.
     #[must_use]
     pub fn previous(self) -> Self {

@@ -11,7 +11,7 @@ use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::formats::certificate::Certificate;
 use crate::formats::write::{Link, Write};
-use crate::record::{Fingerprint, Proof};
+use crate::record::{Fingerprint, MAX_CIPHERTEXT, Proof};
 
 /// The most headers in one answer.
 pub const MAX_LINKS: usize = 64;
@@ -136,4 +136,20 @@ pub enum Tell {
     Certified(Arc<Certified>),
     /// Answers a request for headers, with at most [`MAX_LINKS`].
     Headers(Vec<Link>),
+}
+
+impl Tell {
+    /// Whether it is within the limits that an honest replica keeps to.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Shown(_, shown) | Self::Verdict { shown: Some(shown), .. } => {
+                !matches!(&shown.body, Some(Body::Value(write)) if !write.is_well_formed())
+            }
+            Self::Verdict { shown: None, .. } => true,
+            Self::Certified(it) => {
+                it.ciphertext.as_ref().is_none_or(|it| it.len() <= MAX_CIPHERTEXT)
+            }
+            Self::Headers(links) => links.len() <= MAX_LINKS,
+        }
+    }
 }

@@ -72,6 +72,16 @@ pub enum Cell {
     Deferred,
 }
 
+impl Cell {
+    /// Whether an honest replica may hold its write.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Value(write) => write.is_well_formed(),
+            Self::Deferred => true,
+        }
+    }
+}
+
 impl Fingerprint {
     /// In a column, says that the key has no record.
     pub const ABSENT: Self = Self([0; 24]);
@@ -98,6 +108,7 @@ impl Found {
         self.fingerprints.len() == lookup.len()
             && self.cells.is_sorted_by(|a, b| a.0 < b.0)
             && self.cells.last().is_none_or(|(number, _)| is_read(*number))
+            && self.cells.iter().all(|(_, cell)| cell.is_well_formed())
             && self.open.is_sorted_by(|a, b| a.number < b.number)
             && self.open.last().is_none_or(|top| is_read(top.number))
     }

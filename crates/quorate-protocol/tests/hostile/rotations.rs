@@ -182,10 +182,13 @@ fn an_era_completes_while_undecided_writes_fill_the_room() {
 }
 
 /// The put is signed, and reaches nobody until the next era is complete.
+/// A key that is still absent under the new horizon may have been written and dropped, so that put is unknown.
 #[test]
 fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
-    for timeout in [SECOND, 100 * SECOND] {
+    for (timeout, is_new) in [SECOND, 100 * SECOND].map(|it| [(it, false), (it, true)]).concat() {
         let mut wired = Wired::new();
+        let old = (!is_new).then(|| b"old".to_vec());
+        old.iter().for_each(|old| _ = wired.perform(1, Operation::put(old.clone())));
         wired.is_lost = |_, request| matches!(request, Request::Write { .. });
         let now = wired.group.clock();
         wired.client.submit(now, 1, id(1), Operation::put("put".into()), now.steady + timeout);
@@ -196,8 +199,9 @@ fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
 
         wired.is_lost = |_, _| false;
         wired.callers.iter().for_each(|&caller| wired.group.send(caller, stranded.clone()));
-        let is_saved = wired.finish(1).is_ok();
-        assert_eq!(is_saved, timeout > SECOND);
-        assert_eq!(wired.perform(1, Operation::Get), is_saved.then(|| "put".into()));
+        let result = wired.finish(1);
+        assert_eq!(result.is_ok(), timeout > SECOND && !is_new);
+        assert!(result.as_ref().err().is_none_or(|failure| failure.outcome_unknown));
+        assert_eq!(wired.perform(1, Operation::Get), result.map_or(old, |_| Some("put".into())));
     }
 }

@@ -174,7 +174,10 @@ fn a_batch_survives_the_wire_and_a_malformed_one_is_refused() {
                 Header::of_record(Version { generation: 9, ..Version::ABSENT })
         },
         |batch| batch.writes[0].1.header.inherited_origin = Some(ballot(6)),
-        |batch| batch.writes[0].1.ciphertext = vec![0; 2 << 20].into(),
+        |batch| {
+            batch.writes[0].1.ciphertext =
+                vec![0; quorate_protocol::record::MAX_CIPHERTEXT + 1].into()
+        },
     ];
     for edit in edits {
         let mut malformed = sent.clone();

@@ -239,7 +239,7 @@ impl Lookup {
         };
         let now = cx.now.steady;
         cx.link(round.group, place).deferrals.sample(now, now - self.sent.steady);
-        let cell = write.map(Cell::Value);
+        let cell = write.map(Cell::Value).filter(Cell::is_well_formed);
         // One lookup may have a thousand large values. Those that find no room are asked for again.
         let kept = round.members[place].bytes as usize;
         let room = cx.tuning.limits.retained_reply_bytes / 2;

@@ -1,21 +1,20 @@
 //! Deciding the writes that other clients left unfinished, when a replica offers their keys.
 //!
 //! An offer may be false, so it only starts a get, which writes if it can't decide. Each member's offers
-//! have a limited rate.
+//! have a limited rate. But liars may show a get what they hide from the members' passes. So a key that
+//! f+1 members offer is written in any case.
 
 use crate::client::jobs::Job;
-use crate::client::{Cipher, Client, Decision, Growth, Turn, Write};
+use crate::client::{Cipher, Client};
 use crate::map::NodeId;
 use crate::record::Id;
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{Micros, SECOND};
 use crate::wire::MAX_OFFER;
 
-/// How many of the latest offers it remembers.
-pub(crate) const REMEMBERED: usize = 1 << 14;
+/// How many of a member's offers it remembers.
+const REMEMBERED: usize = 4 * MAX_OFFER;
 /// What a get costs of a member's time, which may be spent a second ahead.
 const GET: Micros = 250;
-/// The same for a write that no get has shown to be needed.
-const WRITE: Micros = 200 * MILLISECOND;
 const TIMEOUT: Micros = 10 * SECOND;
 
 impl<C: Cipher> Client<C> {
@@ -28,27 +27,29 @@ impl<C: Cipher> Client<C> {
             let owner = self.cx.group_of(&id);
             let link = self.cx.links.find(node).filter(|it| it.0 == owner && it.2.counts());
             let Some(session) = link.and_then(|it| it.2.session.as_mut()) else { continue };
-            // Liars may have shown the last get what they hide from that member, so it needs a write.
-            let is_repeated =
-                self.offers.contains(&(node, id)) && session.forced_until < now + SECOND;
-            let (spent, cost) = match is_repeated {
-                true => (&mut session.forced_until, WRITE),
-                false => (&mut session.offered_until, GET),
-            };
-            if *spent >= now + SECOND {
-                continue;
+            if session.offered_until >= now + SECOND {
+                return;
             }
-            *spent = now.max(*spent) + cost;
-            self.offers.insert((node, id));
-            let job = self.cx.jobs.open(Job::unasked(id, now + TIMEOUT));
-            if is_repeated {
-                let is_present = |turn: &Turn| turn.parent.missing_under.is_none();
-                let repeat = Write::new(move |turn| match is_present(turn) {
-                    true => Decision::Repeat,
-                    false => Decision::Keep,
-                });
-                let repeat = Box::new(Write { takes_rubbish: true, ..repeat });
-                self.admit_write(job, id, Some(repeat), Growth::None);
+            session.offered_until = now.max(session.offered_until) + GET;
+            if session.offered.len() >= REMEMBERED {
+                session.offered.clear();
+            }
+            session.offered.insert(id);
+            let (job, faults) =
+                (self.cx.jobs.open(Job::unasked(id, now + TIMEOUT)), self.cx.faults());
+            let links = &mut self.cx.group(owner).links;
+            if links
+                .iter()
+                .flat_map(|link| &link.session)
+                .filter(|it| it.offered.contains(&id))
+                .count()
+                > faults
+            {
+                links
+                    .iter_mut()
+                    .flat_map(|link| &mut link.session)
+                    .for_each(|it| _ = it.offered.remove(&id));
+                self.decide(job, id);
             } else {
                 self.cx.repeat_get(job, id);
             }

@@ -20,6 +20,9 @@ use crate::map::Epoch;
 use crate::record::{Fingerprint, Key};
 use crate::rules::lineage::trail_after;
 
+/// How often a waiting put asks for bounds under which it could be absorbed.
+const MOST_REMINDERS: usize = 3;
+
 /// What the next write builds on.
 #[derive(Debug)]
 struct Base {
@@ -46,6 +49,9 @@ enum Phase {
 struct Asked {
     headers: bool,
     value: Option<Fingerprint>,
+    /// How often it has asked for lower bounds, and who has queued it since.
+    bounds: usize,
+    queued_by: Vec<usize>,
 }
 
 /// One call that may write a key.
@@ -195,6 +201,9 @@ impl Proposer {
                 self.review_offer(out);
                 out.push(WriteStep::Send(To::Member(member), Ask::HandBack(recall)));
             }
+            Verdict::Queued if !self.asked.queued_by.contains(&member) => {
+                self.asked.queued_by.push(member)
+            }
             Verdict::Lapsed if !self.promises.has_promised(member) => {
                 out.push(WriteStep::Remind(To::Member(member)))
             }
@@ -271,6 +280,7 @@ impl Proposer {
         if !matches!(self.phase, Phase::Starting) && (is_stuck || self.promises.is_lost()) {
             self.prepare_again(is_stuck, out);
         }
+        self.lower_bounds(cx, out);
         self.watch(out);
     }
 
@@ -517,6 +527,23 @@ impl Proposer {
             (self.examined, self.watching) = (Some(rank), None);
         }
         None
+    }
+
+    /// A put that came while a higher ballot had the turn can't be absorbed before its own. That turn is
+    /// being recalled, so it asks again.
+    fn lower_bounds(&mut self, cx: &impl Context, out: &mut Vec<WriteStep>) {
+        let is_put = self.goal == Goal::Overwrite && !self.is_in_doubt() && self.is_queued();
+        let Some(least) = is_put.then(|| self.recovery.absorbing_ballot()).flatten() else {
+            return;
+        };
+        if least < self.ballot() {
+            self.watching.take_if(|watched| *watched >= self.promises.ballot());
+        } else if self.asked.bounds < MOST_REMINDERS
+            && cx.faults().is_quorum(self.asked.queued_by.clone())
+        {
+            (self.asked.bounds, self.asked.queued_by) = (self.asked.bounds + 1, Vec::new());
+            out.push(WriteStep::Remind(To::All));
+        }
     }
 
     /// Asks for the next certified write, if the call is held up and such a write could end it.

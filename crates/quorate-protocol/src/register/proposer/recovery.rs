@@ -158,6 +158,6 @@ impl Recovery {
 
     /// The lowest ballot of a write that could absorb the call.
     pub(super) fn absorbing_ballot(&self) -> Option<Ballot> {
-        self.since_start.quorum_bound()?.max(self.telling_ballot().unwrap_or_default()).next_step()
+        self.since_start.quorum_bound()?.max(self.telling_ballot().unwrap_or_default()).next()
     }
 }

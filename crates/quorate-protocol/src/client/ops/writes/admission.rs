@@ -115,6 +115,13 @@ impl<C: Cipher> Client<C> {
         writes.queue.push(Entry::new(job, write, growth));
     }
 
+    /// Queues an identity write that may use the replicas' room for deciding open writes.
+    pub(crate) fn decide(&mut self, job: JobId, id: Id) {
+        self.admit_write(job, id, None, Growth::Create);
+        let queued = self.writes.get_mut(&id).and_then(|writes| writes.queue.last_mut());
+        queued.expect("it was just queued").must_write = true;
+    }
+
     /// Gives up a key's place. Any writes that are left wait for another.
     pub(crate) fn end_writes(&mut self, id: Id) {
         let Some(Writes { admission, queue, .. }) = self.writes.remove(&id) else { return };
@@ -151,7 +158,9 @@ impl<C: Cipher> Client<C> {
                 continue;
             }
             let call = writes.begin(cx, None);
-            match prepare.filter(|it| !call.is_urgent && it.ballot > call.above) {
+            match prepare
+                .filter(|it| !call.is_urgent && call.round().is_none() && it.ballot > call.above)
+            {
                 Some(prepare) => {
                     call.join_column(cx, prepare);
                     call.is_uncovered = covered.is_none();

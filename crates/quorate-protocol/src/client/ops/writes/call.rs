@@ -109,6 +109,13 @@ impl Call {
         }
     }
 
+    /// It takes over from a call whose write was too slow for its turn, and so asks for longer ones.
+    pub(super) fn follow(&mut self, cx: &mut Context<impl Cipher>, bytes: usize) {
+        let group = self.group;
+        self.sent_bytes = bytes;
+        self.alone(cx).patience.failed(cx, group, true);
+    }
+
     /// Its first prepare is in a column.
     pub(super) fn join_column(&mut self, cx: &mut Context<impl Cipher>, prepare: Prepare) {
         self.steps.clear();
@@ -407,7 +414,8 @@ impl Call {
                 WriteStep::Propose(write) => {
                     self.give_up_write(cx);
                     self.alone.iter_mut().for_each(|alone| alone.patience.asked());
-                    (self.sent, self.sent_bytes) = (Sent::InOutbox, write.ciphertext().len());
+                    (self.sent, self.sent_bytes) =
+                        (Sent::InOutbox, self.sent_bytes.max(write.ciphertext().len()));
                     cx.post(self.group, self.job, write);
                 }
             }

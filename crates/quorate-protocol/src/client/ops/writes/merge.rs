@@ -19,6 +19,8 @@ pub(super) struct Entry {
     /// Absent for a get.
     pub(super) write: Option<Box<Write>>,
     pub(super) growth: Growth,
+    /// Whether it is a get that makes an identity write even if it finds its key decided.
+    pub(super) must_write: bool,
     /// Present if it may be held back for overload: when it came, and its size if that is known.
     pub(super) arrival: Option<(Micros, usize)>,
     /// What its function was last shown, and what it then did.
@@ -31,7 +33,17 @@ pub(super) struct Entry {
 impl Entry {
     pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
         let (arrival, wrote, pending_since, version) = Default::default();
-        Self { job, write, growth, arrival, found: Found::Unread, version, wrote, pending_since }
+        Self {
+            job,
+            write,
+            growth,
+            must_write: false,
+            arrival,
+            found: Found::Unread,
+            version,
+            wrote,
+            pending_since,
+        }
     }
 
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
@@ -114,7 +126,10 @@ pub(super) fn merge(
     let (mut found, mut result, mut copied) = (scene.found.clone(), Merged::Keep, 0);
     let mut end = entries.len();
     for (place, entry) in entries.iter_mut().enumerate() {
-        let Some(write) = &mut entry.write else { continue };
+        let Some(write) = &mut entry.write else {
+            result = if entry.must_write { Merged::Repeat } else { result };
+            continue;
+        };
         entry.wrote = None;
         if found == Found::Rubbish && !write.takes_rubbish {
             cx.jobs.fail(entry.job, Cause::Undecryptable(scene.origin.era.0));

@@ -26,22 +26,31 @@ use super::round::Round;
 use crate::certificate::{AttachedMap, Certificate};
 use crate::client::context::Context;
 use crate::client::jobs::{JobId, Jobs, News};
+use crate::client::policy::bandwidth::LARGE;
 use crate::client::{Cause, Cipher, Found, Replacement};
 use crate::formats::ballot::Ballot;
-use crate::formats::bounds::Bounds;
+use crate::formats::bounds::{Bounds, Horizon};
 use crate::formats::messages::{Shown, Tell};
-use crate::record::Id;
+use crate::record::{Fingerprint, Id};
 use crate::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
 use crate::time::Micros;
 use crate::wire::{Refusal, RequestId};
+
+/// What a write was built on: its parent's fingerprint, or the horizon under which its key was absent.
+type Footing = (Option<Fingerprint>, Option<Horizon>);
+
+fn footing(parent: &Parent) -> Footing {
+    (parent.write.as_ref().map(|write| write.rank().fingerprint), parent.missing_under)
+}
 
 /// A call, and what its operations have made of its offers.
 struct Running {
     call: Call,
     /// The write that gives the operations their effects, while it may take effect.
-    staked: Option<Replacement>,
+    staked: Option<(Replacement, Footing)>,
     /// Whether the call's last write only shuts that one out, so that the functions can run again.
-    is_clearing: bool,
+    /// If so, this is the size of the first.
+    clearing: Option<usize>,
     /// The parent that its gets have found.
     read: Option<Box<Read>>,
     /// The operation for which the clocks are being read.
@@ -151,11 +160,11 @@ impl Writes {
             Call::new(cx, self.id, if is_blind { Goal::Overwrite } else { Goal::Update }, kept);
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
-        let (staked, is_clearing, read, timed, has_read_clocks) = Default::default();
+        let (staked, clearing, read, timed, has_read_clocks) = Default::default();
         self.has_run = true;
         &mut self
             .running
-            .insert(Running { call, staked, is_clearing, read, timed, has_read_clocks }.into())
+            .insert(Running { call, staked, clearing, read, timed, has_read_clocks }.into())
             .call
     }
 
@@ -225,18 +234,26 @@ impl Writes {
         let Call { group, goal, began, .. } = running.call;
         let mut scene = Scene::new(cx, running.call.offer.clone().expect("an offer stands"))?;
         // No function runs while an earlier result of it may take effect, so only its last call counts.
-        if let Some(staked) = running.staked.clone() {
-            running.is_clearing =
-                !(staked.flags.is_blind && matches!(scene.found, Found::Unread | Found::Absent));
-            if running.is_clearing && scene.found != Found::Unread {
-                self.repeat(cx);
-            } else {
-                running.is_clearing = false;
+        running.clearing = None;
+        if let Some((staked, first)) = running.staked.clone() {
+            let is_unchanged = running.call.offer.as_ref().map(footing) == Some(first)
+                && self.merged.iter().flat_map(|entry| &entry.write).all(|it| it.ignores_ballot);
+            let is_blind = scene.found == Found::Unread
+                || staked.flags.is_blind && scene.found == Found::Absent;
+            // A put that has been answered as unknown may have been settled since, and must not come back.
+            let last = self.merged.iter().rfind(|entry| entry.wrote.is_some());
+            if is_unchanged
+                || is_blind && last.is_some_and(|it| cx.jobs.has_time(it.job, cx.now.steady))
+            {
                 self.write(cx, staked);
+            } else if scene.found == Found::Unread {
+                return Err(Cause::Forgotten);
+            } else {
+                running.clearing = Some(staked.plaintext.len());
+                self.repeat(cx);
             }
             return Ok(true);
         }
-        running.is_clearing = false;
         scene.shortage = cx.check_room(group).err();
         if scene.shortage.is_some() && scene.found == Found::Unread {
             self.begin_again(cx);
@@ -281,13 +298,13 @@ impl Writes {
 
     fn write(&mut self, cx: &mut Context<impl Cipher>, replacement: Replacement) {
         let running = self.running.as_mut().expect("a call has made an offer");
-        let ballot = running.call.offer.as_ref().expect("an offer stands").ballot;
-        let draft = cx.seal(self.id, ballot, &replacement);
+        let parent = running.call.offer.as_ref().expect("an offer stands");
+        let (draft, footing) = (cx.seal(self.id, parent.ballot, &replacement), footing(parent));
         running.call.write(cx, draft, replacement.purpose);
         if replacement.purpose == Purpose::Effect {
             let effects = self.merged.iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
             effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
-            running.staked = Some(replacement);
+            running.staked = Some((replacement, footing));
         }
     }
 
@@ -310,6 +327,7 @@ impl Writes {
         self.end(cx);
         self.merged.iter().for_each(|entry| cx.jobs.set_may_apply(entry.job, false));
         self.queue.splice(..0, self.merged.drain(..));
+        self.has_run = false;
     }
 
     fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
@@ -329,8 +347,14 @@ impl Writes {
             cx.kept.keep(self.id, promise, cx.last_ballot());
         }
         match outcome {
-            Outcome::Settled(_) if self.running.as_ref().is_some_and(|it| it.is_clearing) => {
-                self.begin_again(cx)
+            Outcome::Settled(_)
+                if let Some(bytes) = self.running.as_ref().and_then(|it| it.clearing) =>
+            {
+                self.begin_again(cx);
+                if bytes >= LARGE {
+                    self.begin(cx, None).follow(cx, bytes);
+                    return None;
+                }
             }
             Outcome::Saved { certificate, .. } | Outcome::Settled(certificate) => {
                 self.succeed(cx, Some(certificate), false)
