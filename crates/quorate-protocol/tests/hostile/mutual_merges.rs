@@ -1,5 +1,6 @@
 //! Members that must merge at once, and so can only merge from every member.
 
+use quorate_protocol::client::Operation;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
@@ -70,9 +71,20 @@ fn two_members_that_cannot_read_different_keys_recover() {
     assert_recovers(damage_replaced_records([0, 1]));
 }
 
+/// They and a liar may have chosen a write above the one that the others show, so no get may end.
 #[test]
-fn two_members_that_cannot_read_one_key_recover() {
-    assert_recovers(damage_replaced_records([0, 0]));
+fn one_key_that_two_members_cannot_read_stops_no_other_and_waits_for_a_put() {
+    let group = damage_replaced_records([0, 0]);
+    let writer = group.writer(1);
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.run(20 * SECOND);
+    assert_eq!(wired.perform(1, Operation::Get), Some("value".into()));
+    wired.submit(0, Operation::Get);
+    assert!(wired.finish(0).is_err());
+
+    wired.perform(0, Operation::put("new".into()));
+    assert_eq!(wired.perform(0, Operation::Get), Some("new".into()));
+    assert!(wired.group.replicas.iter().all(|replica| replica.status().unreadable == 0));
 }
 
 #[test]

@@ -99,12 +99,12 @@ fn notes_that_nobody_waits_for_keep_no_writer_out() {
                 assert!(offer(&mut group, &writer, caller, put(key, 1)), "key {key}");
             }
         }
-        // A credential's note is larger than the room, and is in no hurry.
-        let credential = writer.sibling(group::key(key as u8 + 50)).credential;
         group.run(500 * MILLISECOND);
-        callers.iter().for_each(|&it| {
-            group.send(it, Request::Learn(Fact::Writer(credential.clone().into())))
-        });
+        // The notes of two credentials are larger than the room, and are in no hurry.
+        for seed in [50, 70] {
+            let fact = Fact::Writer(writer.sibling(group::key(seed + key as u8)).credential.into());
+            callers.iter().for_each(|&caller| group.send(caller, Request::Learn(fact.clone())));
+        }
     }
     assert!(refusals > 0);
 }

@@ -138,7 +138,7 @@ fn a_liar_with_a_writer_that_overfills_a_merge_stops_no_later_one() {
         group.run(3 * SECOND);
         assert!(group.is_voting(member));
         assert!((0..=500).all(|key| held(&group, member, key) == Some(1)), "each may be chosen");
-        let item = put(member, group.now);
+        let item = put(0, group.now);
         assert!(write(&mut group, &other, member, item));
     }
 }
