@@ -76,7 +76,7 @@ pub enum Verdict {
     Recalled(Recall),
     /// A turn took too long, and the replica has emptied its queue. Its promises stand.
     Lapsed,
-    /// The ballot is below a promise, the top or the minimum ballot.
+    /// The ballot is below a promise, the top, the minimum ballot, or one that has long waited.
     Preempted,
     /// The namespace has too many open writes or waiting prepares.
     Busy,

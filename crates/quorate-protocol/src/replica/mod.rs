@@ -165,6 +165,7 @@ impl<S: Storage> Replica<S> {
         self.next_sweep = self.now.steady + SECOND;
         self.sessions.sweep(self.now);
         self.review_space();
+        self.review_kept_bytes();
         self.sweep_facts();
         self.sweep_sync();
     }

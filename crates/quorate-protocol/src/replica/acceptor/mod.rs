@@ -43,6 +43,9 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
+/// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
+const SHORT_QUEUES: usize = 256;
+const SHORT_QUEUE: usize = 16;
 
 /// A key that has a promise, a waiter or a top that is not yet durable.
 #[derive(Debug, Default)]
@@ -251,6 +254,22 @@ impl Acceptor {
         tables + self.lapses.len() + prepares + watches + deferred_bytes
     }
 
+    /// The bytes of the batches and headers that it could do without.
+    pub fn kept_bytes(&self) -> usize {
+        self.recent.bytes() + self.load.deferred_bytes
+    }
+
+    /// Gives up at least half of those. Writes that wait for a recalled promise are preempted.
+    pub fn shed_half(&mut self, now: Micros) {
+        self.now = now;
+        self.recent.shed_half(now, &self.settings);
+        let is_deferring =
+            |id: &Id| self.active.get(id).is_some_and(|it| it.queue.deferred_bytes() > 0);
+        for id in Vec::from_iter(self.lapses.iter().map(|(_, id)| *id).filter(is_deferring)) {
+            self.change(id, |active, _, said| active.queue.refuse_deferred(said));
+        }
+    }
+
     /// Takes in a ceiling that a writer or an era's certificate has signed. Its owner keeps that
     /// evidence in the same commit, to show to peers and clients.
     pub fn raise_ceiling(&mut self, ceiling: Ballot) {
@@ -285,8 +304,14 @@ impl Acceptor {
         if ballot >= self.ceilings.staged() {
             return (Verdict::Uncovered, self.tail(&id));
         }
-        let is_crowded = self.active.len() >= waiters && !self.active.contains_key(&id);
-        if is_crowded || self.load.prepares >= waiters || !self.has_room(&id, is_urgent) {
+        let is_crowded = match self.active.get(&id) {
+            None => self.active.len() >= waiters,
+            Some(active) if active.queue.len() < SHORT_QUEUE => {
+                self.load.prepares >= waiters + SHORT_QUEUE * SHORT_QUEUES
+            }
+            Some(_) => self.load.prepares >= waiters,
+        };
+        if is_crowded || !self.has_room(&id, is_urgent) {
             return (Verdict::Busy, self.tail(&id));
         }
         let waiter =

@@ -9,7 +9,10 @@ use super::api::CheckedBatch;
 use crate::formats::ballot::Ballot;
 use crate::formats::messages::{Recall, Verdict};
 use crate::replica::SessionId;
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
+
+/// A ballot that comes this long after another, and is still lower, shows that their clocks differ.
+const MUCH_LATER: Micros = SECOND / 4;
 
 /// A prepare.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +61,24 @@ pub(super) struct Scene {
     pub(super) is_durable: bool,
 }
 
+/// Keeps newcomers from overtaking a ballot for ever, as they would one from a fast clock.
+#[derive(Debug, Default)]
+struct Seniority {
+    /// What the tail was at least [`MUCH_LATER`] ago.
+    old_tail: Ballot,
+    /// A later tail, and its time.
+    next: Option<(Micros, Ballot)>,
+}
+
+impl Seniority {
+    fn note(&mut self, now: Micros, tail: Ballot) {
+        if let Some((_, old)) = self.next.take_if(|(at, _)| *at + MUCH_LATER <= now) {
+            self.old_tail = old;
+        }
+        self.next.get_or_insert((now, tail));
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Queue {
     /// The highest promise that can no longer be released.
@@ -66,6 +87,8 @@ pub(super) struct Queue {
     waiters: BTreeMap<Ballot, Waiter>,
     deferred: Option<Deferred>,
     tail: Ballot,
+    /// Present once somebody has had to wait.
+    seniority: Option<Box<Seniority>>,
 }
 
 impl Queue {
@@ -152,8 +175,24 @@ impl Queue {
             self.begin(ballot, waiter, scene);
             return Verdict::Promised;
         }
+        if self.is_latecomer(ballot, scene.now) {
+            return Verdict::Preempted;
+        }
         self.waiters.insert(ballot, waiter);
         Verdict::Queued
+    }
+
+    /// Whether a new `ballot` would overtake one that came much earlier. Its writer must then pass the tail.
+    fn is_latecomer(&mut self, ballot: Ballot, now: Micros) -> bool {
+        let seniority = self.seniority.get_or_insert_default();
+        seniority.note(now, self.tail);
+        let senior = seniority.old_tail;
+        let is_unserved = |it| self.waiters.contains_key(&it) || self.holder() == Some(it);
+        ballot < senior && is_unserved(senior) && !is_unserved(ballot)
+    }
+
+    pub(super) fn refuse_deferred(&mut self, said: &mut Said) {
+        said.extend(self.deferred.take().map(|it| (it.session, it.ballot(), Verdict::Preempted)));
     }
 
     fn may_begin(&self, ballot: Ballot, scene: &Scene) -> bool {

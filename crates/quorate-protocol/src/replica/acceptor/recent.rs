@@ -48,6 +48,16 @@ impl Recent {
         self.batches.len() + self.replaced.len()
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.batch_bytes + self.replaced.len() * size_of::<(Link, [Fingerprint; 2])>()
+    }
+
+    /// Forgets the older half of the batches, and of the headers.
+    pub(super) fn shed_half(&mut self, now: Micros, settings: &Settings) {
+        let (batch_bytes, headers) = (self.batch_bytes / 2, self.replaced.len() / 2);
+        self.expire(now, &Settings { batch_bytes, headers, ..*settings });
+    }
+
     pub(super) fn keep_batch(
         &mut self,
         now: Micros,

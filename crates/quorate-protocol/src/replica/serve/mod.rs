@@ -9,12 +9,13 @@
 //! | `offers` | What passes ask of writers |
 //! | `admission`, `space` | Quotas and full disks |
 //! | `list`, `testimony` | Listings and audits |
-//! | `meter` | The bytes that one turn may read or show |
+//! | `meter`, `memory` | The bytes that one turn may read or show, and that all acceptors may keep |
 
 mod admission;
 mod cold;
 pub(super) mod columns;
 mod list;
+mod memory;
 mod meter;
 mod offers;
 mod promises;
@@ -44,6 +45,7 @@ pub(crate) struct Serving {
     cold: cold::Cold,
     value_cache: value_cache::ValueCache,
     lists: list::Lists,
+    kept: memory::Kept,
     meter: meter::Meter,
     offers: offers::Offers,
     overdrafts: space::Overdrafts,
@@ -59,6 +61,7 @@ impl Serving {
             cold: cold::Cold::new(&tuning.limits),
             value_cache: value_cache::ValueCache::new(tuning.value_cache_bytes),
             lists: Default::default(),
+            kept: Default::default(),
             meter: meter::Meter::new(&tuning.limits),
             offers: Default::default(),
             overdrafts: Default::default(),

@@ -127,6 +127,7 @@ impl<S: Storage> Replica<S> {
                 self.sets[set].note_clients(now, wanted.len() as u64);
             }
         }
+        self.bound_kept_bytes(namespace);
         if let Err(why) = voters[0]
             && voters.iter().all(|voter| *voter == Err(why))
         {
