@@ -21,7 +21,7 @@ fn draw() -> String {
     let lowered = Rlimit { current: Some(500), ..getrlimit(Resource::Nofile) };
     setrlimit(Resource::Nofile, lowered).unwrap();
     // It covers the ciphertext's nonce.
-    let digest = cluster.client().put("k", "v").wait().unwrap().stamp.digest;
+    let digest = cluster.client().put("k", "v").wait().unwrap().subject().digest;
     assert_eq!(getrlimit(Resource::Nofile), lowered);
 
     let (namespace, owner_key) = (owner.namespace(), access.credential.admission.body.owner);

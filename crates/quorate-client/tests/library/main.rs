@@ -12,6 +12,7 @@ mod expiry;
 mod operations;
 mod overwrite;
 mod rotation;
+mod rounds;
 mod scan;
 mod slow_decree;
 mod snapshots;
