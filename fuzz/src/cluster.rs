@@ -198,7 +198,7 @@ pub fn play(edited: Edited, (has_asides, edits): &(bool, Vec<Edit>)) {
     if !cluster.replicas.iter().skip(1).all(|(replica, _)| replica.status().wait.is_none()) {
         return assert!(!edits.is_empty(), "the cluster did not start");
     }
-    let append = || Operation::Update(Box::new(|old| Some([old?, b"+"].concat())));
+    let append = || Operation::update(|old| Some([old?, b"+"].concat()));
     cluster.perform(Operation::put(b"a".to_vec()));
     cluster.perform(append());
     cluster.run(SECOND);

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll, Waker};
 
 use quorate_protocol::client::{Event, Failure, Success, Token};
-use quorate_protocol::composite::{Listed, Purpose, Scan, ScanPosition};
+use quorate_protocol::composite::{Decisions, Listed, Purpose, Scan, ScanPosition};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::error::Error;
 use quorate_protocol::error::Reason;
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::map::{Map, slot};
@@ -190,7 +191,7 @@ impl World {
         for (id, answer) in runtime.take_calls() {
             let Some(key) = self.keys.iter().position(|key| key.id == id) else {
                 // Only a liar lists such an id, and nobody has written it.
-                _ = answer.send(Ok(Success::default()));
+                _ = answer.send(Ok(Default::default()));
                 self.poll_soon(Host::Lister);
                 continue;
             };
@@ -211,7 +212,14 @@ impl World {
             if let Ok(success) = result {
                 scanning.read.insert(id, number(success.found.as_deref()).is_some());
             }
-            _ = answer.send(result.clone().map_err(Into::into));
+            let read = |Success { found, source, .. }| match found.zip(source) {
+                Some((found, source)) => {
+                    Decisions::default().resolve(id, (found.into(), source.origin))
+                }
+                None => Ok(Default::default()),
+            };
+            let result = result.clone().map_err(Error::from);
+            _ = answer.send(result.and_then(|success| read(success).map_err(Error::NotApplied)));
         }
         self.poll_soon(Host::Lister);
     }

@@ -322,7 +322,7 @@ impl World {
             .run(index, now, executor, |token, id, it, by| client.submit(now, token, id, it, by));
         client.poll(now, &mut outputs);
         executor.sift(&mut outputs, |certificate| certificates.push(certificate.clone()));
-        self.bank.sift(&mut self.env, index, now, &mut outputs);
+        self.bank.sift(&mut self.env, index, now, executor);
         let wakes = [client.next_wake(), executor.next_wake(), self.bank.next_wake(index)];
         if let Some(wake) = wakes.into_iter().flatten().min() {
             self.wake_at(host, wake);

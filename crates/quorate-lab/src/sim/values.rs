@@ -19,8 +19,11 @@ pub type Lineage = Vec<Value>;
 /// whatever origin it gets.
 pub fn plaintext(id: Id, values: &[Value]) -> Vec<u8> {
     let content = (!values.is_empty()).then(|| Content::string(Bytes::from(encode(&values))));
-    let version =
-        Version { stamp: Stamp::Written(Ballot::ZERO), content, annotation: Bytes::new() };
+    let version = Version {
+        stamp: Stamp::Written(Ballot::ZERO),
+        content,
+        ..Version::missing(Default::default())
+    };
     let name = Bytes::copy_from_slice(&id.0);
     Plaintext { space: Space::User, name, body: Body::Plain(version) }.encode(Ballot::ZERO)
 }

@@ -361,10 +361,12 @@ impl Executor {
         while let Poll::Ready(Some(writer)) = self.blocked.poll_next_unpin(context) {
             self.handle.spawn(writer.unblock(self.handle.clone()));
         }
-        loop {
+        // The set stops after any two tasks that wake themselves, as each wait for several calls does once.
+        for polls in 0.. {
             self.tasks.extend(shared.spawned.take());
             while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(context) {}
-            if shared.spawned.borrow().is_empty() {
+            let is_woken = polls < self.tasks.len() && self.signal.is_woken.swap(false, SeqCst);
+            if !is_woken && shared.spawned.borrow().is_empty() {
                 return;
             }
         }

@@ -42,10 +42,10 @@ fn payments_from_a_stalled_group_fail_no_other_payment_to_their_merchant() {
         calls.push([pay("s"), pay("a")]);
         world.pass(30 * MILLISECOND);
     }
-    for [stalled, healthy] in calls {
+    for (turn, [stalled, healthy]) in calls.into_iter().enumerate() {
         world.wait(healthy).unwrap();
         let error = world.wait(stalled).unwrap_err().to_string();
-        assert!(error.contains("group 1"), "{error}");
+        assert!(error.contains("group 1"), "{turn}: {error}");
     }
 }
 

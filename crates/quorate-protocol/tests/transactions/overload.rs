@@ -57,8 +57,8 @@ fn keep_paying(
     let (mut calls, mut results) = (Vec::from_iter((0..callers).map(|_| pay(world))), Vec::new());
     for round in 0..rounds {
         before_round(round);
-        world.pass(MILLISECOND);
-        for call in calls.iter_mut().skip(round as usize % 10).step_by(10) {
+        world.pass(world.round_trip);
+        for call in &mut calls {
             if let Some(result) = (&mut *call).now_or_never() {
                 results.push((round, result.map(drop)));
                 *call = pay(world);
@@ -68,15 +68,16 @@ fn keep_paying(
     results
 }
 
-/// The cluster can finish one payment in each round, and stalls for the third to the fifth second.
+/// The cluster can finish ten payments in each round, and stalls for the third to the fifth second.
 #[test]
 fn ten_times_the_capacity_keeps_most_of_it_before_and_after_a_stall() {
     let mut world = World::new();
     let room = limit(&mut world);
-    let results = keep_paying(&mut world, (16_000, 11_000), |round| {
-        room.set(if (3000..6000).contains(&round) { 0 } else { 4 });
+    world.round_trip = 10 * MILLISECOND;
+    let results = keep_paying(&mut world, (16_000, 1100), |round| {
+        room.set(if (300..600).contains(&round) { 0 } else { 40 });
     });
-    for rounds in [0..3000, 8000..11_000] {
+    for rounds in [0..300, 800..1100] {
         let ended = || results.iter().filter(|(round, _)| rounds.contains(round)).map(|it| &it.1);
         let committed = ended().filter(|result| result.is_ok()).count();
         assert!(committed >= 2550, "{committed} in {rounds:?}");
@@ -88,12 +89,9 @@ fn ten_times_the_capacity_keeps_most_of_it_before_and_after_a_stall() {
 #[test]
 fn distance_is_not_taken_for_overload() {
     for (round_trip, callers) in [(35, 1500), (50, 800), (50, 4000), (150, 1500)] {
-        let (mut world, is_due) = (World::new(), Rc::new(Cell::new(false)));
-        let own = is_due.clone();
-        world.hold(move |_, _| !own.get());
-        let results = keep_paying(&mut world, (callers, 40 * round_trip), |round| {
-            is_due.set(round % round_trip == round_trip - 1);
-        });
+        let mut world = World::new();
+        world.round_trip = round_trip * MILLISECOND;
+        let results = keep_paying(&mut world, (callers, 40), |_| ());
         assert_eq!(results.iter().find(|(_, result)| result.is_err()), None, "{round_trip} ms");
         assert!(results.len() >= 5 * callers, "{} at {round_trip} ms", results.len());
     }

@@ -208,7 +208,11 @@ fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
         let gets = first_reads(&world, &format!("document other pointer{others}"));
         let read = client.snapshot_after(world.time + 60 * SECOND, gets, Keep::Value);
         for turn in 1..=turns {
-            if !world.has_waiting_put() {
+            let is_free = |name: &str| {
+                !world.is_locked(name)
+                    && !world.registers.is_wanted(id(Space::User, name.as_bytes()))
+            };
+            if is_free("document") && is_free("pointer") {
                 ["document", "pointer"].into_iter().for_each(|name| world.put(name, vec![turn]));
             }
             world.fate = Box::new(move |key, _| {

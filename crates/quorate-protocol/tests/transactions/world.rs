@@ -1,4 +1,4 @@
-//! Executors whose messages take one round of a millisecond, unless a test holds them back.
+//! Executors whose messages take one round, unless a test holds them back.
 
 use std::sync::Arc;
 
@@ -61,6 +61,8 @@ type Schedule = Box<dyn FnMut(Id, Ask) -> Fate>;
 
 pub struct World {
     pub time: Micros,
+    /// How long a round takes.
+    pub round_trip: Micros,
     /// How far the earlier time is behind.
     pub lag: Micros,
     /// How far both times are behind.
@@ -88,6 +90,10 @@ pub struct World {
 pub fn id(space: Space, name: &[u8]) -> Id {
     let mut id = [space as u8; 16];
     id[1..].iter_mut().zip(name).for_each(|(place, byte)| *place = *byte);
+    if space == Space::Status {
+        // The record's number decides its group.
+        id[1..=name.len()].reverse();
+    }
     Id(id)
 }
 
@@ -114,7 +120,7 @@ pub fn put(name: &str, bytes: impl Into<Bytes>, deadline: Option<Micros>) -> Cal
 }
 
 fn status(id: Id, top: &Top) -> Status {
-    let decode = |plaintext| Status::decode(id.0[2], plaintext, top.origin);
+    let decode = |plaintext| Status::decode(id.0[1], plaintext, top.origin);
     top.plaintext.as_ref().map(decode).unwrap_or_default()
 }
 
@@ -125,6 +131,7 @@ impl World {
         let layout = Layout { groups: [(0, Vec::new())].into(), slots: vec![0; SLOTS] };
         Self {
             time: 1000 * SECOND,
+            round_trip: MILLISECOND,
             lag: 0,
             offset: 0,
             is_skewed: false,
@@ -251,10 +258,6 @@ impl World {
         }
     }
 
-    pub fn has_waiting_put(&self) -> bool {
-        self.started.iter().any(|(_, running)| running.writer == PUTTER as u64)
-    }
-
     /// Gives a key a plaintext that no client writes.
     pub fn spoil(&mut self, id: Id) {
         self.registers.plant(id, self.top(id).ballot.next_step().unwrap(), vec![0].into());
@@ -287,7 +290,7 @@ impl World {
     }
 
     pub fn pass(&mut self, time: Micros) {
-        (0..time / MILLISECOND).for_each(|_| self.round());
+        (0..time / self.round_trip).for_each(|_| self.round());
     }
 
     fn now(&self) -> Now {
@@ -383,7 +386,7 @@ impl World {
 
     fn round(&mut self) {
         self.run_clients();
-        self.time += MILLISECOND;
+        self.time += self.round_trip;
         let sent = self.started.iter().filter(|(_, it)| !matches!(it.next(), Step::Local));
         self.peak = self.peak.max(sent.count());
         for (token, running) in std::mem::take(&mut self.started) {

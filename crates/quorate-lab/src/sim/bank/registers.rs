@@ -169,6 +169,11 @@ impl Registers {
         self.keys.iter().map(|(id, register)| (*id, &register.top))
     }
 
+    /// Whether a writer has the key's turn, or waits for it.
+    pub fn is_wanted(&self, id: Id) -> bool {
+        self.keys.get(&id).is_some_and(|register| !register.writes.is_empty())
+    }
+
     fn key(&mut self, id: Id) -> &mut Register {
         self.keys.entry(id).or_default()
     }

@@ -6,14 +6,13 @@ use std::rc::Rc;
 
 use futures_channel::{mpsc, oneshot};
 use futures_util::future::{FutureExt, LocalBoxFuture};
-use quorate_protocol::client::{Operation, Success};
-use quorate_protocol::composite::{Listed, Lists, Runtime};
+use quorate_protocol::composite::{self, Call, Listed, Lists, Runtime};
 use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
 
-pub type Answer = oneshot::Sender<Result<Success, Error>>;
+pub type Answer = oneshot::Sender<Result<composite::Answer, Error>>;
 
 #[derive(Default)]
 struct Queues {
@@ -46,15 +45,15 @@ impl Simulated {
 }
 
 impl Runtime for Simulated {
-    type Call = LocalBoxFuture<'static, Result<Success, Error>>;
+    type Call = LocalBoxFuture<'static, Result<composite::Answer, Error>>;
 
-    fn start(&mut self, id: Id, _: Operation) -> Self::Call {
+    fn start(&mut self, id: Id, _: Call) -> Self::Call {
         let (answer, call) = oneshot::channel();
         self.0.borrow_mut().calls.push((id, answer));
         call.map(|ended| ended.unwrap_or(Err(Error::NotApplied(Reason::Stopped)))).boxed_local()
     }
 
-    fn start_until(&mut self, _: Id, _: Operation, _: Micros) -> Self::Call {
+    fn start_until(&mut self, _: Id, _: Call, _: Micros) -> Self::Call {
         unreachable!("a scan sets no deadline")
     }
 

@@ -6,11 +6,13 @@ mod gather;
 mod members;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 
-use futures_util::future::join;
+use futures_util::future::{maybe_done, select};
 
 use self::functions::Shortages;
 use self::gather::Found;
+use super::groups::{self, Need};
 use super::reading::Clock;
 use super::recovery::{clean_up, in_background};
 use super::scheduler::{Claim, Member, Retries, Seniority};
@@ -125,23 +127,27 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
     let result = owner.attempt().await;
     owner.report(&result);
     let (retries, cleanup) = (std::mem::take(&mut owner.retries), owner.cleanup.take());
-    drop(owner);
-    let clean_up = async {
+    let needs = Vec::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
+    let longest_silence = { owner }.longest_silence;
+    let mut clean_up = pin!(maybe_done(async {
         if let Some(cleanup) = cleanup {
             _ = clean_up(&in_background(&handle), cleanup).await;
         }
-    };
-    // The tidying starts first, so the client's next attempt on a key gets the turn after it.
-    let release = async {
-        if result.is_err() && !retries.is_empty() {
-            let round = handle.with(|it| it.pace.round);
-            handle
-                .sleep_until(handle.now().steady + 1 + round + handle.random() % (2 * round + 1))
-                .await;
+    }));
+    // The client's next attempt on a key gets the promise that the tidying keeps, which saves it a round.
+    // Beside rivals it must prepare all of its keys at one ballot, or they would wait for each other's turns.
+    let goes_on = pin!(async {
+        if result.is_err() || handle.with(|it| handle.now().steady < it.rivals_until) {
+            groups::until_silent(&handle, &needs, longest_silence).await;
         }
-        handle.with(|it| it.scheduler.release(&handle, &taken, retries));
-    };
-    join(clean_up, release).await;
+    });
+    select(&mut clean_up, goes_on).await;
+    if result.is_err() && !retries.is_empty() {
+        let round = handle.with(|it| it.pace.round);
+        handle.sleep_until(handle.now().steady + 1 + handle.random() % (round + 1)).await;
+    }
+    handle.with(|it| it.scheduler.release(&handle, &taken, retries));
+    clean_up.await;
 }
 
 impl Owner {
@@ -174,6 +180,11 @@ impl Owner {
             owner.groups.insert(handle.group_of(&claim.id));
         }
         owner
+    }
+
+    /// Notes that another client writes one of its keys.
+    fn note_rival(&self) {
+        self.handle.with(|it| it.rivals_until = self.handle.now().steady + 4 * self.patience);
     }
 
     fn most(&self, count: fn(Seniority) -> u32) -> u32 {

@@ -73,6 +73,8 @@ pub(super) struct Transactions {
     groups: Groups,
     pace: Pace,
     waits: Waits,
+    /// Until when it expects other clients to write its attempts' keys.
+    rivals_until: Micros,
     sightings: Sightings,
     /// The era that the last restore or salvage began.
     recovered: Era,
@@ -94,6 +96,7 @@ impl Transactions {
             groups: Groups::default(),
             pace: Pace { least_patience: patience, round: 0 },
             waits: Waits::default(),
+            rivals_until: 0,
             sightings: Sightings::new(),
             recovered: Era(0),
             reads: Waiters::new(),

@@ -162,6 +162,8 @@ impl Owner {
                     let mut body = body_of(name, &offer)?;
                     if body == first {
                         body = Body::Plain(self.keys[&key].found().version.clone());
+                    } else {
+                        self.note_rival();
                     }
                     let (ballot, mut attempt) = (offer.parent.ballot, attempt.borrow_mut());
                     handle

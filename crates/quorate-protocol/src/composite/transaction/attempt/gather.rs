@@ -145,7 +145,10 @@ impl Owner {
             let body = body_of(&claim.name, &offer)?;
             let version = match &body {
                 Body::Plain(version) => version.clone(),
-                locked => Box::pin(version_under(handle, claim.id, locked)).await?,
+                locked => {
+                    self.note_rival();
+                    Box::pin(version_under(handle, claim.id, locked)).await?
+                }
             };
             if !kept.as_ref().is_some_and(Turn::has_offer) {
                 let Parent { ballot, watermark, .. } = offer.parent;
