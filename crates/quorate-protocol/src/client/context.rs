@@ -201,8 +201,14 @@ impl<C: Cipher> Context<C> {
 
     /// Fails if more than f members of a group, and so an honest one, have last said that the namespace is full.
     pub(crate) fn check_room(&self, group: GroupId) -> Result<(), Cause> {
-        let faults = self.faults();
-        let said = self.links.of(group).iter().filter_map(|link| link.session.as_ref()?.shortage);
+        self.check_room_since(group, 0)
+    }
+
+    /// The same, by the members that have answered a question which was sent at `since` or later.
+    pub(crate) fn check_room_since(&self, group: GroupId, since: Micros) -> Result<(), Cause> {
+        let (faults, sessions) = (self.faults(), self.links.of(group).iter().flat_map(|link| &link.session));
+        let fresh = sessions.filter(|it| it.clock.map_or(0, |reading| reading.asked) >= since);
+        let said = fresh.filter_map(|session| session.shortage);
         let said: Vec<Refusal> = said.filter(|why| why.is_for_lack_of_room()).collect();
         let commonest = said.iter().max_by_key(|why| said.iter().filter(|w| w == why).count());
         commonest

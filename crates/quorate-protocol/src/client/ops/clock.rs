@@ -23,7 +23,7 @@ const GRACE: Micros = SECOND;
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     /// The member read it after this, on the client's steady clock.
-    asked: Micros,
+    pub(crate) asked: Micros,
     received: Micros,
     clock: Micros,
 }

@@ -255,6 +255,18 @@ impl Writes {
             return Ok(true);
         }
         scene.shortage = cx.check_room(group).err();
+        // A member says that it has room again just before it answers a prepare.
+        if scene.shortage.is_some() && cx.check_room_since(group, began.steady).is_ok() {
+            let until = began.steady + 2 * cx.grace(group);
+            if scene.parent.ballot.step > 0 {
+                self.begin_again(cx);
+                return Ok(true);
+            } else if cx.now.steady < until {
+let next = until.min(cx.now.steady + cx.hedge(group));
+cx.alarms.insert((next, self.id));
+                return Ok(false);
+            }
+        }
         if scene.shortage.is_some() && scene.found == Found::Unread {
             self.begin_again(cx);
             return Ok(true);
