@@ -141,6 +141,7 @@ impl<S: Storage> Replica<S> {
         if !self.staging.is_disk_full() {
             let updates = self.take_updates();
             self.staging.begin(self.now.steady, self.rng.next_u64(), &self.next.identity, updates);
+            self.hand_over_admissions();
         }
         self.sessions.outputs.push(self.staging.launch());
     }

@@ -6,6 +6,7 @@ use crate::formats::ballot::{Ballot, Era};
 use crate::formats::horizon::{Certificates, Scope};
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{Reply, Request};
+use crate::formats::write::HashedWrite;
 use crate::map::{Epoch, NodeId};
 use crate::offence::Offence;
 use crate::record::{Id, Key, Namespace};
@@ -26,8 +27,11 @@ pub trait Host {
     /// Whether the namespace's quota admits more writes. Those that are decided need no room in it.
     fn is_within_quota(&self, namespace: &Namespace) -> bool;
 
-    /// Whether the disk is too full for any write.
-    fn is_full(&self) -> bool;
+    /// Whether the disk has lately had no room for a write of the namespace.
+    fn is_full(&self, namespace: &Namespace) -> bool;
+
+    /// Takes room on the disk for a write that is about to be staged, if there is any. A merge may take more.
+    fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool;
 
     /// Where its store's feed ends. That only tells followers how much of a listing is left.
     fn feed_end(&self) -> Position {

@@ -115,6 +115,7 @@ struct Wanted {
 
 /// What a key's answers come to.
 struct Evidence {
+    namespace: Namespace,
     tally: Tally,
     basis: Basis,
     /// In a salvage, the members whose disks are lost.
@@ -327,7 +328,7 @@ impl Lookup {
             }
             tally.add(Answer { member, top, state, bounds });
         }
-        Some(Evidence { tally, basis, lost, own })
+        Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
     }
 
     /// Learns the exact ballot of a top that is not in the acceptor's table.
@@ -467,7 +468,8 @@ impl Evidence {
             candidates.flat_map(|(rank, _)| self.tally.holders(rank.fingerprint, State::Copied));
         let untried = holders.filter(|it| cx.view.me() != Some(*it) && !key.tried.contains(it));
         let holders = Vec::from_iter(untried);
-        (!holders.is_empty() && !cx.host.is_full()).then_some(Stage::Fetching(holders, None))
+        (!holders.is_empty() && !cx.host.is_full(&self.namespace))
+            .then_some(Stage::Fetching(holders, None))
     }
 
     /// Makes a current candidate the key's top, unless a higher open one may yet be chosen.
@@ -486,6 +488,9 @@ impl Evidence {
             let fetched = key.fetched.iter().find(|write| write.rank() == rank).cloned();
             let write = fetched.or_else(stored).filter(|write| write.rank() == rank);
             if write.is_none() != rank.is_absent()
+                || write
+                    .as_ref()
+                    .is_some_and(|it| !cx.host.take_room(it, pass.books().is_merging()))
                 || !pass.books_mut().install(key.id, write, state)
             {
                 return;

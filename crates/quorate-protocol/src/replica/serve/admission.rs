@@ -1,23 +1,48 @@
 //! Applies the rules of `space` to writes and facts, before anything is staged. A commit that finds no
 //! room can't be taken apart, and would hold up every later one.
 
-use super::space::{Change, Gauge, Occupancy, Room, Source};
+use std::collections::BTreeMap;
+
+use super::space::{Change, Occupancy, Overdrafts, Room, Source};
 use crate::formats::batch::HashedBatch;
+use crate::formats::write::HashedWrite;
 use crate::record::Namespace;
 use crate::replica::{Replica, SessionId};
 use crate::storage::{Storage, size};
+use crate::time::{Micros, SECOND};
 use crate::wire::{Refusal, Reply};
 
 /// How many writers of its own speed may share the disk's last free space.
 const RIVALS: u64 = 32;
+/// Once a peer's write has found no room, no others of its namespace are fetched for this long.
+const FETCH_PAUSE: Micros = 5 * SECOND;
+
+/// What has been given room, and what has not. Passes see the replica only through a shared reference,
+/// so it is kept in a cell.
+#[derive(Default)]
+pub(super) struct Admissions {
+    overdrafts: Overdrafts,
+    /// The sizes of peers' writes that wait for a commit to begin.
+    from_peers: u64,
+    /// When fetches may go on, for each namespace that has had no room for one.
+    turned_away: BTreeMap<Namespace, Micros>,
+}
 
 impl<S: Storage> Replica<S> {
-    fn gauge(&self) -> Gauge<'_, S> {
-        Gauge::new(&self.store, &self.staging)
+    /// The store's room once all that is staged is on the disk.
+    fn room(&self) -> Room {
+        let from_peers = self.serving.admissions.borrow().from_peers;
+        Room::of(self.store.space()).after(self.staging.bytes() as u64 + from_peers)
+    }
+
+    fn used(&self, namespace: &Namespace) -> u64 {
+        self.store.usage(namespace).bytes + self.staging.size_of(namespace)
     }
 
     fn occupancy(&self, namespace: Namespace) -> Occupancy {
-        self.gauge().occupancy(namespace, self.quota(namespace))
+        let quota = self.quota(namespace);
+        let used = quota.map_or(0, |_| self.used(&namespace));
+        Occupancy { namespace, used, quota, room: self.room() }
     }
 
     /// Why `namespace` can't grow, if it can't.
@@ -27,7 +52,7 @@ impl<S: Storage> Replica<S> {
 
     /// Whether it refuses writes that grow, for lack of disk space.
     pub(crate) fn is_out_of_space(&self) -> bool {
-        self.staging.is_disk_full() || self.gauge().room().free < size(0)
+        self.staging.is_disk_full() || self.room().free < size(0)
     }
 
     /// Other programs, and other replicas, may take the free space before a commit does. So as the disk
@@ -62,15 +87,15 @@ impl<S: Storage> Replica<S> {
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
-        let (used, least) =
-            (self.gauge().used(&namespace), self.tuning.limits.quota_overdraft_bytes);
-        self.serving.overdrafts.give_back(namespace, used, occupancy.room);
+        let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
+        let overdrafts = &mut self.serving.admissions.get_mut().overdrafts;
+        overdrafts.give_back(namespace, used, occupancy.room);
         for (write, verdict) in batch.writes().iter().zip(verdicts).filter(|(_, it)| it.is_ok()) {
             let bytes = size(write.ciphertext().len());
             let change = Change::of(self.store.size(write.key()), bytes);
             let source =
                 write.header().inherited_origin.map_or(Source::Caller, |_| Source::Identity);
-            match self.serving.overdrafts.draw(&occupancy, (change, source, bytes), least) {
+            match overdrafts.draw(&occupancy, (change, source, bytes), least) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),
             }
@@ -78,19 +103,54 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Finds room for a namespace's own fact of so many `bytes`.
-    pub(crate) fn draw_for_fact(&mut self, namespace: Namespace, bytes: u64) -> bool {
-        let (room, is_merging) = (self.gauge().room(), self.is_merging());
-        self.serving.overdrafts.draw_for_fact((namespace, room), is_merging, bytes)
+    /// Finds room on the disk for a write that a pass is about to stage.
+    pub(crate) fn admit_from_peer(&self, write: &HashedWrite, source: Source) -> bool {
+        let (namespace, bytes) = (write.key().namespace, size(write.ciphertext().len()));
+        let occupancy = Occupancy { namespace, used: 0, quota: None, room: self.room() };
+        let mut admissions = self.serving.admissions.borrow_mut();
+        let mut draw = || {
+            let change = Change::of(self.store.size(write.key()), bytes);
+            admissions.overdrafts.draw(&occupancy, (change, source, bytes), 0).is_ok()
+        };
+        let has_room = !self.staging.is_disk_full() && (bytes <= occupancy.room.free || draw());
+        if has_room {
+            admissions.from_peers += bytes;
+        } else {
+            admissions.turned_away.insert(namespace, self.now.steady + FETCH_PAUSE);
+        }
+        has_room
     }
 
-    /// Renews overdrafts.
+    /// Whether that has lately failed for `namespace`.
+    pub(crate) fn has_turned_away(&self, namespace: &Namespace) -> bool {
+        self.serving.admissions.borrow().turned_away.contains_key(namespace)
+    }
+
+    /// The commit that has just begun counts the peers' writes from now on.
+    pub(crate) fn hand_over_admissions(&mut self) {
+        self.serving.admissions.get_mut().from_peers = 0;
+    }
+
+    /// Finds room for a namespace's own fact of so many `bytes`.
+    pub(crate) fn draw_for_fact(&mut self, namespace: Namespace, bytes: u64) -> bool {
+        let (room, is_merging) = (self.room(), self.is_merging());
+        self.serving.admissions.get_mut().overdrafts.draw_for_fact(
+            (namespace, room),
+            is_merging,
+            bytes,
+        )
+    }
+
+    /// Renews overdrafts, and lets fetches go on.
     pub(crate) fn review_space(&mut self) {
-        let mut overdrafts = std::mem::take(&mut self.serving.overdrafts);
+        let mut overdrafts = std::mem::take(&mut self.serving.admissions.get_mut().overdrafts);
         overdrafts.renew(self.store.usages().len(), |namespace| self.shortage(namespace).is_some());
-        if !self.is_out_of_space() {
+        let is_full = self.is_out_of_space();
+        if !is_full {
             overdrafts.renew_for_facts();
         }
-        self.serving.overdrafts = overdrafts;
+        let admissions = self.serving.admissions.get_mut();
+        admissions.overdrafts = overdrafts;
+        admissions.turned_away.retain(|_, until| is_full && self.now.steady < *until);
     }
 }

@@ -25,6 +25,8 @@ mod testimony;
 mod value_cache;
 mod writes;
 
+use std::cell::RefCell;
+
 use super::session::inbound::Inbound;
 use super::{Replica, Tuning};
 use crate::storage::Storage;
@@ -48,7 +50,7 @@ pub(crate) struct Serving {
     kept: memory::Kept,
     meter: meter::Meter,
     offers: offers::Offers,
-    overdrafts: space::Overdrafts,
+    admissions: RefCell<admission::Admissions>,
 }
 
 impl Serving {
@@ -64,7 +66,7 @@ impl Serving {
             kept: Default::default(),
             meter: meter::Meter::new(&tuning.limits),
             offers: Default::default(),
-            overdrafts: Default::default(),
+            admissions: Default::default(),
         }
     }
 

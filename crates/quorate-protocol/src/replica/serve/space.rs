@@ -7,11 +7,12 @@
 //!
 //! | A write that | Is stored |
 //! |---|---|
-//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, and all for identity writes |
+//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, half for repair, and all for identity writes |
 //! | Does not | While half the reserve is left. After that, half as much again as the overdraft |
 //! | Shrinks its key, as the end of a lock does, or is an identity write that does not grow it | While a quarter of the reserve is left. After that, as much again as the overdraft |
-//! | Comes from a peer | While a quarter of the reserve is left. It needs room in the quota only if it is undecided |
-//! | Halves its key, as deletes of large values do | While an eighth of the reserve is left |
+//! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
+//!
+//! Writes from peers need no room in a quota, or a full namespace's watermark would stop.
 //!
 //! Credentials, revocations and eras' certificates have an overdraft of their own, half as large, so that a thief
 //! can't use up the room to revoke it. The last sixteenth of the reserve is the replica's own, so that fences, revocations and evictions go on.
@@ -19,8 +20,7 @@
 use std::collections::BTreeMap;
 
 use crate::record::Namespace;
-use crate::replica::log::staging::Staging;
-use crate::storage::{Space, Storage, grows, size};
+use crate::storage::{Space, grows, size};
 use crate::wire::Refusal;
 
 /// The longest ciphertext of a small write. Receipts and aborts are small, and they let a client drop
@@ -60,6 +60,9 @@ pub(crate) enum Source {
     Caller,
     /// It repeats an earlier write, so that reads of its key can finish.
     Identity,
+    /// It comes from a peer.
+    Repair,
+    Merge,
 }
 
 /// What a replica may still write.
@@ -96,41 +99,6 @@ pub(crate) struct Occupancy {
     pub(crate) used: u64,
     pub(crate) quota: Option<u64>,
     pub(crate) room: Room,
-}
-
-/// Reads the room that is left once all that is staged is on the disk.
-pub(crate) struct Gauge<'a, S> {
-    store: &'a S,
-    staging: &'a Staging,
-}
-
-impl<'a, S: Storage> Gauge<'a, S> {
-    pub(crate) fn new(store: &'a S, staging: &'a Staging) -> Self {
-        Self { store, staging }
-    }
-
-    pub(super) fn room(&self) -> Room {
-        Room::of(self.store.space()).after(self.staging.bytes() as u64)
-    }
-
-    pub(super) fn used(&self, namespace: &Namespace) -> u64 {
-        self.store.usage(namespace).bytes + self.staging.size_of(namespace)
-    }
-
-    pub(super) fn occupancy(&self, namespace: Namespace, quota: Option<u64>) -> Occupancy {
-        let used = quota.map_or(0, |_| self.used(&namespace));
-        Occupancy { namespace, used, quota, room: self.room() }
-    }
-
-    /// Whether the namespace's `quota` admits more writes.
-    pub(crate) fn is_within(&self, namespace: Namespace, quota: Option<u64>) -> bool {
-        quota.is_none_or(|quota| self.used(&namespace) + size(0) <= quota)
-    }
-
-    /// Whether the disk is too full for writes from peers.
-    pub(crate) fn is_full(&self) -> bool {
-        self.staging.is_disk_full() || !self.room().keeps(4, size(0))
-    }
 }
 
 impl Occupancy {
@@ -201,6 +169,7 @@ impl Overdrafts {
         }
         let is_relief = change != Change::Replaces || source == Source::Identity;
         let is_unmetered = match change {
+            _ if source == Source::Merge => keeps(8),
             Change::Grows => false,
             Change::Halves => keeps(8),
             Change::Replaces | Change::Shrinks => keeps(if is_relief { 4 } else { 2 }),
@@ -227,8 +196,8 @@ impl Overdrafts {
             (Source::Caller, Change::Grows) => {
                 (limit / 4).max((limit / 8 * 3).saturating_sub(WRITE_SHARE * bytes))
             }
-            (Source::Caller, Change::Replaces) => limit / 2,
-            (Source::Identity, _) | (_, Change::Shrinks | Change::Halves) => limit,
+            (Source::Caller | Source::Repair, Change::Grows | Change::Replaces) => limit / 2,
+            (Source::Identity | Source::Merge, _) | (_, Change::Shrinks | Change::Halves) => limit,
         };
         let drawn = drawn.entry(occupancy.namespace).or_default();
         if *drawn >= limit {

@@ -6,16 +6,17 @@ use super::sets::{Set, SetId};
 use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
+use crate::formats::write::HashedWrite;
 use crate::record::Namespace;
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
-use crate::replica::serve::space::Gauge;
+use crate::replica::serve::space::Source;
 use crate::replica::state::Name;
 use crate::replica::{Output, Replica};
 use crate::storage::writes::{Change, Dead, Update, WriteStore};
 use crate::storage::{Position, Storage};
 use crate::time::{Micros, SECOND};
-use crate::wire::{Reply, Request};
+use crate::wire::{Refusal, Reply, Request};
 
 /// The store reads many summaries for each order to drop tops, so it gets one this often at most.
 const DROP_INTERVAL: Micros = 60 * SECOND;
@@ -31,11 +32,15 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn is_within_quota(&self, namespace: &Namespace) -> bool {
-        Gauge::new(&self.store, &self.staging).is_within(*namespace, self.quota(*namespace))
+        self.shortage(*namespace) != Some(Refusal::OverQuota)
     }
 
-    fn is_full(&self) -> bool {
-        Gauge::new(&self.store, &self.staging).is_full()
+    fn is_full(&self, namespace: &Namespace) -> bool {
+        self.has_turned_away(namespace)
+    }
+
+    fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool {
+        self.admit_from_peer(write, if is_merge { Source::Merge } else { Source::Repair })
     }
 
     fn feed_end(&self) -> Position {

@@ -10,6 +10,7 @@ use quorate_protocol::formats::batch::{Held, SignedWrite};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::horizon::Certificates;
 use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::replica::pass::{Host, Part};
@@ -172,7 +173,11 @@ impl Host for Disk {
         true
     }
 
-    fn is_full(&self) -> bool {
+    fn take_room(&self, _: &HashedWrite, _: bool) -> bool {
+        !self.is_full
+    }
+
+    fn is_full(&self, _: &Namespace) -> bool {
         self.is_full
     }
 }

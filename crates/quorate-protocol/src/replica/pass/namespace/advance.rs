@@ -301,7 +301,7 @@ impl Pass {
                 .iter()
                 .any(|it| it.member == *at && it.condition == Condition::Voting && is_ahead(it))
         };
-        Some(if cx.host.is_full() {
+        Some(if cx.host.is_full(&self.books.namespace()) {
             Cause::Full
         } else if self.books.is_merging() && !view.allowances.admit(view.faults(), conditions()) {
             Cause::Lost(nodes(

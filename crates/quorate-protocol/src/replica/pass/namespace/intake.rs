@@ -82,10 +82,11 @@ impl Pass {
         missed.retain(|&(_, id, rank)| self.lacks(cx, id, &Hint::of_receipt(rank)));
         let may_accept = !missed.is_empty()
             && self.votes(cx.view)
-            && cx.host.is_within_quota(&self.books.namespace())
-            && !cx.host.is_full();
+            && cx.host.is_within_quota(&self.books.namespace());
         if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned() {
-            let wanted = missed.iter().map(|(index, ..)| *index).collect();
+            let wanted = missed.iter().map(|(index, ..)| *index);
+            let wanted =
+                wanted.filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();
             let accepted = self.books.acceptor.accept(cx.now, None, &batch, wanted);
             missed.retain(|(index, ..)| !accepted.contains(*index));
         }
@@ -128,12 +129,13 @@ impl Pass {
             Some(own) => own.rank < rank,
             None => self.books.top(cx.host.store(), id).rank.ballot < rank.ballot,
         };
-        let is_due =
-            is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id) && !cx.host.is_full();
+        let is_due = is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id);
         let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
             return;
         };
-        if self.books.install(id, Some(Held::Batched(batch, index)), State::Final) {
+        if cx.host.take_room(&batch.writes()[index], self.books.is_merging())
+            && self.books.install(id, Some(Held::Batched(batch, index)), State::Final)
+        {
             self.comparison.note(rank.ballot);
             self.dismiss_held(cx, id);
         }
