@@ -74,7 +74,7 @@ pub enum Request {
     /// [`Reply::Declined`], unless the whole batch is refused. A member that is catching up refuses it, but
     /// keeps it for its merge.
     Write { request: RequestId, batch: Arc<Batch> },
-    /// From a writer: answers [`Reply::WantVotes`]. It has no reply.
+    /// From a writer: answers [`Reply::WantVotes`], or comes unasked as the writer falls idle. It has no reply.
     Votes(Arc<BatchVotes>),
     /// From a peer: records its new incarnation. Answered by [`Reply::Done`], after the standing
     /// that shows whether it was taken.

@@ -206,7 +206,8 @@ impl<C: Cipher> Context<C> {
 
     /// The same, by the members that have answered a question which was sent at `since` or later.
     pub(crate) fn check_room_since(&self, group: GroupId, since: Micros) -> Result<(), Cause> {
-        let (faults, sessions) = (self.faults(), self.links.of(group).iter().flat_map(|link| &link.session));
+        let (faults, sessions) =
+            (self.faults(), self.links.of(group).iter().flat_map(|link| &link.session));
         let fresh = sessions.filter(|it| it.clock.map_or(0, |reading| reading.asked) >= since);
         let said = fresh.filter_map(|session| session.shortage);
         let said: Vec<Refusal> = said.filter(|why| why.is_for_lack_of_room()).collect();

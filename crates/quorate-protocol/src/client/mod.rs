@@ -218,6 +218,9 @@ impl<C: Cipher> Client<C> {
         }
         self.dispatch();
         self.ask_for_clocks();
+        if self.cx.jobs.count() == 0 {
+            self.cx.sent.leave_behind(now.steady, &mut self.cx.links);
+        }
         outputs.append(&mut self.cx.links.outputs);
         outputs.append(&mut self.cx.jobs.done);
     }

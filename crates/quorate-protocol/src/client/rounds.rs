@@ -31,7 +31,10 @@ impl<C: Cipher> Client<C> {
             Phase::Get(get) => self.gets.entry(get.id).or_default().push(request),
             // Votes name a batch by its root, so those for the same one can only go to the last.
             Phase::Batch(batch) => {
-                self.cx.sent.started(batch.root(), request).and_then(|same| self.remove(same));
+                self.cx
+                    .sent
+                    .started(batch.root(), request, group)
+                    .and_then(|same| self.remove(same));
             }
             _ => {}
         }

@@ -292,7 +292,7 @@ fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the
     let mut wired = Wired::new_at(5 * STEP);
     let writer = wired.group.writer(1);
     let rival = Vec::from_iter((0..4).map(|member| writer.call(&mut wired.group, member)));
-    let mut lead = 0;
+    let (mut lead, mut is_queued) = (0, false);
     for _ in 0..50 {
         wired.submit(1, Operation::update(|_| Some(vec![1])));
         while wired.ended.is_empty() {
@@ -301,6 +301,8 @@ fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the
             let prepare = writes::prepare(id(1), writes::ballot(counter), 1);
             let requests =
                 [writer.ceiling(1, (counter + SECOND).next_multiple_of(SECOND)), prepare];
+            // A rival that never waited would queue more prepares than a key can serve.
+            let requests = if is_queued { &[][..] } else { &requests };
             for &caller in &rival {
                 requests.iter().for_each(|request| wired.group.send(caller, request.clone()));
                 for reply in wired.group.replies(caller) {
@@ -309,6 +311,7 @@ fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the
                         ..
                     } = reply
                     {
+                        is_queued = verdict == Verdict::Queued;
                         lead = lead.max((tail.counter + 1).saturating_sub(wall));
                         let mut item = put(1, ballot.counter);
                         item.1.header.trail = shown.iter().map(|it| it.top.fingerprint).collect();

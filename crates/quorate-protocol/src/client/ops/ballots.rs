@@ -72,6 +72,12 @@ impl<C: Cipher> Context<C> {
         Some(Ballot { writer, ..Ballot::at(self.eras.latest(), counter) })
     }
 
+    /// Has its later ballots pass a rival's, so that a writer whose clock is ahead gets its turns too.
+    pub(crate) fn fall_in_behind(&mut self, tail: Ballot) {
+        let lead = self.counter_of(tail).saturating_add(1).saturating_sub(self.now.wall);
+        self.ballots.lead = self.ballots.lead.max(lead);
+    }
+
     fn own_ceiling(&self) -> Micros {
         self.ballots.ceiling.as_ref().map_or(0, |ceiling| ceiling.body.counter)
     }

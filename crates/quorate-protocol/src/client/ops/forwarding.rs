@@ -6,21 +6,25 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use crate::client::Output;
+use crate::client::links::Links;
 use crate::crypto::Digest;
 use crate::formats::votes::BatchVotes;
-use crate::map::NodeId;
+use crate::map::{GroupId, NodeId};
 use crate::time::{Micros, SECOND};
 use crate::wire::{Request, RequestId};
 
 /// How long, and how many, finished batches are remembered.
 const MEMORY: Micros = 10 * SECOND;
 const MOST_FINISHED: usize = 1 << 13;
+/// By this long after a batch, replicas that need its votes have asked.
+const ASKED_WITHIN: Micros = 2 * SECOND;
 
 struct Sent {
     request: RequestId,
     /// Present once they have chosen a write.
     votes: Option<Arc<BatchVotes>>,
     askers: SmallVec<[NodeId; 2]>,
+    group: GroupId,
 }
 
 /// The batches that are under way or have lately finished, by their roots.
@@ -28,12 +32,19 @@ struct Sent {
 pub(crate) struct SentBatches {
     by_root: BTreeMap<Digest, Sent>,
     finished: VecDeque<(Micros, Digest, RequestId)>,
+    /// How many of those have finished since it last left votes behind.
+    unshared: usize,
 }
 
 impl SentBatches {
     /// Returns the request under which the same batch was last sent, if any.
-    pub(crate) fn started(&mut self, root: Digest, request: RequestId) -> Option<RequestId> {
-        let sent = Sent { request, votes: None, askers: SmallVec::new() };
+    pub(crate) fn started(
+        &mut self,
+        root: Digest,
+        request: RequestId,
+        group: GroupId,
+    ) -> Option<RequestId> {
+        let sent = Sent { request, votes: None, askers: SmallVec::new(), group };
         self.by_root.insert(root, sent).map(|earlier| earlier.request)
     }
 
@@ -43,6 +54,7 @@ impl SentBatches {
 
     pub(crate) fn finished(&mut self, now: Micros, root: Digest, request: RequestId) {
         self.finished.push_back((now, root, request));
+        self.unshared += 1;
         while let Some(&(at, root, request)) = self.finished.front()
             && (at + MEMORY < now || self.finished.len() > MOST_FINISHED)
         {
@@ -59,6 +71,22 @@ impl SentBatches {
         let votes = sent.votes.insert(Arc::new(votes.clone()));
         outputs
             .extend(sent.askers.iter().map(|it| Output::Send(*it, Request::Votes(votes.clone()))));
+    }
+
+    /// Gives the replicas the votes that they may yet want, since a client that is idle may be about to exit.
+    /// Liars could otherwise deny their votes, and a saved write would need a writer before a reader saw it.
+    pub(crate) fn leave_behind(&mut self, now: Micros, links: &mut Links) {
+        let unshared = self.finished.iter().rev().take(std::mem::take(&mut self.unshared));
+        for (_, root, _) in unshared.take_while(|(at, ..)| now < at + ASKED_WITHIN) {
+            let Some(Sent { votes: Some(votes), askers, group, .. }) = self.by_root.get(root)
+            else {
+                continue;
+            };
+            let members = links.of(*group).iter().map(|link| link.node);
+            for node in Vec::from_iter(members.filter(|node| !askers.contains(node))) {
+                links.outputs.push(Output::Send(node, Request::Votes(votes.clone())));
+            }
+        }
     }
 
     pub(crate) fn asked(&mut self, node: NodeId, root: &Digest, outputs: &mut Vec<Output>) {

@@ -29,6 +29,8 @@ pub(crate) struct Copies {
     /// Those that have not answered since.
     owing: Vec<usize>,
     asked_at: Micros,
+    /// Whether two copies have been slow together.
+    is_link_slow: bool,
 }
 
 impl Copies {
@@ -42,12 +44,13 @@ impl Copies {
     }
 
     /// Whether a copy may be arriving, and should be given more time before any other is asked for.
-    pub(crate) fn is_arriving(&self, cx: &mut Context<impl Cipher>, round: &Round) -> bool {
+    pub(crate) fn is_arriving(&mut self, cx: &mut Context<impl Cipher>, round: &Round) -> bool {
         let (now, faults, links) = (cx.now.steady, cx.threshold(), cx.links.of(round.group));
         let arriving_for = |place: &usize| links[*place].answers.arriving_for(now);
         let is_arriving = |place: &usize| arriving_for(place).is_some();
         let slow = self.asked.iter().filter(|place| arriving_for(place) >= Some(FIRST_SPACING / 2));
-        let until = self.asked_at + if slow.count() < 2 { FIRST_SPACING } else { SPACING };
+        self.is_link_slow |= slow.count() >= 2;
+        let until = self.asked_at + if self.is_link_slow { SPACING } else { FIRST_SPACING };
         !self.owing.is_empty() && now < until && (0..links.len()).any(|place| is_arriving(&place))
             || faults.include_honest(self.owing.iter().copied().filter(is_arriving))
     }

@@ -115,6 +115,11 @@ impl Proposer {
         self.promises.ballot()
     }
 
+    /// The highest ballot that an honest member is known to have been asked for.
+    pub fn tail(&self) -> Ballot {
+        self.promises.believed_tail()
+    }
+
     /// Whether it waits in the queue of an honest member.
     pub fn is_queued(&self) -> bool {
         matches!(self.phase, Phase::Preparing) && self.promises.is_queued()

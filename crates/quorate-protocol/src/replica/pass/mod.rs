@@ -230,6 +230,25 @@ impl Passes {
         }
     }
 
+    /// Keeps votes that a writer has sent unasked, in case it is gone by the time that they are wanted.
+    pub fn keep_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+        let most = self.view.size() * (512 + 4 * self.view.size());
+        let fits = borsh::object_length(votes).is_ok_and(|length| length <= most);
+        if let Some(pass) = self.namespaces.get_mut(namespace).filter(|_| fits)
+            && let Some(spare) = pass.receipts_mut().spare(&votes.root)
+        {
+            *spare = Some(Box::new(votes.clone()));
+        }
+    }
+
+    /// Takes in the votes that it has [kept](Passes::keep_votes) for a batch, if any.
+    pub fn use_kept_votes(&mut self, namespace: &Namespace, root: &crate::crypto::Digest) {
+        let pass = self.namespaces.get_mut(namespace);
+        if let Some(votes) = pass.and_then(|it| it.receipts_mut().spare(root)?.take()) {
+            self.learn_votes(namespace, &votes);
+        }
+    }
+
     /// Notes that it has served clients, with so many writes. Repair then keeps to its share of the time.
     pub fn note_clients(&mut self, now: Micros, writes: u64) {
         self.feeder.pace.note_clients(now, writes * CREDIT_PER_WRITE);

@@ -6,7 +6,7 @@ use super::view::View;
 use crate::crypto::Digest;
 use crate::formats::ballot::Rank;
 use crate::formats::batch::HashedBatch;
-use crate::formats::votes::Bitmap;
+use crate::formats::votes::{BatchVotes, Bitmap};
 use crate::merkle::Tree;
 use crate::record::Id;
 use crate::replica::SessionId;
@@ -22,6 +22,8 @@ struct Tallied {
     /// By member.
     accepted: Vec<Bitmap>,
     chosen: Bitmap,
+    /// Votes that its writer sent unasked. They are checked only if they come to be wanted.
+    spare: Option<Box<BatchVotes>>,
 }
 
 impl Tallied {
@@ -69,7 +71,12 @@ impl Receipts {
             self.order.push_back((now, batch.root()));
             self.weight += batch.writes().len() + 1;
             let writes = batch.writes().iter().map(|it| (it.key().id, it.rank())).collect();
-            Tallied { writes, accepted: vec![Bitmap::EMPTY; view.size()], chosen: Bitmap::EMPTY }
+            Tallied {
+                writes,
+                accepted: vec![Bitmap::EMPTY; view.size()],
+                chosen: Bitmap::EMPTY,
+                spare: None,
+            }
         });
     }
 
@@ -93,6 +100,7 @@ impl Receipts {
         let news =
             News { chosen: batch.named(batch.chosen - told), missed: batch.named(bits - own) };
         if own & batch.chosen == all {
+            batch.spare = None;
             self.weight -= std::mem::take(&mut batch.writes).len();
         }
         news
@@ -108,6 +116,11 @@ impl Receipts {
         let batch = self.batches.get(root).filter(|it| it.chosen.len() < it.writes.len())?;
         let leaves = batch.writes.iter().map(|(_, rank)| Digest(rank.fingerprint.0));
         Some((Tree::new(leaves.collect()), &batch.accepted))
+    }
+
+    /// The place for the spare votes of a batch that is not known to be wholly chosen.
+    pub(super) fn spare(&mut self, root: &Digest) -> Option<&mut Option<Box<BatchVotes>>> {
+        self.batches.get_mut(root).filter(|it| !it.writes.is_empty()).map(|it| &mut it.spare)
     }
 
     pub(super) fn note_vote(&mut self, now: Micros, root: Digest, writer: SessionId) {

@@ -143,6 +143,7 @@ impl<S: Storage> Replica<S> {
                 self.tell(session, it.certificate.key, Tell::Certified(it));
             }
             Notice::WantVotes(session, root) => {
+                self.sets[set].use_kept_votes(&namespace, &root);
                 self.sessions.get(session).into_iter().for_each(|open| open.votes_wanted += 1);
                 self.sessions.reply(session, Reply::WantVotes(root));
             }

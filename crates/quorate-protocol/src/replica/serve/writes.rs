@@ -174,6 +174,8 @@ impl<S: Storage> Replica<S> {
         {
             open.votes_wanted -= 1;
             self.sets.ids().for_each(|set| self.sets[set].learn_votes(&of, votes));
+        } else {
+            self.sets.ids().for_each(|set| self.sets[set].keep_votes(&of, votes));
         }
     }
 

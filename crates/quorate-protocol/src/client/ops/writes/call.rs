@@ -327,6 +327,10 @@ impl Call {
     /// Ends it, and gives up any turn that it has.
     pub(super) fn end(&mut self, cx: &mut Context<impl Cipher>) {
         self.proposer.leave(&mut self.steps);
+        if let Some(tail) = Some(self.proposer.tail()).filter(|tail| *tail > self.proposer.ballot())
+        {
+            cx.fall_in_behind(tail);
+        }
         for step in self.steps.drain(..) {
             if let WriteStep::Send(_, leave @ Ask::Leave(_)) = step {
                 cx.send_to_all(self.group, &Request::Ask(self.id, leave));

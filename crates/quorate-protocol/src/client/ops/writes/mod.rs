@@ -262,8 +262,8 @@ impl Writes {
                 self.begin_again(cx);
                 return Ok(true);
             } else if cx.now.steady < until {
-let next = until.min(cx.now.steady + cx.hedge(group));
-cx.alarms.insert((next, self.id));
+                let next = until.min(cx.now.steady + cx.hedge(group));
+                cx.alarms.insert((next, self.id));
                 return Ok(false);
             }
         }

@@ -79,6 +79,10 @@ impl Pass {
         &mut self.books
     }
 
+    pub(super) fn receipts_mut(&mut self) -> &mut Receipts {
+        &mut self.receipts
+    }
+
     pub(super) fn receipts(&self) -> &Receipts {
         &self.receipts
     }
