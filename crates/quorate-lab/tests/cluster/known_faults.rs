@@ -78,14 +78,11 @@ fn abandoned_updates_are_not_retried_and_do_not_lock_their_key() {
     assert_eq!(clients[0].get("key").wait().unwrap().as_deref(), Some(&b"+++++"[..]));
 }
 
-/// Of the three replicas that answer, one hides every key and one has just missed them all.
+/// Of the three replicas that answer, one hides every key and one has just missed them all. One holder
+/// decides nothing, so repair can't bring them to it.
 #[test]
 fn a_rotation_from_a_partial_view_loses_no_key() {
-    let mut cluster = Fixture::start(1, |args| {
-        (args.liars, args.attack) = (1, Some("amnesiac".into()));
-        args.dev.replica_tuning = vec!["pull_interval_us=3600000000".into()];
-    })
-    .once_liars_vote();
+    let mut cluster = Fixture::with_liars(1, 1, "amnesiac").once_liars_vote();
     let [ignorant, down, _] = cluster.honest_nodes().try_into().unwrap();
     cluster.kill(&[&ignorant.name]).unwrap();
     put_all(&cluster.client(), 0..500, 0);

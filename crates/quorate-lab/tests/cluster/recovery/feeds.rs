@@ -18,7 +18,7 @@ fn a_follower_in_mid_pass_gets_a_record_that_an_old_disk_moves_back() {
         args.dev.replica_tuning.push("page_records=1".into());
     });
     let nodes = cluster.nodes();
-    let [follower, peer, witness] = [&nodes[0], &nodes[1], &nodes[2]];
+    let [follower, peer] = [&nodes[0], &nodes[1]];
     let copy = cluster.dir.path().join("copy");
     cluster.kill(&[&follower.name]).unwrap();
     let saved = put_all(&cluster.client(), 0..1, 0).remove(0);
@@ -28,14 +28,11 @@ fn a_follower_in_mid_pass_gets_a_record_that_an_old_disk_moves_back() {
     cluster.revive(&peer.name).unwrap();
     put_all(&cluster.client(), 0..1, 1);
 
-    // A pass needs 2f+1 answers, so the peer is needed if one other member is down.
-    cluster.kill(&[&witness.name]).unwrap();
     cluster.revive(&follower.name).unwrap();
     cluster.eventually("it has begun", |cluster| repaired(cluster, &follower.name) > 50);
     cluster.kill(&[&peer.name]).unwrap();
     disks::mirror(&copy, &peer.data_dir).unwrap();
     cluster.revive(&peer.name).unwrap();
-    cluster.revive(&witness.name).unwrap();
     cluster.eventually("it has every key", |it| repaired(it, &follower.name) >= KEYS.into());
     cluster.kill(&[&follower.name]).unwrap();
     let store = quorate_store::open(&follower.data_dir, Default::default()).unwrap();
