@@ -20,6 +20,7 @@ use crate::formats::bounds::Bounds;
 use crate::incarnation::{Condition, Incarnations, Standing};
 use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
 use crate::record::{Fingerprint, Id};
+use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, Refusal, Reply, Request, RequestId};
 
@@ -168,6 +169,8 @@ impl Member {
 pub struct Listing {
     map: Map,
     newer: Option<Map>,
+    /// What members have shown, which may say why they refuse.
+    eras: Eras,
     pass: Pass,
     group: GroupId,
     slots: SlotSet,
@@ -202,6 +205,7 @@ impl Listing {
             group,
             map,
             newer: None,
+            eras: Eras::new(pass.credential.holder().namespace),
             pass,
             incarnations: Incarnations::default(),
             requests: Vec::new(),
@@ -293,6 +297,18 @@ impl Listing {
             }
             Event::Reply(_, Reply::Bounds(bounds)) if self.with_fingerprints => {
                 member.bounds = Some(bounds);
+            }
+            Event::Reply(_, Reply::Era(shown))
+                if !member.allowance.is_forging(now)
+                    && self.eras.certificates().all(|it| *it != shown) =>
+            {
+                let own = Some(shown).filter(|it| it.namespace() == self.eras.charter().namespace);
+                if !own
+                    .and_then(|it| it.verify(&self.map.cluster))
+                    .is_some_and(|it| self.eras.learn(it))
+                {
+                    member.allowance.forged(now);
+                }
             }
             Event::Reply(_, Reply::Standing(standing)) => self.take_standing(now, node, standing),
             Event::Reply(_, Reply::Refused { request, why })
@@ -442,6 +458,14 @@ impl Listing {
             return is_over.then(census).map(Box::new).map(Ending::Listed);
         }
         self.quorate_at = None;
+        let is_refusing =
+            |it: &&Member| it.obstacle == Some(Obstacle::Refused(Refusal::Inapplicable));
+        let charter = self.eras.charter();
+        if !charter.allows(&self.pass.credential.holder().key, charter.era)
+            && members().filter(is_refusing).count() > self.map.faults()
+        {
+            return Some(Ending::Failed(Cause::LeftBehind(charter.keyring.current.0)));
+        }
         // While more than f are sending, one of them is honest and will finish or be held.
         if sending().count() > self.map.faults() {
             self.progressed_at = now;

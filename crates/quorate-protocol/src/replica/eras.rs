@@ -37,6 +37,12 @@ impl<S: Storage> Replica<S> {
             (self.era_summary(namespace), self.counters.commits + self.staging.commits_owed());
         self.upkeep.unlanded.0.entry(namespace).or_insert((known, lands_at)).1 = lands_at;
         self.verifier.learn_era(certificate);
+        let era = self.verifier.latest_era(&namespace);
+        for set in self.sets.ids() {
+            if let Some(acceptor) = self.sets[set].acceptor_mut(&namespace) {
+                acceptor.carry_counter(era, self.now.wall);
+            }
+        }
         self.enter_eras(namespace);
     }
 
@@ -51,11 +57,11 @@ impl<S: Storage> Replica<S> {
         self.upkeep.unlanded.0.retain(|_, (_, lands_at)| self.counters.commits < *lands_at);
     }
 
-    /// Sends a client the certificates that its session has not had.
+    /// Sends the certificates that a session has not had.
     pub(crate) fn tell_eras(&mut self, session: SessionId, namespace: Namespace) {
         let latest = self.era_summary(namespace);
         let Some(open) = self.sessions.get(session) else { return };
-        let told = open.eras_told.replace(latest);
+        let told = open.eras_told.insert(namespace, latest);
         self.send_certificates(session, told.unwrap_or(Eras::new(namespace).summary()));
     }
 

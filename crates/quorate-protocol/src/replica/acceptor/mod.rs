@@ -99,6 +99,8 @@ pub struct Acceptor {
     now: Micros,
     ceilings: Ceilings,
     minimum: Ballot,
+    /// The minimum with which the latest era began. It applies as far as the ceiling allows.
+    opening: Ballot,
     tops: Tops,
     active: Table<Id, Active>,
     load: Load,
@@ -140,6 +142,7 @@ impl Acceptor {
             now: 0,
             ceilings: Ceilings::new(ceiling),
             minimum: ceiling,
+            opening: Ballot::ZERO,
             tops,
             active: table(seed),
             load: Load::default(),
@@ -275,6 +278,18 @@ impl Acceptor {
     pub fn raise_ceiling(&mut self, ceiling: Ballot) {
         if self.ceilings.stage(ceiling) {
             (self.changes.ceiling, self.staged.ceiling) = (Some(ceiling), Some(ceiling));
+            self.raise_minimum(self.opening);
+        }
+    }
+
+    /// Has a new era's counters begin where the last one's had got to, unless that is past the `wall` clock.
+    ///
+    /// The era may be one that a restore had erased. Its writes that are still in flight would otherwise
+    /// outrank all that has been saved since.
+    pub fn carry_counter(&mut self, era: Era, wall: Micros) {
+        let last = self.ceilings.staged().max(self.opening);
+        if era > last.era {
+            self.opening = Ballot::at(era, last.counter.min(wall));
         }
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct Session {
     pub(crate) early_ceiling: Option<Box<Signed<Ceiling>>>,
     pub(crate) told: Told,
     /// The era certificates that it has been sent.
-    pub(crate) eras_told: Option<EraSummary>,
+    pub(crate) eras_told: BTreeMap<Namespace, EraSummary>,
     /// How many of the evictions it has been sent.
     pub(crate) evictions_told: usize,
     /// The newest map that it has. Present once it has said hello.
@@ -134,7 +134,7 @@ impl Sessions {
             credential: None,
             is_admitted: false,
             early_ceiling: None,
-            eras_told: None,
+            eras_told: BTreeMap::new(),
             evictions_told: 0,
             epoch: None,
             heard: now,

@@ -72,12 +72,15 @@ impl<S: Storage> Replica<S> {
             }
             is_page_over = ends_page;
             bytes += borsh::object_length(fact).unwrap_or(FRAME_BUDGET);
-            // A restricted namespace keeps only the revocations of its members.
-            if let (Topic::Revoked(holder), true) = (fact.topic(), is_peer) {
-                self.sessions.introduce(session, holder, &self.verifier);
-            }
             facts.push(fact.clone());
         };
+        drop(listed);
+        // A restricted namespace keeps only the revocations of its members.
+        for fact in facts.iter().filter(|_| is_peer) {
+            if let Topic::Revoked(holder) = fact.topic() {
+                self.tell_eras(session, holder.namespace);
+            }
+        }
         self.sessions.reply(session, Reply::Facts { request, facts, more, latest });
         Ok(())
     }

@@ -108,6 +108,9 @@ impl<S: Storage> Replica<S> {
             Reply::Writer(credential) => {
                 (self.hear_fact(follower, Fact::Writer(credential)), Offence::ForgedCredential)
             }
+            Reply::Era(certificate) => {
+                (self.hear_fact(follower, certificate.into()), Offence::ForgedRotation)
+            }
             Reply::Evicted(order) => {
                 (self.hear_fact(follower, Fact::Order(order)), Offence::ForgedEviction)
             }
