@@ -113,6 +113,7 @@ impl Pass {
         }
         self.unchecked = Hints::new(view.seed);
         (self.has_merged, self.has_forgotten_keys) = (false, false);
+        self.endorser.most = None;
         if view.me().is_none() {
             self.books.begin_merge(Condition::Lost);
         }
