@@ -145,20 +145,18 @@ impl Site {
         self.run("audit").ok();
     }
 
-    /// Each abandoned increment takes effect once or never, and its key takes updates again.
+    /// Each abandoned increment takes effect once or never, and its key takes updates again. No caller can have
+    /// heard of one that was only proposed, so what a reader sees now must last.
     fn update_open_proposals(&self) {
-        let keys = self.read("open.txt");
-        let mut finished = 0;
-        for key in keys.lines() {
-            let created = self.run(&format!("cas {key} updated --expect-absent"));
-            if created.code != 0 {
-                created.exits(1);
-                self.run(&format!("cas {key} updated --expect 1")).ok();
-                finished += 1;
-            }
+        let writer = self.client("writer.toml");
+        for key in self.read("open.txt").lines() {
+            let expect = match writer.get(key).unwrap().as_deref() {
+                None => "--expect-absent",
+                Some(b"1") => "--expect 1",
+                Some(other) => panic!("{key} is {other:?}"),
+            };
+            self.run(&format!("cas {key} updated {expect}")).ok();
         }
-        // The script saw a sample of them chosen, and a chosen proposal is its base's one successor.
-        assert!(2 * finished >= keys.lines().count(), "only {finished} proposals were kept");
     }
 
     fn check_counters(&self) {

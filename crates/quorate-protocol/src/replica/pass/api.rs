@@ -137,6 +137,13 @@ pub struct Stored {
     pub open: Vec<(Id, Top)>,
 }
 
+impl Stored {
+    /// For a namespace with no top here.
+    pub fn empty(ledger: Ledger) -> Self {
+        Self { ledger, certificates: [None, None], open: Vec::new() }
+    }
+}
+
 /// One namespace's part of a commit.
 #[derive(Clone, Debug)]
 pub struct Part {

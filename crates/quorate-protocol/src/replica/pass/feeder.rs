@@ -10,10 +10,11 @@ use super::pace::{self, DISK_WAIT, Pace};
 use super::view::Context;
 use crate::crypto::{Digest, HashDomain};
 use crate::formats::ballot::{Ballot, Rank};
-use crate::formats::bounds::State;
+use crate::formats::bounds::{Bounds, State};
+use crate::formats::ledger::Ledger;
 use crate::formats::pass::{
     Body, Entries, MAX_ASKED, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN, Receipt, Reply,
-    Report, Request, run_digest,
+    Report, Request, Stance, run_digest,
 };
 use crate::formats::write::HashedWrite;
 use crate::map::{NodeId, SlotSet, slot};
@@ -128,6 +129,10 @@ impl Feeder {
         }
     }
 
+    pub(super) fn report_all(&mut self) {
+        self.feeds.values_mut().for_each(|feed| feed.unreported.extend(feed.sent.keys()));
+    }
+
     pub(super) fn next_wake(&self) -> Micros {
         let due =
             |(_, request): &(_, Request)| if is_paced(request) { self.pace.ready() } else { 0 };
@@ -167,22 +172,32 @@ impl Feeder {
     ) -> Served<(Vec<Report>, Body)> {
         if let Request::Open(slots) = request {
             self.feeds.remove(&follower);
-            if cx.view.group().scope.slots.covers(slots) {
+            // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
+            if cx.view.me().is_some() && cx.view.group().scope.slots.covers(slots) {
                 self.feeds.insert(follower, Feed::new(slots.clone(), namespaces));
             }
         }
+        // A follower can name namespaces without end.
+        let most = 2 * (namespaces.len() + MAX_NAMESPACES);
+        self.feeds.retain(|_, feed| feed.sent.len() + feed.unreported.len() <= most);
         let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
         let mut effort = 1;
         let served = match request {
             Request::Open(_) => feed.page(cx, namespaces, false, &mut effort),
             Request::Pull { again, list, wants_entries } => {
-                feed.begin(namespaces, std::mem::take(again), std::mem::take(list));
+                feed.begin(std::mem::take(again), std::mem::take(list));
                 feed.page(cx, namespaces, *wants_entries, &mut effort)
             }
             Request::Lookup { namespace, ids, expected } => match namespaces.get(namespace) {
                 Some(pass) if feed.wants(ids) => {
                     feed.look_up(cx, pass, ids, expected.as_deref(), &mut effort)
+                }
+                None if feed.wants(ids) => {
+                    let absent = |run: &[Id]| Some(vec![(Rank::ABSENT, State::Final); run.len()]);
+                    let body = Body::Answers(ids.chunks(RUN).map(absent).collect());
+                    effort += pace::of_probes(ids.len());
+                    Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
                 }
                 _ => closed,
             },
@@ -208,8 +223,8 @@ impl Feed {
         ids.iter().all(|id| self.slots.contains(slot(id)))
     }
 
-    fn begin(&mut self, all: &Namespaces, again: Vec<Namespace>, list: Vec<(Namespace, Ballot)>) {
-        for namespace in again.into_iter().filter(|it| all.get(it).is_some()) {
+    fn begin(&mut self, again: Vec<Namespace>, list: Vec<(Namespace, Ballot)>) {
+        for namespace in again {
             self.unreported.insert(namespace);
             self.sent.remove(&namespace);
         }
@@ -219,11 +234,11 @@ impl Feed {
         }
     }
 
-    fn report(&mut self, cx: Context, pass: &Pass) -> Report {
+    /// Leaves out the evidence that the session has carried.
+    fn report(&mut self, mut report: Report) -> Report {
         fn digest(evidence: &impl borsh::BorshSerialize) -> Digest {
             Digest::of(HashDomain::Facts, evidence)
         }
-        let mut report = pass.report(cx.view);
         let evidence = &mut report.evidence;
         let new = [
             digest(&evidence.ceiling),
@@ -265,7 +280,8 @@ impl Feed {
         let mut reports = Vec::new();
         while has_all_receipts && reports.len() < MAX_REPORTS {
             let Some(namespace) = self.unreported.pop_first() else { break };
-            reports.extend(namespaces.get(&namespace).map(|pass| self.report(cx, pass)));
+            let report = namespaces.get(&namespace).map(|pass| pass.report(cx.view));
+            reports.push(self.report(report.unwrap_or_else(|| unopened(cx, namespace))));
         }
         *effort += reports.len() as Micros;
         Poll::Ready(Ok((reports, Body::Page(page))))
@@ -352,7 +368,18 @@ impl Feed {
         });
         *effort += pace::of_probes(ids.len());
         let body = Body::Answers(runs.collect());
-        Poll::Ready(Ok((vec![self.report(cx, pass)], body)))
+        Poll::Ready(Ok((vec![self.report(pass.report(cx.view))], body)))
+    }
+}
+
+/// What it would report of a namespace if it opened that now. A follower may know of one that it never will.
+fn unopened(cx: Context, namespace: Namespace) -> Report {
+    let Ledger { condition, ceiling, restored, .. } = Ledger::new(cx.view.condition);
+    let bounds = Bounds { ceiling, minimum: ceiling, ..Bounds::default() };
+    Report {
+        namespace,
+        stance: Stance { condition, bounds, restored },
+        evidence: Default::default(),
     }
 }
 

@@ -9,7 +9,7 @@ use super::pace::{self, DISK_WAIT};
 use super::view::Context;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
-use crate::formats::bounds::{Horizon, State};
+use crate::formats::bounds::{Bounds, Horizon, State};
 use crate::formats::pass::{RUN, Request, Stance, run_digest};
 use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
@@ -18,7 +18,10 @@ use crate::replica::acceptor::Top;
 use crate::rules::pass::{Basis, Finding, find, is_salvaged, may_replace};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
+
+/// How long a reply that trickles in can keep a lookup alive.
+const LONGEST_REPLY: Micros = 70 * SECOND;
 
 /// What a peer is asked. It outlives the lookup, since late answers may still be hints.
 #[derive(Debug)]
@@ -118,7 +121,7 @@ struct Evidence {
     namespace: Namespace,
     tally: Tally,
     basis: Basis,
-    /// In a salvage, the members whose disks are lost.
+    /// The members whose disks are lost.
     lost: Vec<usize>,
     own: Own,
 }
@@ -136,6 +139,8 @@ pub(super) struct Lookup {
     is_last: bool,
     /// When it last got anything.
     heard_at: Micros,
+    /// When part of a reply with writes last came.
+    receiving_at: Micros,
     /// When its keys next need judging.
     stale_at: Micros,
 }
@@ -158,6 +163,7 @@ impl Lookup {
             last_call: None,
             is_last: false,
             heard_at: cx.now,
+            receiving_at: 0,
             stale_at: Micros::MAX,
         })
     }
@@ -240,7 +246,12 @@ impl Lookup {
     }
 
     fn deadline(&self) -> Micros {
-        self.heard_at + 15 * self.patience
+        self.heard_at.max(self.receiving_at) + 15 * self.patience
+    }
+
+    /// Part of a member's reply has come. A lookup that has asked it for writes waits for the rest.
+    pub(super) fn receiving(&mut self, now: Micros) {
+        self.receiving_at = now.min(self.began + LONGEST_REPLY);
     }
 
     /// When it needs polling, apart from its claims.
@@ -317,9 +328,9 @@ impl Lookup {
         let mut tally = Tally::new(view.faults());
         let mut lost = Vec::new();
         for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
+            lost.extend((condition == Condition::Lost).then_some(member));
             // It has its horizon from its peers, and lacks the key for another reason than a drop.
             if condition == Condition::Lost && view.allowances.is_salvage {
-                lost.push(member);
                 bounds.horizon = Horizon::default();
             }
             // Accepts in two groups make a quorum of neither.
@@ -368,7 +379,8 @@ impl Lookup {
             return Ok(Stage::Asking);
         }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
-        let Some(evidence) = self.gather(cx, pass, index, own) else { return Ok(waiting) };
+        let Some(mut evidence) = self.gather(cx, pass, index, own) else { return Ok(waiting) };
+        evidence.discount_orphans(cx, key);
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.adopt(cx, pass, key, rank, finding);
@@ -389,10 +401,10 @@ impl Lookup {
             // Only an undecided write needs its signer judged. A decided one's may be void by now.
             let is_signed = |(rank, _): &&(Rank, Finding)| {
                 rank.fingerprint == own.top.rank.fingerprint
-                    || key.fetched.iter().any(|it| {
-                        it.rank() == *rank
-                            && cx.host.may_sign(&it.key().namespace, &it.signer(), rank.ballot.era)
-                    })
+                    || key
+                        .fetched
+                        .iter()
+                        .any(|it| it.rank() == *rank && evidence.is_authentic(cx, it))
             };
             if let Some(&(rank, finding)) = known.iter().filter(may_copy).find(is_signed) {
                 evidence.adopt(cx, pass, key, rank, finding);
@@ -425,6 +437,42 @@ impl Lookup {
 type Candidates = Vec<(Rank, Finding)>;
 
 impl Evidence {
+    /// Whether a write's signer may write, or an honest member once judged so.
+    fn is_authentic(&self, cx: Context, write: &Held) -> bool {
+        let Rank { ballot, fingerprint } = write.rank();
+        cx.host.may_sign(&write.key().namespace, &write.signer(), ballot.era)
+            || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
+    }
+
+    /// An *orphan* is a top that nobody can copy, since its holders give no authentic write. They have lost a
+    /// credential, can't read it, or lie. Where every member must agree, one such key would stop them all. So its
+    /// holders count as having lost it, if that leaves no more than f lost.
+    fn discount_orphans(&mut self, cx: Context, key: &Wanted) {
+        if self.basis == Basis::Voters || !cx.view.is_informed {
+            return;
+        }
+        let is_orphan = |top: Rank| {
+            let is_copy =
+                |it: &Held| it.rank().fingerprint == top.fingerprint && self.is_authentic(cx, it);
+            let mut holders = self.tally.holders(top.fingerprint, State::Copied);
+            holders.all(|holder| key.tried.contains(&holder)) && !key.fetched.iter().any(is_copy)
+        };
+        let answers = self.tally.answers().iter().copied();
+        let orphans = Vec::from_iter(answers.clone().filter(|it| is_orphan(it.top)));
+        // A holder gives its present top, which may have replaced the one that it showed.
+        let is_shown =
+            |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
+        let lost = orphans.iter().map(|it| it.member).chain(self.lost.iter().copied());
+        if key.fetched.iter().all(is_shown)
+            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)))
+        {
+            for Answer { member, .. } in orphans {
+                let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
+                self.tally.add(Answer { member, top, state, bounds });
+            }
+        }
+    }
+
     /// The current candidates that it could store now, and those that would be current if their holders'
     /// word on their ballots is true. Lower ones come first.
     fn candidates(&self, cx: Context, pass: &Pass, key: &Wanted) -> (Candidates, Candidates) {
@@ -445,7 +493,8 @@ impl Evidence {
                 || cx.view.has_switched() && cx.view.allowances.is_salvage);
         let judge = |rank: Rank| {
             let mut finding = find(&self.tally, self.basis, &cx.view.allowances.declared, rank)?;
-            finding.is_decided |= is_salvaged(&self.tally, &self.lost, rank);
+            finding.is_decided |=
+                cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, rank);
             let is_known_final = is_held(&rank) && self.own.top.state == State::Final;
             finding.is_decided |= is_known_final && !cx.view.is_overridden;
             (!is_kept || is_held(&rank) || self.own.top.rank < rank).then_some((rank, finding))

@@ -132,11 +132,16 @@ impl Passes {
 
     /// Forgets a namespace that has been evicted, or that stays with its old group.
     pub fn close(&mut self, namespace: &Namespace) {
+        self.close_unused(namespace);
+        // Its tops are about to vanish under no horizon, so no listing of them may end.
+        self.feeder.close_all();
+    }
+
+    /// Forgets a namespace that has never had a writer. Followers can't tell.
+    pub fn close_unused(&mut self, namespace: &Namespace) {
         self.namespaces.remove(namespace);
         self.follower.removed(namespace);
         self.in_flight.iter_mut().for_each(|names| names.retain(|it| it != namespace));
-        // Its tops are about to vanish under no horizon, so no listing of them may end.
-        self.feeder.close_all();
     }
 
     /// Whether the replica may answer the namespace's clients.
@@ -308,7 +313,7 @@ impl Passes {
     /// A merge in a provisional incarnation never ends: see [`Passes::has_merged`].
     pub fn begin_merge(&mut self, condition: Condition, incarnation: u32, is_provisional: bool) {
         self.view.learn(self.view.node, incarnation);
-        self.view.is_provisional = is_provisional;
+        (self.view.condition, self.view.is_provisional) = (condition, is_provisional);
         self.view.end_wait();
         self.namespaces.for_each(|pass| pass.books_mut().begin_merge(condition));
         self.start_over();
@@ -317,6 +322,19 @@ impl Passes {
     /// Whether every namespace has merged, or would have but for a provisional incarnation or a first copy.
     pub fn has_merged(&self) -> bool {
         self.namespaces.iter().all(Pass::has_merged)
+    }
+
+    /// Says in which condition it would open a new namespace. A follower that names one is told that.
+    pub fn set_condition(&mut self, condition: Condition) {
+        if std::mem::replace(&mut self.view.condition, condition) != condition {
+            self.feeder.report_all();
+        }
+    }
+
+    /// Says whether the replica has merged its peers' credentials and eras, so that a signer whom it does not
+    /// know will stay unknown.
+    pub fn set_informed(&mut self, is_informed: bool) {
+        self.view.is_informed = is_informed;
     }
 
     /// Keeps every merge from ending, as a provisional incarnation does, or lets them end.
@@ -417,6 +435,11 @@ impl Passes {
     /// That session has ended.
     pub fn disconnected(&mut self, peer: NodeId) {
         self.follower.disconnected(&self.view, &mut self.namespaces, peer);
+    }
+
+    /// Part of a reply has come on that session.
+    pub fn receiving(&mut self, now: Micros, peer: NodeId) {
+        self.follower.receiving(now, peer);
     }
 
     /// Takes in a reply on that session.

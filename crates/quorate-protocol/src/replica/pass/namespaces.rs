@@ -94,6 +94,10 @@ impl Namespaces {
         self.passes.keys().copied()
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.passes.len()
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = &Pass> {
         self.passes.values()
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::api::{Group, Host, Phase, Settings};
 use crate::crypto::{Cluster, Digest, SecretKey};
+use crate::incarnation::Condition;
 use crate::map::{NodeId, slot};
 use crate::record::Id;
 use crate::rules::pass::Allowances;
@@ -23,6 +24,10 @@ pub(super) struct View {
     /// Those that the commit in flight makes durable, and those that are.
     in_flight: Option<BTreeMap<NodeId, u32>>,
     durable: BTreeMap<NodeId, u32>,
+    /// Its condition in every namespace that it has not opened.
+    pub(super) condition: Condition,
+    /// The replica has merged its peers' facts.
+    pub(super) is_informed: bool,
     pub(super) allowances: Allowances,
     /// The operator has said that the disk is intact.
     pub(super) is_vouched_for: bool,
@@ -61,6 +66,8 @@ impl View {
             durable: known.clone(),
             known,
             in_flight: None,
+            condition: Condition::Lost,
+            is_informed: false,
             allowances: Allowances::default(),
             is_vouched_for: false,
             is_provisional: false,

@@ -108,7 +108,7 @@ impl<S: Storage> Replica<S> {
         open.epoch = Some(epoch);
         if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
             self.sessions.admit_client(session, holder);
-            self.open_namespace(holder.namespace);
+            self.admit_guest(holder.namespace);
             self.tell_eras(session, holder.namespace);
             self.tell_bounds(Account { session, namespace: holder.namespace });
         }

@@ -175,10 +175,10 @@ impl<S: Storage> Replica<S> {
         if self.evictions.contains(&namespace) || !self.sets.namespaces.insert(namespace) {
             return;
         }
+        self.dismiss_guest(&namespace);
         self.for_each_set(|replica, set| {
             let ledger = Ledger::new(set.duty.role.condition(replica.next.identity.condition));
-            let stored = Stored { ledger, certificates: [None, None], open: Vec::new() };
-            replica.open_in(set, namespace, stored);
+            replica.open_in(set, namespace, Stored::empty(ledger));
         });
     }
 
@@ -190,6 +190,7 @@ impl<S: Storage> Replica<S> {
 
     /// Forgets a namespace that has been evicted.
     pub(crate) fn close_namespace(&mut self, namespace: Namespace) {
+        self.dismiss_guest(&namespace);
         if self.sets.namespaces.remove(&namespace) {
             for set in self.sets.ids() {
                 self.sets[set].close(&namespace);

@@ -79,7 +79,7 @@ impl<S: Storage> Replica<S> {
         match output {
             pass::Output::Ask(peer, message) => {
                 let (request, slot) = (self.peers.tick(), set.duty.first_slot());
-                set.followed.insert(peer, Some(request));
+                set.followed.insert(peer, Some((request, self.now.steady)));
                 let request = Request::Pass { request, slot, message: Box::new(message) };
                 self.sessions.outputs.push(Output::Send(peer, request));
             }
@@ -117,6 +117,8 @@ impl<S: Storage> Replica<S> {
 
     pub(crate) fn sweep_sync(&mut self) {
         self.forget_closed_followers();
+        self.dismiss_idle_guests();
+        self.give_up_requests();
         self.review_leftovers();
         self.review_namespaces();
         // Only a fence must be announced at once. Other news of incarnations waits until now, or a
@@ -130,6 +132,8 @@ impl<S: Storage> Replica<S> {
         for set in &mut self.sets.each {
             for Part { namespace, mut update, ledger, certificates } in set.passes.take_commit() {
                 let first = set.duty.first_slot();
+                let ledger = ledger.filter(|_| !self.sets.guests.contains(&namespace));
+                let certificates = certificates.filter(|_| ledger.is_some());
                 let ledger = ledger.map(|it| Name::Ledger(first, namespace).set(&it));
                 let horizon = certificates.map(|it| Name::Horizon(first, namespace).set(&it));
                 ledger.into_iter().chain(horizon).for_each(|it| self.staging.replace_note(now, it));

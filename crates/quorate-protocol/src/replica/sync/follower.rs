@@ -12,13 +12,18 @@ use crate::offence::Offence;
 use crate::replica::facts::Unlearned;
 use crate::replica::{Output, Replica};
 use crate::storage::Storage;
-use crate::time::{MILLISECOND, Micros};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Cursor, Reply, Request, RequestId};
 
 /// Between listings while merging, and before trying again after a refusal.
 pub(super) const RETRY: Micros = 20 * MILLISECOND;
 /// Between pages that brought nothing, which bounds the cost of an endless listing.
 const BARREN_GAP: Micros = 2 * MILLISECOND;
+/// The least that it waits for the answer to a fence or a page of facts, the least for one to its passes, whose
+/// listings then begin again, and the most for either.
+const FACTS_TIMEOUT: Micros = SECOND;
+const PASS_TIMEOUT: Micros = 10 * SECOND;
+const MAX_TIMEOUT: Micros = 120 * SECOND;
 
 impl<S: Storage> Replica<S> {
     /// Runs `act` with the follower of `peer` taken out of the table. Its passes then follow it if they may.
@@ -58,7 +63,7 @@ impl<S: Storage> Replica<S> {
 
     fn ask_peer(&mut self, follower: &mut Follower, make: impl FnOnce(RequestId) -> Request) {
         let request = self.peers.tick();
-        (follower.asked, follower.wake) = (Some(request), Micros::MAX);
+        (follower.asked, follower.wake) = (Some((request, self.now.steady)), Micros::MAX);
         self.tell_peer(follower, make(request));
     }
 
@@ -78,7 +83,7 @@ impl<S: Storage> Replica<S> {
         self.peer_disconnected(peer);
         self.with_follower(peer, |replica, follower| {
             replica.greet(peer);
-            follower.connected = true;
+            (follower.connected, follower.given_up) = (true, 0);
         });
     }
 
@@ -87,6 +92,36 @@ impl<S: Storage> Replica<S> {
             (follower.connected, follower.standing, follower.postponed) = (false, None, None);
             follower.abandon(Micros::MAX);
         });
+    }
+
+    pub(crate) fn peer_receiving(&mut self, peer: NodeId) {
+        let now = self.now.steady;
+        self.with_follower(peer, |_, follower| follower.receiving_at = now);
+        self.sets.each.iter_mut().for_each(|set| set.passes.receiving(now, peer));
+    }
+
+    /// Gives up the requests that peers have long ignored. A merge may need such a peer, which may answer the next.
+    pub(super) fn give_up_requests(&mut self) {
+        let now = self.now.steady;
+        for peer in Vec::from_iter(self.peers.each.keys().copied()) {
+            self.with_follower(peer, |replica, follower| {
+                let is_late = |asked: Option<(RequestId, Micros)>, least: Micros| {
+                    let patience =
+                        MAX_TIMEOUT.min(least.max(FACTS_TIMEOUT << follower.given_up.min(8)));
+                    asked.is_some_and(|(_, sent)| sent.max(follower.receiving_at) + patience <= now)
+                };
+                let is_ignored = is_late(follower.asked, FACTS_TIMEOUT);
+                let is_stalled =
+                    replica.sets.each.iter().any(|it| is_late(it.asked(peer), PASS_TIMEOUT));
+                follower.given_up += u32::from(is_ignored || is_stalled);
+                if is_ignored {
+                    follower.abandon(0);
+                }
+                if is_stalled {
+                    follower.resumes_at = Some(now + RETRY);
+                }
+            });
+        }
     }
 
     pub(crate) fn peer_reply(&mut self, peer: NodeId, reply: Reply) {
@@ -161,7 +196,7 @@ impl<S: Storage> Replica<S> {
     fn hear_answer(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
         let (now, peer, request) = (self.now.steady, follower.peer, reply.request());
         if let Some(set) =
-            self.sets.each.iter_mut().find(|it| it.followed.get(&peer) == Some(&request))
+            self.sets.each.iter_mut().find(|it| it.asked(peer).map(|it| it.0) == request)
         {
             set.followed.insert(peer, None);
             match reply {
@@ -170,7 +205,7 @@ impl<S: Storage> Replica<S> {
             }
             return Ok(());
         }
-        if follower.asked.take_if(|asked| Some(*asked) == request).is_none() {
+        if follower.asked.take_if(|(asked, _)| Some(*asked) == request).is_none() {
             return Ok(());
         }
         match (follower.listing, reply) {

@@ -94,6 +94,7 @@ impl<S: Storage> Replica<S> {
         self.next.identity.begin(signed, self.store.feed_end());
         self.staging.state(&self.next);
         self.peers.merge = Default::default();
+        self.seat_guests();
         for set in &mut self.sets.each {
             match set.duty.role.condition(self.next.identity.condition) {
                 Condition::Voting => set.passes.learn_incarnation(set.duty.node, number),
@@ -162,6 +163,7 @@ impl<S: Storage> Replica<S> {
         self.for_each_set(|replica, set| {
             replica.sets.namespaces.iter().for_each(|it| replica.enter_eras_in(set, it));
         });
+        self.seat_guests();
         self.choose_sessions();
         self.finish_merges();
         self.review_progress();

@@ -152,6 +152,10 @@ impl<S: Storage> Replica<S> {
         let may_vote = self.next.is_voting() || *has_facts && !self.next.identity.is_provisional();
         for Set { duty, passes, serial, .. } in &mut self.sets.each {
             let is_informed = informed.contains(serial);
+            let condition = self.state.identity.condition.max(self.next.identity.condition);
+            passes.set_condition(duty.role.condition(condition));
+            let has_facts = *has_facts || self.next.is_voting();
+            passes.set_informed(if duty.role.is_outside() { is_informed } else { has_facts });
             passes.hold_merges(if duty.role.is_outside() { !is_informed } else { !may_vote });
             if is_informed && !copied.contains(serial) && passes.is_caught_up(self.now.steady) {
                 copied.insert(*serial);

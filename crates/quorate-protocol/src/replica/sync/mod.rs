@@ -5,6 +5,7 @@
 //! | `life` | Incarnations and maps, and what follows once they are on disk |
 //! | `duties` | Which sets of slots a map gives it, and which group it follows for each |
 //! | `sets`, `ledgers`, `arrange` | The passes of each set, and how they are split and joined |
+//! | `guests` | Namespaces that have readers and have never had a writer |
 //! | `drive`, `check` | Commits, polls and signature checks for those passes |
 //! | `peers`, `follower`, `neighbour` | Its sessions to peers: standings, fences and facts |
 //! | `feed` | Its followers' sessions |
@@ -18,6 +19,7 @@ mod drive;
 mod duties;
 mod feed;
 mod follower;
+mod guests;
 pub(super) mod ledgers;
 mod leftovers;
 mod life;

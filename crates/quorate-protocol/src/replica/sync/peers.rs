@@ -47,8 +47,12 @@ pub(super) struct Follower {
     pub(super) listing: Option<Listing>,
     /// The last listing that reached its end, in this epoch and incarnation.
     pub(super) listed: Option<Listing>,
-    /// The request in flight, which is a fence unless it is listing.
-    pub(super) asked: Option<RequestId>,
+    /// The request in flight, which is a fence unless it is listing, and when it was sent.
+    pub(super) asked: Option<(RequestId, Micros)>,
+    /// When part of a long reply last came.
+    pub(super) receiving_at: Micros,
+    /// How many requests it has given up in this session. Each doubles its patience.
+    pub(super) given_up: u32,
     pub(super) wake: Micros,
     not_before: Micros,
     /// When its passes may follow it again, after a refusal.
@@ -77,6 +81,8 @@ impl Follower {
             listing: None,
             listed: None,
             asked: None,
+            receiving_at: 0,
+            given_up: 0,
             wake: Micros::MAX,
             not_before: 0,
             resumes_at: None,

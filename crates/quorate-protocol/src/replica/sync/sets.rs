@@ -21,8 +21,8 @@ pub(super) struct Set {
     pub(super) serial: u64,
     /// Why the state in effect lets no client be answered, if it does not.
     pub(super) refusal: Option<Refusal>,
-    /// The peers that its passes follow, each with the request in flight.
-    pub(super) followed: BTreeMap<NodeId, Option<RequestId>>,
+    /// The peers that its passes follow, each with the request in flight and when it was sent.
+    pub(super) followed: BTreeMap<NodeId, Option<(RequestId, Micros)>>,
     /// Its followers' sessions, each with the request that it has yet to answer.
     pub(super) followers: BTreeMap<NodeId, (SessionId, Option<RequestId>)>,
 }
@@ -35,6 +35,11 @@ impl Set {
             self.followed.insert(peer, None);
             self.passes.connected(peer);
         }
+    }
+
+    /// The request in flight to a peer, and when it was sent.
+    pub(super) fn asked(&self, peer: NodeId) -> Option<(RequestId, Micros)> {
+        *self.followed.get(&peer)?
     }
 
     /// Takes up another duty for the same slots.
@@ -58,6 +63,8 @@ impl Set {
 pub(crate) struct Sets {
     pub(super) each: Vec<Set>,
     pub(super) namespaces: BTreeSet<Namespace>,
+    /// The [guests](super::guests), which are not among those.
+    pub(super) guests: BTreeSet<Namespace>,
     pub(super) last_serial: u64,
     /// The namespaces with dead tops that the store has yet to be told of, and when it may be.
     pub(super) undropped: (BTreeSet<Namespace>, Micros),

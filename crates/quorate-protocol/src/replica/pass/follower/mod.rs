@@ -92,6 +92,7 @@ impl Follower {
 
     pub(super) fn removed(&mut self, namespace: &Namespace) {
         self.lookups.retain(|_, lookup| lookup.namespace() != *namespace);
+        self.peers.values_mut().for_each(|peer| _ = peer.again.remove(namespace));
     }
 
     pub(super) fn begin_commit(&mut self) {
@@ -108,6 +109,14 @@ impl Follower {
         let is_unfinished = peer.pull_at == 0 || !peer.listing.is_empty();
         let unlisted = if is_unfinished { peer.remaining.max(1) } else { 0 };
         Some(unlisted.saturating_add(peer.missing.0.len() as u64))
+    }
+
+    pub(super) fn receiving(&mut self, now: Micros, node: NodeId) {
+        if let Some(Peer { stage: Stage::Asked(Asked::Fetch(serial, ..)), .. }) =
+            self.peers.get(&node)
+        {
+            self.lookups.entry(*serial).and_modify(|lookup| lookup.receiving(now));
+        }
     }
 
     /// Holds a reply until the next poll.
@@ -369,6 +378,7 @@ impl Follower {
         peer: &mut Peer,
     ) -> Option<(Asked, Request)> {
         if !replace(&mut peer.is_open, true) {
+            peer.unheard = namespaces.names().collect();
             let slots = cx.view.group().scope.slots.clone();
             return Some((Asked::Page { has_entries: false }, Request::Open(slots)));
         }

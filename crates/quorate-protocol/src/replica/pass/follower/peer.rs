@@ -57,6 +57,8 @@ pub(super) struct Peer {
     pub(super) has_pulled: bool,
     /// The namespaces whose reports the follower has missed.
     pub(super) again: BTreeSet<Namespace>,
+    /// Those that a new session has yet to report. The peer may not know them.
+    pub(super) unheard: BTreeSet<Namespace>,
     /// Those in the listing that is under way.
     pub(super) listing: Vec<Namespace>,
     /// How many tops that has yet to pass, by the peer's word.
@@ -122,7 +124,12 @@ impl Peer {
         let rest = REST_PER_REPORT * reports.len() as Micros
             + REST_PER_RECEIPT * receipts.len() as Micros
             + REST_PER_PAGE * Micros::from(entries.is_empty());
-        self.pull_at = cx.now + if has_more { rest } else { rest.max(cx.view.settings.period) };
+        reports.iter().for_each(|report| _ = self.unheard.remove(&report.namespace));
+        if !has_more {
+            self.again.append(&mut self.unheard);
+        }
+        let is_urgent = has_more || !self.again.is_empty();
+        self.pull_at = cx.now + if is_urgent { rest } else { rest.max(cx.view.settings.period) };
         self.listed_at.1 = self.listed_at.1.max(cx.now + rest);
         for report in reports {
             if let Some(pass) = namespaces.get_mut(&report.namespace) {

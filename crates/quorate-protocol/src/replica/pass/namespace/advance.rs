@@ -264,14 +264,20 @@ impl Pass {
         is_behind.then(|| (lowest, members.collect()))
     }
 
-    /// Whether its merge has done what it can, and has long been left with keys that only a writer can decide.
+    /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key that
+    /// only a writer can decide, or members that have not merged it for that reason.
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
-        let listed =
-            || self.covers(view).into_iter().filter(|it| it.condition == Condition::Voting);
-        self.agenda.offered().is_some()
-            && !self.agenda.has_fresh()
-            && self.moved_at + view.settings.hurried_wait <= now
-            && view.faults().is_quorum(listed().map(|cover| cover.member))
+        let (faults, covers) = (view.faults(), self.covers(view));
+        let conditions = || covers.iter().map(|it| (it.member, it.condition));
+        let others = conditions().filter(|it| view.me() != Some(it.0)).map(|it| it.0);
+        let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
+        let is_heard =
+            |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
+        let lacks_voters = !faults.is_quorum(voters)
+            && !((0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions()));
+        self.moved_at + view.settings.hurried_wait <= now
+            && faults.is_quorum(others)
+            && (lacks_voters || self.agenda.offered().is_some() && !self.agenda.has_fresh())
     }
 
     fn cause(&self, cx: Context) -> Option<Cause> {
