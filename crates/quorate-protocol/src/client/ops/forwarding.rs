@@ -82,7 +82,8 @@ impl SentBatches {
             else {
                 continue;
             };
-            let members = links.of(*group).iter().map(|link| link.node);
+            let members =
+                links.of(*group).iter().filter(|link| link.counts()).map(|link| link.node);
             for node in Vec::from_iter(members.filter(|node| !askers.contains(node))) {
                 links.outputs.push(Output::Send(node, Request::Votes(votes.clone())));
             }
