@@ -138,8 +138,12 @@ impl Layout {
 
     /// The slots that `node` holds.
     pub fn slots_of(&self, node: NodeId) -> SlotSet {
-        let group = self.group_with(node);
-        SlotSet::from_fn(|slot| Some(self.slots[slot]) == group)
+        let Some(group) = self.group_with(node) else { return SlotSet::from_fn(|_| false) };
+        let (runs, _) = self.slots.as_chunks::<64>();
+        let bits =
+            |run: &[GroupId]| run.iter().rfold(0, |bits, it| bits << 1 | u64::from(*it == group));
+        let word = |at: usize| if runs[at] == [group; 64] { u64::MAX } else { bits(&runs[at]) };
+        SlotSet(Box::new(std::array::from_fn(word)))
     }
 }
 
@@ -263,8 +267,8 @@ impl MapBody {
 
     /// The slots that `node` holds in any layout.
     pub fn slots_kept_by(&self, node: NodeId) -> SlotSet {
-        let sets: Vec<SlotSet> = self.layouts().map(|layout| layout.slots_of(node)).collect();
-        SlotSet::from_fn(|slot| sets.iter().any(|set| set.contains(slot)))
+        let sets = self.layouts().map(|layout| layout.slots_of(node));
+        sets.reduce(|all, more| all.union(&more)).expect("a map has a layout")
     }
 
     fn validate(&self) -> Result<(), MapError> {

@@ -170,6 +170,12 @@ const L: usize = D;
 const ALL: &[usize] = &[A, B, C, D];
 const NEWCOMERS: &[usize] = &[4, 5, 6, 7];
 
+/// Asserts that a schedule for four servers passes in every variation.
+#[cfg(test)]
+fn passes(play: fn(&mut World)) {
+    assert_eq!(super::run_schedule(&on_four("", play), false), None);
+}
+
 /// A liar shows a beaten proposal under a ballot above the chosen one's.
 fn raised_ballot(world: &mut World) {
     world.turn_liar(L, "raised-ballots");
@@ -328,13 +334,10 @@ fn put_behind_a_fast_clock(world: &mut World) {
 #[test]
 #[should_panic(expected = "the put waits")]
 fn known_issue_a_put_waits_for_the_ballot_of_a_faster_clock() {
-    let play = |world: &mut World| {
-        world.set_stage();
+    passes(|world| {
         put_behind_a_fast_clock(world);
         world.expect(world.users[1].is_idle(), "the put waits");
-    };
-    let run = |seed| super::simulate(seed, false, |env| super::plan::Plan::quiet(env, 1), play);
-    assert_eq!((0..super::VARIATIONS).find_map(|seed| run(seed).finding), None);
+    });
 }
 
 fn put_with_a_slow_clock(world: &mut World) {
@@ -366,8 +369,8 @@ fn last_copy_moves(world: &mut World) {
     world.replace_disk(A, Some(before));
     world.pause();
     world.part(A, &[C]);
-    world.kill(&[C]);
-    world.pause();
+    world.talk(0, &[C]);
+    world.expect(world.top(C, 1) == world.top(B, 1), "the write did not reach C");
     world.part(B, &[C]);
     world.replace_disk(B, None);
     world.join(A, &[B]);
@@ -443,13 +446,23 @@ fn old_group_misses_the_switch(world: &mut World) {
 fn lose_then_move(world: &mut World) {
     world.perform(1, Update, 0, ALL);
     world.begin_change(ALL);
-    world.submit(0, 0, Update, PATIENCE);
+    world.begin(0, Update, 0);
     world.exchange(0, ALL);
     (0..3).for_each(|_| world.perform(1, Update, 0, ALL));
     world.switch();
 }
 
-/// The new owners can tell it that it lost, even if a liar answers them before C does.
+#[test]
+#[should_panic(expected = "the outcome is unknown")]
+fn known_issue_an_update_that_lost_before_a_move_does_not_learn_so() {
+    passes(|world| {
+        pursuit_across_a_move(world, None);
+        let is_known = !world.env.coverage.contains_key("operation: outcome unknown");
+        world.expect(is_known, "the outcome is unknown");
+    });
+}
+
+/// The proposer does not wait, even if a liar answers the new owners before C does.
 fn pursuit_across_a_move(world: &mut World, attack: Option<&str>) {
     attack.inspect(|attack| world.turn_liar(L, attack));
     lose_then_move(world);
@@ -458,7 +471,7 @@ fn pursuit_across_a_move(world: &mut World, attack: Option<&str>) {
     world.join(C, NEWCOMERS);
     world.pause();
     world.talk(0, &[ALL, NEWCOMERS].concat());
-    world.expect(world.users[0].is_idle(), "the update did not learn that it had lost");
+    world.expect_idle(0, "the update waits");
 }
 
 /// The old owners have forgotten the winner, and a liar says that it has forgotten nothing.

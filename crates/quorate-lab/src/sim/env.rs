@@ -68,6 +68,8 @@ pub enum Task {
     Owner,
     /// The operator takes the next step of a restore.
     Restore,
+    /// A visitor's session at this server ends.
+    Leave(usize, Wire),
     /// The thief writes.
     Thief,
     /// The hostile namespace makes a call.

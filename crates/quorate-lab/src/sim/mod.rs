@@ -85,28 +85,29 @@ pub fn run(seed: u64, options: Options) -> Run {
     if options.model {
         return bank::model::run(seed, options.trace);
     }
-    let plan = |env: &mut Env| Plan::draw(env, options.faults);
-    if options.eras {
-        return simulate(seed, options.trace, |env| plan(env).for_eras(env), World::storm);
-    }
+    let draw = if options.eras { Plan::draw_with_eras } else { Plan::draw };
+    let plan = |env: &mut Env| draw(env, options.faults);
     simulate(seed, options.trace, plan, World::storm)
 }
 
 /// Runs the directed schedules, or the one named, prints each failure, and returns how many failed.
 pub fn run_directed(only: Option<&str>, trace: bool) -> usize {
     let picked = SCHEDULES.iter().filter(|schedule| only.is_none_or(|only| only == schedule.name));
-    let fails = |Schedule { name, faults, play }: &&Schedule| {
-        let staged = |world: &mut World| {
-            world.set_stage();
-            play(world);
-            world.strike_stage();
-        };
-        let mut runs = (0..VARIATIONS)
-            .map(|seed| simulate(seed, trace, |env| Plan::quiet(env, *faults), staged));
-        let finding = runs.find_map(|run| run.finding);
-        finding.inspect(|finding| println!("schedule {name}: {finding}")).is_some()
+    let fails = |schedule: &&Schedule| {
+        let finding = run_schedule(schedule, trace);
+        finding.inspect(|finding| println!("schedule {}: {finding}", schedule.name)).is_some()
     };
     Vec::from_iter(picked).into_par_iter().filter(fails).count()
+}
+
+fn run_schedule(Schedule { faults, play, .. }: &Schedule, trace: bool) -> Option<Finding> {
+    let staged = |world: &mut World| {
+        world.set_stage();
+        play(world);
+        world.strike_stage();
+    };
+    (0..VARIATIONS)
+        .find_map(|seed| simulate(seed, trace, |env| Plan::quiet(env, *faults), staged).finding)
 }
 
 fn simulate(

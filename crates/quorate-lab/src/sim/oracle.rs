@@ -16,6 +16,7 @@ use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::{Epoch, NodeId};
+use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Key;
 use quorate_protocol::storage::Commit;
 use quorate_protocol::storage::writes::Change;
@@ -264,10 +265,16 @@ impl World {
         }
     }
 
-    pub fn judge_accusation(&mut self, accuser: Host, node: NodeId, lies: u64) {
+    pub fn judge_accusation(
+        &mut self,
+        accuser: Host,
+        node: NodeId,
+        (lies, last): (u64, Option<Offence>),
+    ) {
         self.env.add("lies: noticed", lies);
         if lies > 0 && !self.servers[&(node.0 as usize)].liar {
-            self.oracle.fail(Check::Unframed, format!("{accuser} calls honest {node} a liar"));
+            self.oracle
+                .fail(Check::Unframed, format!("{accuser} calls honest {node} a liar: {last:?}"));
         }
     }
 

@@ -127,7 +127,7 @@ impl World {
 
     /// Offers the certificates to the servers that it reaches, and asks how far they have got.
     pub fn tell_charter(&mut self) {
-        let (credential, visitor) = (self.users[OWNER].credential.clone(), self.oracle.tick());
+        let credential = self.users[OWNER].credential.clone();
         let revocation = self.thief.as_ref().and_then(|thief| thief.revocation.clone());
         let mut requests = Vec::from_iter(revocation.map(Request::Learn));
         requests.extend(self.owner.eras.certificates().cloned().map(Request::Era));
@@ -135,7 +135,7 @@ impl World {
         for index in Vec::from_iter(self.servers.keys().copied()) {
             let is_reached = self.plan.directed || self.nemesis.over || self.env.chance(0.8);
             if is_reached && !self.owner.unreachable.contains(&index) {
-                self.visit(index, (visitor, &credential), requests.clone());
+                self.visit(index, &credential, requests.clone());
             }
         }
     }

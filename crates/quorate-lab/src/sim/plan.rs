@@ -87,7 +87,7 @@ pub struct Plan {
 
 /// The same settings, for passes that rest only this long.
 fn brisk(settings: pass::Settings, period: Micros) -> pass::Settings {
-    let period = period.max(4 * MILLISECOND);
+    let period = period.max(20 * MILLISECOND);
     let (patience, lateness, longest_pause) = (period / 2, 4 * period, 64 * period);
     pass::Settings { period, patience, lateness, longest_pause, ..settings }
 }
@@ -129,7 +129,17 @@ impl Plan {
     }
 
     /// Adds eras, and makes the storm long enough for several.
-    pub fn for_eras(self, env: &mut Env) -> Self {
+    pub fn draw_with_eras(env: &mut Env, faults: Option<u8>) -> Self {
+        loop {
+            let plan = Self::draw(env, faults);
+            // Some of a replica's pauses don't shrink with the latency.
+            if plan.weather.latency >= 2 * MILLISECOND {
+                return plan.for_eras(env);
+            }
+        }
+    }
+
+    fn for_eras(self, env: &mut Env) -> Self {
         let (deeds, restores) =
             env.one_of([(1, 0), (1, 0), (3, 0), (0, 1), (0, 2), (1, 1), (2, 2)]);
         let (latency, own) = (self.weather.latency, self.replica.passes);
@@ -325,6 +335,8 @@ impl Plan {
     /// No trouble but what a directed schedule brings about.
     pub fn quiet(env: &mut Env, faults: u8) -> Self {
         let latency = 100;
+        let mut passes = brisk(pass::Settings::default(), 20 * MILLISECOND);
+        passes.acceptor.shortest_turn = 0;
         Self {
             groups: 1,
             liars: 0,
@@ -349,10 +361,7 @@ impl Plan {
             clock_grain: 1,
             short_turns: true,
             client: client::Tuning::default(),
-            replica: replica::Tuning {
-                passes: brisk(Default::default(), 20 * MILLISECOND),
-                ..Default::default()
-            },
+            replica: replica::Tuning { passes, ..Default::default() },
             ..Self::any(env, Some(faults))
         }
     }

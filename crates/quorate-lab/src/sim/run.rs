@@ -17,7 +17,7 @@ use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
 
-const LONGEST_WAIT: Micros = 200 * SECOND;
+const LONGEST_WAIT: Micros = 120 * SECOND;
 
 impl World {
     /// Runs until `done` holds, which it must.
@@ -32,6 +32,11 @@ impl World {
             let state = status
                 .map(|s| format!("{}, {:?} {:?}", trace::standing(&s.standing), s.wait, s.stuck));
             let _ = write!(detail, "\n  s{index} liar {liar}, {fate:?}, {amnesia:?}: {state:?}");
+            if let Some((_, report)) =
+                self.owner.reports.get(index).filter(|_| !self.owner.is_done())
+            {
+                let _ = write!(detail, " {report:?}");
+            }
         }
         self.oracle.fail(Check::Liveness, detail);
     }

@@ -248,7 +248,7 @@ impl World {
         let status = machine.status();
         self.env.add("replica: records repaired", status.counters.repaired);
         for feed in status.feeds {
-            self.judge_accusation(Host::Server(index), feed.peer, feed.lies);
+            self.judge_accusation(Host::Server(index), feed.peer, (feed.lies, feed.last_offence));
         }
     }
 
@@ -258,7 +258,7 @@ impl World {
         self.env.after(downtime, Task::Start(Host::Server(index)));
     }
 
-    fn tell_server(&mut self, index: usize, event: Event) {
+    pub fn tell_server(&mut self, index: usize, event: Event) {
         self.review_shortage(index);
         let now = self.clock(Host::Server(index));
         if let Some(machine) = &mut self.server(index).machine {
@@ -343,8 +343,11 @@ impl World {
         server.store.image.borrow().scrub();
         let faulty = || self.members(server.group).filter(|member| member.is_faulty());
         let is_stuck = server.serves().is_some()
-            && faulty().count() >= usize::from(self.plan.faults)
-            && faulty().any(|member| member.fate == Fate::Dead)
+            && (faulty().count() >= usize::from(self.plan.faults)
+                && faulty().any(|member| member.fate == Fate::Dead)
+                || self
+                    .members(server.group)
+                    .any(|it| it.machine.is_some() && it.serves().is_none()))
             && !self.can_mend(server);
         let now = self.env.now;
         let since = &mut self.server(index).stuck_since;

@@ -4,6 +4,7 @@ use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::placement;
+use quorate_protocol::replica::acceptor::Settings;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use super::env::Host::{self, Server, User};
@@ -198,6 +199,19 @@ impl World {
         if !has_happened {
             self.oracle.fail(Check::Liveness, complaint.to_owned());
         }
+    }
+
+    /// Fails the schedule unless a user's calls end without more help. They may have to wait for a retry.
+    pub fn expect_idle(&mut self, user: usize, complaint: &str) {
+        let is_idle = self.run_until(3 * SECOND, |world| world.users[user].is_idle());
+        self.expect(is_idle, complaint);
+    }
+
+    /// Gives proposers the turns that they have in production.
+    pub fn lengthen_turns(&mut self) {
+        self.plan.short_turns = false;
+        self.plan.replica.passes.acceptor.shortest_turn = Settings::default().shortest_turn;
+        self.kill(&self.all_servers());
     }
 
     /// Ends the schedule. Every server follows its peers again.

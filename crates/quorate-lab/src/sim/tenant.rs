@@ -138,11 +138,11 @@ impl World {
     pub fn tenant_calls(&mut self) {
         let Some(tenant) = &mut self.tenant else { return };
         let (credential, requests) = tenant.call(&mut self.env);
-        let (share, visitor) = (self.env.one_of([0.0, 0.4, 0.4, 1.0]), self.oracle.tick());
+        let share = self.env.one_of([0.0, 0.4, 0.4, 1.0]);
         self.env.count("tenant: calls");
         for index in Vec::from_iter(self.servers.keys().copied()) {
             if self.servers[&index].liar || self.env.chance(share) {
-                self.visit(index, (visitor, &credential), requests.clone());
+                self.visit(index, &credential, requests.clone());
             }
         }
     }

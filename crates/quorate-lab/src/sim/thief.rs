@@ -113,11 +113,11 @@ impl World {
     /// Has the thief send its last write, and the ceiling over it, to these servers.
     pub fn send_stolen(&mut self, write: &Held, servers: &[usize]) {
         let (Some(thief), Held::Batched(batch, _)) = (&self.thief, write) else { return };
-        let (credential, visitor) = (thief.credential.clone(), self.oracle.tick());
+        let credential = thief.credential.clone();
         let ceiling = self.nemesis.hoard.borrow().ceiling.clone();
         let mut requests = Vec::from_iter(ceiling.map(|it| Request::Ceiling(it.into())));
         requests.push(Request::Write { request: 1, batch: batch.batch().into() });
-        servers.iter().for_each(|&it| self.visit(it, (visitor, &credential), requests.clone()));
+        servers.iter().for_each(|&it| self.visit(it, &credential, requests.clone()));
     }
 
     /// Has the thief write to some servers.

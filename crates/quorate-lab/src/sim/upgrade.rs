@@ -36,7 +36,7 @@ impl World {
         let credential = self.users[0].credential.clone();
         let fact = Fact::Writer(credential.clone().into());
         let (all, note) = (Vec::from_iter(self.servers.keys().copied()), encode(&fact));
-        all.iter().for_each(|&it| self.visit(it, (0, &credential), [Request::Learn(fact.clone())]));
+        all.iter().for_each(|&it| self.visit(it, &credential, [Request::Learn(fact.clone())]));
         self.demand("the writer's credential is stored", |world| {
             world.servers.values().all(|server| server.store.image.borrow().has_note(&note))
         });

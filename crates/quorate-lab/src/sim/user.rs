@@ -215,7 +215,7 @@ impl World {
         self.env.add("read: two rounds", two);
         self.env.add("read: more rounds", more);
         for (node, reputation) in client.reputations() {
-            self.judge_accusation(host, node, reputation.lies);
+            self.judge_accusation(host, node, (reputation.lies, reputation.last_offence));
         }
     }
 

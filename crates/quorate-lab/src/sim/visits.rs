@@ -10,33 +10,33 @@ use super::network::Wire;
 use super::world::World;
 
 /// No session of the network is numbered as high.
-pub const FIRST_VISIT: Wire = 1 << 40;
+const FIRST_VISIT: Wire = 1 << 40;
 
 impl World {
-    /// Opens the visitor's session anew at a server that is running, and makes these requests.
+    /// Opens a session at a server that is running, and makes these requests.
     pub fn visit(
         &mut self,
         index: usize,
-        (visitor, credential): (Wire, &Credential),
+        credential: &Credential,
         requests: impl IntoIterator<Item = Request>,
     ) {
         let shown = Some(Box::new(credential.clone()));
-        self.visit_with(index, (visitor, credential.holder().key, shown), requests);
+        self.visit_with(index, (credential.holder().key, shown), requests);
     }
 
     /// The same, with the operator's key.
     pub fn visit_as_operator(&mut self, index: usize, request: Request) {
-        let visitor = (self.oracle.tick(), self.operator.key.public(), None);
+        let visitor = (self.operator.key.public(), None);
         self.visit_with(index, visitor, [request]);
     }
 
     fn visit_with(
         &mut self,
         index: usize,
-        (visitor, key, credential): (Wire, PublicKey, Option<Box<Credential>>),
+        (key, credential): (PublicKey, Option<Box<Credential>>),
         requests: impl IntoIterator<Item = Request>,
     ) {
-        let (host, session) = (Host::Server(index), FIRST_VISIT + visitor);
+        let (host, session) = (Host::Server(index), FIRST_VISIT + self.oracle.tick());
         let (now, epoch) = (self.clock(host), self.operator.map().epoch());
         // In the calm a server is only ever busy, and a real session would wait for its turn.
         let is_awake = !self.nemesis.storming || self.process(host).paused_until <= self.env.now;
@@ -49,5 +49,13 @@ impl World {
             machine.handle(now, Event::Request(session, request));
         }
         self.poll_soon(host);
+        self.env.after(self.plan.weather.worst + 20 * self.plan.fsync, Task::Leave(index, session));
+    }
+
+    /// Ends a visit's session, so that replicas offer it no keys.
+    pub fn end_visit(&mut self, index: usize, session: Wire) {
+        if self.servers.contains_key(&index) {
+            self.tell_server(index, Event::Closed(session));
+        }
     }
 }

@@ -205,6 +205,7 @@ impl World {
             }
             Task::Owner => self.poll_owner(),
             Task::Restore => self.poll_restorer(),
+            Task::Leave(index, session) => self.end_visit(index, session),
             Task::Thief => self.thief_writes(),
             Task::Tenant => self.tenant_calls(),
             Task::OldPut => self.surface_old_put(),

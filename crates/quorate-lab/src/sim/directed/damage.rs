@@ -33,9 +33,9 @@ impl World {
         server.serves().and(server.standing.as_ref()).map(|standing| standing.number(server.node))
     }
 
-    /// Lets a replica give up a record that nobody has, and merge.
+    /// Lets a replica give up a write that nobody has, which takes until the minimum ballot has passed it.
     fn wait_for_giving_up(&mut self) {
-        self.with_passes(|world| world.run_for(4 * SECOND));
+        self.with_passes(|world| world.run_for(14 * SECOND));
     }
 
     /// Has A alone store a new record of a key, and vote for it.

@@ -63,9 +63,10 @@ impl World {
 
     fn find_absent(&mut self, user: usize, kind: Kind, servers: &[usize]) {
         self.perform(user, kind, 0, servers);
+        self.expect_idle(user, "a read of the key waits");
         let found = self.oracle.history.last().map(|entry| (entry.client, entry.action));
         let is_absent = found == Some((user as u32, Action::Get { found: None }));
-        self.expect(self.users[user].is_idle() && is_absent, "the key does not read as absent");
+        self.expect(is_absent, "the key does not read as absent");
     }
 }
 
@@ -104,7 +105,7 @@ pub fn offered_loser_meets_a_rotation(world: &mut World) {
     world.exchange(loser, &[A, B, HOLDER]);
     world.exchange(loser, &[HOLDER]);
     world.talk(loser, OTHERS);
-    world.expect(world.users[loser].is_idle(), "the update did not run again");
+    world.expect_idle(loser, "the update did not run again");
 
     let writer = world.offer(C, 0);
     world.exchange(writer, &[]);
@@ -284,7 +285,7 @@ pub fn saved_then_revoked(world: &mut World) {
 
     world.steal(key);
     let own = world.users[reader].credential.clone();
-    OTHERS.iter().for_each(|&it| world.visit(it, (0, &own), [Request::Learn(revocation.clone())]));
+    OTHERS.iter().for_each(|&it| world.visit(it, &own, [Request::Learn(revocation.clone())]));
     world.begin_deed(Deed::Revoke);
     world.tell_charter();
     world.pause();

@@ -120,7 +120,7 @@ pub fn pursuit_on_an_idle_key(world: &mut World) {
 /// must all learn so at once, and not each in its own turn.
 pub fn crowd_out_of_order(world: &mut World) {
     const CROWD: usize = 40;
-    world.plan.short_turns = false;
+    world.lengthen_turns();
     world.turn_liar(L, "silent");
     (world.users.len()..CROWD).for_each(|_| world.add_user());
     (0..CROWD).for_each(|user| world.begin(user, Get, 0));
@@ -142,8 +142,7 @@ pub fn duel_on_a_cold_key(world: &mut World) {
     // The simulated cache never has such a key.
     world.keys[1].id.0[15] = 0;
     ALL.iter().for_each(|&server| world.server(server).store.cache = Some(Default::default()));
-    world.kill(ALL);
-    world.plan.short_turns = false;
+    world.lengthen_turns();
     world.restart_server(D, 20 * SECOND);
     world.perform(0, Put, 1, ALL);
     // The two proposers come to prefer different members.

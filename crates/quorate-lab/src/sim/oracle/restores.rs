@@ -50,6 +50,7 @@ impl Oracle {
     pub fn begin_restore(&mut self, running: impl IntoIterator<Item = Entry>) {
         running.into_iter().for_each(|entry| self.record(entry));
         self.judge_history();
+        self.restores.values.extend(self.writes.all_decided().flat_map(|signed| &signed.values));
         (self.history, self.unknowns) = Default::default();
         self.restores.ended = u64::MAX;
     }

@@ -71,7 +71,8 @@ impl World {
         let latest = self.oracle.writes.last_decided(&key, |_, _| true);
         for answer in answers.iter().filter(|it| it.top < latest) {
             if let Some((check, detail)) = self.judge_laggard(&key, answer, &answers) {
-                self.oracle.fail(check, format!("{detail} of {:?}: {answers:#?}", key.id));
+                let each = String::from_iter(answers.iter().map(|it| format!("\n  {it:?}")));
+                self.oracle.fail(check, format!("{detail} of {:?}{each}", key.id));
             }
         }
     }
