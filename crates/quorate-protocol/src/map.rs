@@ -49,7 +49,9 @@ impl SlotSet {
     /// The slots for which `is_member` holds.
     pub fn from_fn(is_member: impl Fn(usize) -> bool) -> Self {
         let mut words = Box::new([0; SLOTS / 64]);
-        (0..SLOTS).filter(|&slot| is_member(slot)).for_each(|s| words[s / 64] |= 1 << (s % 64));
+        for slot in 0..SLOTS {
+            words[slot / 64] |= u64::from(is_member(slot)) << (slot % 64);
+        }
         Self(words)
     }
 

@@ -25,7 +25,12 @@ impl World {
         if self.run_until(LONGEST_WAIT, done) {
             return;
         }
-        let mut detail = format!("{what}: not by {} s, step {}", self.env.now / SECOND, self.steps);
+        let mut detail = format!(
+            "{what}: not by {} s, step {}, in {:?}",
+            self.env.now / SECOND,
+            self.steps,
+            self.keys[0].namespace
+        );
         for (index, server) in &self.servers {
             let Server { liar, fate, amnesia, .. } = server;
             let status = server.machine.as_ref().map(|machine| machine.status());
@@ -37,6 +42,7 @@ impl World {
             {
                 let _ = write!(detail, " {report:?}");
             }
+            detail += &trace::ledgers(&server.store, &stuck);
         }
         self.oracle.fail(Check::Liveness, detail);
     }

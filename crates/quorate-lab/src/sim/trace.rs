@@ -3,14 +3,18 @@
 use std::fmt;
 
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::messages::{Shown, Tell};
 use quorate_protocol::formats::pass;
 use quorate_protocol::formats::write::Write;
 use quorate_protocol::incarnation::Standing;
-use quorate_protocol::storage::Commit;
+use quorate_protocol::record::Namespace;
+use quorate_protocol::replica::stored_ledgers;
 use quorate_protocol::storage::writes::Change;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::wire::{Reply, Request};
 
+use super::disk::Store;
 use super::network::Packet;
 use super::values::{exposed, lineage};
 
@@ -43,6 +47,21 @@ impl fmt::Display for Changes<'_> {
         }
         write!(f, "{} notes", self.0.notes.len())
     }
+}
+
+/// A line for each ledger that a disk has of these namespaces, with their tops.
+pub fn ledgers(store: &Store, namespaces: &[Namespace]) -> String {
+    let (image, all) = (store.image.borrow(), store.notes().and_then(stored_ledgers));
+    let line = |(namespace, _, ledger): (Namespace, _, Ledger)| {
+        let Ledger { condition, ceiling, watermark, endorsed, horizon, suspect_below, .. } = ledger;
+        let own = image.contents.tops().filter(|(write, _)| write.key().namespace == namespace);
+        let tops = Vec::from_iter(own.map(|(write, state)| (write.key().id, write.rank(), state)));
+        let bounds = [ceiling, watermark, endorsed, horizon.ballot, suspect_below];
+        format!(
+            "\n    {namespace:?} {condition:?} ceiling, watermark, endorsed, horizon, suspect: {bounds:?} {tops:?}"
+        )
+    };
+    all.into_iter().flatten().filter(|it| namespaces.contains(&it.0)).map(line).collect()
 }
 
 /// Its epoch, condition and incarnation numbers.

@@ -5,7 +5,7 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::replica::Event;
 use quorate_protocol::wire::Request;
 
-use super::env::Host;
+use super::env::{Host, Task};
 use super::network::Wire;
 use super::world::World;
 
