@@ -49,7 +49,9 @@ impl SlotSet {
     /// The slots for which `is_member` holds.
     pub fn from_fn(is_member: impl Fn(usize) -> bool) -> Self {
         let mut words = Box::new([0; SLOTS / 64]);
-        (0..SLOTS).filter(|&slot| is_member(slot)).for_each(|s| words[s / 64] |= 1 << (s % 64));
+        for slot in 0..SLOTS {
+            words[slot / 64] |= u64::from(is_member(slot)) << (slot % 64);
+        }
         Self(words)
     }
 
@@ -138,8 +140,12 @@ impl Layout {
 
     /// The slots that `node` holds.
     pub fn slots_of(&self, node: NodeId) -> SlotSet {
-        let group = self.group_with(node);
-        SlotSet::from_fn(|slot| Some(self.slots[slot]) == group)
+        let Some(group) = self.group_with(node) else { return SlotSet::from_fn(|_| false) };
+        let (runs, _) = self.slots.as_chunks::<64>();
+        let bits =
+            |run: &[GroupId]| run.iter().rfold(0, |bits, it| bits << 1 | u64::from(*it == group));
+        let word = |at: usize| if runs[at] == [group; 64] { u64::MAX } else { bits(&runs[at]) };
+        SlotSet(Box::new(std::array::from_fn(word)))
     }
 }
 
@@ -263,8 +269,8 @@ impl MapBody {
 
     /// The slots that `node` holds in any layout.
     pub fn slots_kept_by(&self, node: NodeId) -> SlotSet {
-        let sets: Vec<SlotSet> = self.layouts().map(|layout| layout.slots_of(node)).collect();
-        SlotSet::from_fn(|slot| sets.iter().any(|set| set.contains(slot)))
+        let sets = self.layouts().map(|layout| layout.slots_of(node));
+        sets.reduce(|all, more| all.union(&more)).expect("a map has a layout")
     }
 
     fn validate(&self) -> Result<(), MapError> {

@@ -17,7 +17,7 @@ use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
 
-const LONGEST_WAIT: Micros = 200 * SECOND;
+const LONGEST_WAIT: Micros = 120 * SECOND;
 
 impl World {
     /// Runs until `done` holds, which it must.
@@ -25,13 +25,24 @@ impl World {
         if self.run_until(LONGEST_WAIT, done) {
             return;
         }
-        let mut detail = format!("{what}: not by {} s, step {}", self.env.now / SECOND, self.steps);
+        let mut detail = format!(
+            "{what}: not by {} s, step {}, in {:?}",
+            self.env.now / SECOND,
+            self.steps,
+            self.keys[0].namespace
+        );
         for (index, server) in &self.servers {
             let Server { liar, fate, amnesia, .. } = server;
             let status = server.machine.as_ref().map(|machine| machine.status());
             let state = status
                 .map(|s| format!("{}, {:?} {:?}", trace::standing(&s.standing), s.wait, s.stuck));
             let _ = write!(detail, "\n  s{index} liar {liar}, {fate:?}, {amnesia:?}: {state:?}");
+            if let Some((_, report)) =
+                self.owner.reports.get(index).filter(|_| !self.owner.is_done())
+            {
+                let _ = write!(detail, " {report:?}");
+            }
+            detail += &trace::ledgers(&server.store, &stuck);
         }
         self.oracle.fail(Check::Liveness, detail);
     }
