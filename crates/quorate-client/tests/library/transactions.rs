@@ -108,8 +108,9 @@ async fn a_hot_key_takes_merged_transactions_beside_updates() -> Result<(), Erro
     join(join_all((0..600).map(pay)), updates).await.0.into_iter().try_for_each(|it| it)?;
     let shop = clients[1].get_versioned("shop").await?;
     assert_eq!(number(&shop.value), 620);
-    let writes = clients[0].settle("shop").await.and(clients[0].update("shop", add).await)?;
-    assert!(writes.certificate.unwrap().chosen.header.ballot.step < 600, "nothing was merged");
+    // Alone, each would lock and tidy two keys.
+    let writes: u64 = clients.iter().map(|client| client.counters().items).sum();
+    assert!(writes < 4 * 600, "nothing was merged");
     Ok(())
 }
 
