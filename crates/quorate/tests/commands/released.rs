@@ -150,7 +150,7 @@ impl Site {
     fn update_open_proposals(&self) {
         let writer = self.client("writer.toml");
         for key in self.read("open.txt").lines() {
-            let expect = match writer.get(key).unwrap().as_deref() {
+            let expect = match writer.get(key).wait().unwrap().as_deref() {
                 None => "--expect-absent",
                 Some(b"1") => "--expect 1",
                 Some(other) => panic!("{key} is {other:?}"),
