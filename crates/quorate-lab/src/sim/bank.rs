@@ -7,7 +7,8 @@ mod calls;
 mod cluster;
 mod expiry;
 pub mod model;
-pub mod registers;
+#[allow(dead_code, reason = "the protocol's tests use the rest")]
+mod registers;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,8 +71,6 @@ pub struct Bank {
     accounts: Vec<Id>,
     /// The kinds that random calls are drawn from.
     mix: Vec<Kind>,
-    /// The ids of the status records and receipts that have been written.
-    hidden: BTreeSet<Id>,
     patience: Micros,
     /// The shortest and the longest lifetime of a value, if values get deadlines.
     lifetimes: Option<(Micros, Micros)>,
@@ -102,7 +101,6 @@ impl Bank {
         Self {
             accounts: Vec::new(),
             mix: Vec::new(),
-            hidden: BTreeSet::new(),
             patience,
             lifetimes: None,
             revisits: Vec::new(),
@@ -142,10 +140,6 @@ impl Bank {
             self.revisits.push(env.one_of([lifetime - offset, lifetime + offset]));
         }
         Some(EPOCH + env.now + lifetime)
-    }
-
-    pub fn owns(&self, id: Id) -> bool {
-        self.accounts.contains(&id) || self.hidden.contains(&id)
     }
 
     fn tick(&mut self) -> u64 {

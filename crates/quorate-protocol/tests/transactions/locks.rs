@@ -1,10 +1,11 @@
 //! No lock outlives its transaction for good, and no member fails for another's key.
 
+use quorate_protocol::client::{Decision, Operation, Write};
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::error::ErrorKind;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Ask, Fate, World};
+use crate::world::{Ask, Fate, World, declare};
 
 /// It is longer than a call's timeout.
 const LONG_PATIENCE: Micros = 5 * SECOND;
@@ -80,4 +81,34 @@ fn a_wrong_clock_fails_only_the_members_that_meet_a_deadline() {
         ["hot", "hot lease", "hot a"].map(|keys| world.set(&client, keys, (2, None)));
     assert_eq!(world.wait(timed).unwrap_err().kind(), ErrorKind::Clock);
     world.wait(plain).unwrap();
+}
+
+#[test]
+fn a_status_write_that_is_made_twice_leaves_no_entry() {
+    for repeated in [Ask::Open, Ask::Commit] {
+        let mut world = World::new();
+        let (client, mut first) = (world.client(true, PATIENCE), Some(Fate::Repeats));
+        world.fate =
+            Box::new(move |_, ask| first.take_if(|_| ask == repeated).unwrap_or(Fate::Runs));
+        world.wait(world.set(&client, "a", (1, None))).unwrap();
+        world.pass(SECOND);
+        assert!(world.stored("a").is_some() && world.entries().is_empty());
+    }
+}
+
+/// The client has kept a promise, which shows its next attempt a parent that a put has replaced.
+#[test]
+fn no_watch_fails_on_the_stale_parent_of_a_kept_promise() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.put("a", vec![1]);
+    let repeat = Write { keeps_promise: true, ..Write::new(|_| Decision::Repeat) };
+    world.start(0, "a", Operation::from(repeat));
+    world.finish().unwrap();
+    world.put("a", vec![2]);
+    let mut keys = declare("a");
+    keys[0].required = world.wait(client.watch(world.deadline(), "a".into())).ok();
+    let read =
+        client.transact_declared(world.deadline(), keys, |all| all[0].clone().unwrap().bytes);
+    assert_eq!(world.wait(read).unwrap().map(|it| it.value), Some(vec![2]));
 }

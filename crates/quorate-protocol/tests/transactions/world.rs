@@ -55,6 +55,8 @@ pub enum Fate {
     Stalls,
     /// It fails, and is kept for [`World::adopt`].
     Dangles,
+    /// It is saved, but its client takes it for preempted.
+    Repeats,
 }
 
 type Schedule = Box<dyn FnMut(Id, Ask) -> Fate>;
@@ -389,10 +391,14 @@ impl World {
         self.time += self.round_trip;
         let sent = self.started.iter().filter(|(_, it)| !matches!(it.next(), Step::Local));
         self.peak = self.peak.max(sent.count());
-        for (token, running) in std::mem::take(&mut self.started) {
+        for (token, mut running) in std::mem::take(&mut self.started) {
             match self.ask(&running).map_or(Fate::Waits, |ask| (self.fate)(running.id, ask)) {
                 Fate::Runs => self.messages += usize::from(self.step(token, running)),
                 Fate::Stalls if running.deadline > self.time => self.started.push((token, running)),
+                Fate::Repeats => {
+                    self.registers.repeat(&mut running);
+                    self.started.push((token, running));
+                }
                 Fate::Waits => self.started.push((token, running)),
                 fate => {
                     let cause = Cause::Deadline { group: 1, unanswered: Vec::new() };

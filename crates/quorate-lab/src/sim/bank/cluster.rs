@@ -146,7 +146,6 @@ impl World {
         for (id, _) in batch.writes.iter().filter(|_| !self.bank.accounts.is_empty()) {
             if self.keys.iter().all(|key| key.id != *id) {
                 self.keys.push(Key { id: *id, ..self.keys[0] });
-                self.bank.hidden.insert(*id);
             }
         }
     }
