@@ -14,7 +14,8 @@ use crate::wire::{Refusal, Reply};
 
 /// How many writers of its own speed may share the disk's last free space.
 const RIVALS: u64 = 32;
-/// Once a peer's write has found no room, no others of its namespace are fetched for this long.
+/// Once a peer's write has found no room, no others of its namespace are fetched for this long,
+/// unless room comes free.
 const FETCH_PAUSE: Micros = 5 * SECOND;
 
 /// What has been given room, and what has not. Passes see the replica only through a shared reference,
@@ -24,8 +25,9 @@ pub(super) struct Admissions {
     overdrafts: Overdrafts,
     /// The sizes of peers' writes that wait for a commit to begin.
     from_peers: u64,
-    /// When fetches may go on, for each namespace that has had no room for one.
-    turned_away: BTreeMap<Namespace, Micros>,
+    /// When fetches may go on, for each namespace that has had no room for one, and what was left of the
+    /// reserve then.
+    turned_away: BTreeMap<Namespace, (Micros, u64)>,
 }
 
 impl<S: Storage> Replica<S> {
@@ -116,7 +118,9 @@ impl<S: Storage> Replica<S> {
         if has_room {
             admissions.from_peers += bytes;
         } else {
-            admissions.turned_away.insert(namespace, self.now.steady + FETCH_PAUSE);
+            admissions
+                .turned_away
+                .insert(namespace, (self.now.steady + FETCH_PAUSE, occupancy.room.reserve_left));
         }
         has_room
     }
@@ -145,12 +149,14 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn review_space(&mut self) {
         let mut overdrafts = std::mem::take(&mut self.serving.admissions.get_mut().overdrafts);
         overdrafts.renew(self.store.usages().len(), |namespace| self.shortage(namespace).is_some());
-        let is_full = self.is_out_of_space();
+        let (is_full, left) = (self.is_out_of_space(), self.room().reserve_left);
         if !is_full {
             overdrafts.renew_for_facts();
         }
         let admissions = self.serving.admissions.get_mut();
         admissions.overdrafts = overdrafts;
-        admissions.turned_away.retain(|_, until| is_full && self.now.steady < *until);
+        admissions
+            .turned_away
+            .retain(|_, (until, then)| is_full && left <= *then && self.now.steady < *until);
     }
 }
