@@ -1,5 +1,6 @@
 //! Opens what a released build stored. `../fixtures/make` made the archives, with that build.
 
+mod rotating;
 mod transactions;
 
 use std::collections::BTreeSet;
