@@ -31,7 +31,7 @@ Revocations and a rotation's members are one map in the charter: a key is a memb
 nothing undecided is left below its era. It forgets revocations only if the list is over half full, so that `share` can go on refusing a revoked credential. Asking replicas about one signer at a time would keep the charter small, but it puts
 a round inside the choice of a parent. A full list is about 600 kB, which each session gets once.
 
-A stored decree converts to a charter where it is read. A test compares the two on every signer and generation.
+A stored decree converts to a charter where it is read. A test compares the two on every signer and generation. The records that it voided count again after a recovery, which may have undone their carries.
 
 ## A ciphertext names its data key
 
@@ -68,6 +68,7 @@ In the model every member learns of a restore before it starts. A real one can't
 | **The members merge and serve, and take the recovery while they run** | Chosen |
 
 Until then each is an undetected old disk. Ballots follow the clock, so new writes outrank erased ones and no version recurs. What is left open is an erased write on a key that nobody has written since, which the design allows until the era is complete.
+If the restore erased an era, that write [outranks later ones too](bug-erased-era-outranks-later-writes.md).
 The members have usually merged by the time that the command asks, so the floor is high and no consent is needed. The design formats a disk that turns up later. Here it takes the recovery like the others, and the manual says to empty it.
 
 Members counted each other only if they had the same last restore. That stalls a rebuild once slots have moved between groups with different restores, since the old members' ledgers name a restore of which the new one has no certificate.

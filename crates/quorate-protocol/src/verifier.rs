@@ -9,7 +9,7 @@ use crate::crypto::{
     Claim, Cluster, Digest, HashDomain, PublicKey, Signature, Statement, Verified,
 };
 use crate::fact::Fact;
-use crate::formats::ballot::Era;
+use crate::formats::ballot::{Ballot, Era};
 use crate::formats::batch::BatchRoot;
 use crate::formats::era::{Charter, EraCertificate, REGISTER_ID};
 use crate::map::Map;
@@ -118,10 +118,10 @@ impl Verifier {
 
     /// Whether `signer` is a known writer, `era` has begun, and the signer's signatures count in it.
     pub(crate) fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
-        let allows = |charter: &Charter| charter.records_from <= era && charter.allows(signer, era);
+        // Only stored records can be of an era whose records are void.
+        let lowest = Ballot { era, ..Ballot::ZERO };
         self.writers.contains_key(&Holder { namespace: *namespace, key: *signer })
-            && era <= self.latest_era(namespace)
-            && self.charter(namespace).is_none_or(allows)
+            && self.eras(namespace).map_or(era <= Era::FIRST, |eras| eras.may_sign(signer, lowest))
     }
 
     /// Whether `writer` may sign under `ids`. A register has one record, so it is no place for data.

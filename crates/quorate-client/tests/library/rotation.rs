@@ -177,6 +177,55 @@ fn any_revocation_also_voids_those_of_earlier_releases() {
     }));
 }
 
+/// Keeps a replica from catching up.
+struct Deaf;
+
+impl Meddler for Deaf {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if !matches!(event, Event::PeerReply(..)) {
+            replica.handle(now, event);
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn the_inventory_for_a_restore_names_a_member_that_a_horizon_has_passed() {
+    let mut cluster = TestCluster::start(1);
+    plant(
+        &cluster,
+        &cluster.owner.own_access(),
+        (Id([1; 16]), Ballot::at(Era::FIRST, Now::read().wall)),
+        4,
+    );
+    let outdated =
+        |cluster: &TestCluster| cluster.admin().inventory(0, &[], PATIENCE).unwrap().outdated;
+    assert_eq!(outdated(&cluster), [].into());
+    cluster.servers[0].start(|replica| Meddled(replica, Deaf));
+    open(&cluster).rotate(&[]).unwrap();
+    assert_eq!(
+        outdated(&cluster),
+        [cluster.map.node_with_key(&cluster.servers[0].node.key).unwrap()].into()
+    );
+}
+
+#[test]
+fn a_bookmark_holds_only_until_the_next_restore() {
+    let cluster = TestCluster::start(1);
+    cluster.client().put("k", "v").wait().unwrap();
+    let (mut rotator, mut end) = (open(&cluster), None);
+    rotator.begin(&[]).unwrap();
+    assert_eq!(rotator.finish(None, |_, bookmark| end = Some(bookmark.clone())).unwrap(), 1);
+    assert_eq!(rotator.finish(end.clone(), |_, _| {}).unwrap(), 0);
+    let mut admin = cluster.admin();
+    let mut inventory = admin.inventory(0, &[], PATIENCE).unwrap();
+    admin.begin_restore(&mut inventory, &cluster.operator, PATIENCE).unwrap();
+    assert_eq!(rotator.finish(end, |_, _| {}).unwrap(), 1);
+}
+
 #[test]
 fn a_rotation_keeps_versions_and_deadlines() {
     let cluster = TestCluster::start(1);

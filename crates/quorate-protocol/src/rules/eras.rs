@@ -98,7 +98,10 @@ impl Eras {
     /// Whether the signature of a writer with this key counts at `ballot`. Nobody's does in an era that
     /// has not begun, or a thief could outrank that era in advance.
     pub fn may_sign(&self, signer: &PublicKey, ballot: Ballot) -> bool {
-        let is_void = ballot.form == Form::Record && ballot.era < self.charter.records_from;
+        // A restore or a salvage may have undone the rotation that left those records behind.
+        let is_void = ballot.form == Form::Record
+            && ballot.era < self.charter.records_from
+            && self.recoveries.is_empty();
         ballot.era <= self.latest() && !is_void && self.charter.allows(signer, ballot.era)
     }
 

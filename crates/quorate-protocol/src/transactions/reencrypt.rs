@@ -24,6 +24,12 @@ fn replacement(turn: &Turn, era: Era) -> Option<Replacement> {
     // An earlier release's record has no discard time, and gets one now. A ballot's counter is a time.
     let discard = turn.parent.write.as_ref()?.header().discard.map(|it| it.time());
     let ballot = turn.parent.ballot;
-    let new = writes::replacement(&plaintext, ballot, Goal::Update, Purpose::Housekeeping, ballot.counter);
+    let new = writes::replacement(
+        &plaintext,
+        ballot,
+        Goal::Update,
+        Purpose::Housekeeping,
+        ballot.counter,
+    );
     Some(Replacement { discard_after: discard.or(new.discard_after), adds_nothing: true, ..new })
 }

@@ -13,6 +13,7 @@ use quorate_protocol::formats::era::{
     Charter, CharterError, EraCertificate, MAX_LISTED, Recovery, Remedy,
 };
 use quorate_protocol::record::{Namespace, Version};
+use quorate_protocol::replica::acceptor::Acceptor;
 use quorate_protocol::rotation::{Decree, Member, Rotation};
 use quorate_protocol::rules::eras::{Eras, is_complete};
 use quorate_protocol::rules::quorum::Faults;
@@ -181,6 +182,28 @@ fn an_earlier_releases_decree_allows_what_it_did() {
             Charter { serial: 1_800_000_000 * SECOND, ..eras.charter().clone().finish_rotation() };
         assert!(eras.learn(signed_by(&owner(), finished).verify(&cluster()).unwrap()));
         assert!(!eras.learn(EraCertificate::Decree(decree).verify(&cluster()).unwrap()));
+    }
+}
+
+#[test]
+fn a_restore_makes_the_records_count_that_an_earlier_rotation_had_voided() {
+    let rotated =
+        Charter::first(NAMESPACE).rotate(Era(5), shares(&[KEPT])).unwrap().finish_rotation();
+    let charter = signed_by(&owner(), Charter { records_from: Era(5), ..rotated });
+    assert!(!eras([charter.clone()]).may_sign(&KEPT, record(1)));
+    let restore = recovery(&operator(), 9, 0, Remedy::Restore { floor: first(1) });
+    assert!(eras([charter, restore]).may_sign(&KEPT, record(1)));
+}
+
+#[test]
+fn a_returning_era_refuses_the_counters_that_the_last_one_has_passed() {
+    // A thief has used up the second case's counters.
+    for (reached, wall, least) in [(500, 900, 500), (u64::MAX, 900, 900)] {
+        let mut acceptor =
+            Acceptor::new(Default::default(), Faults(1), 0, Ballot::at(Era(1), reached), []);
+        acceptor.carry_counter(Era(5), wall);
+        acceptor.raise_ceiling(Ballot::at(Era(5), 1000));
+        assert_eq!(acceptor.unlisted_bound(), Ballot::at(Era(5), least));
     }
 }
 
