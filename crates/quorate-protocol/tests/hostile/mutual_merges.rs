@@ -71,16 +71,16 @@ fn two_members_that_cannot_read_different_keys_recover() {
     assert_recovers(damage_replaced_records([0, 1]));
 }
 
-/// They and a liar may have chosen a write above the one that the others show, so no get may end.
+/// They and a liar may have chosen a write above the one that the others show, so a get need not end.
 #[test]
-fn one_key_that_two_members_cannot_read_stops_no_other_and_waits_for_a_put() {
+fn one_key_that_two_members_cannot_read_stops_no_other_and_a_put_mends_it() {
     let group = damage_replaced_records([0, 0]);
     let writer = group.writer(1);
     let mut wired = Wired::join(group, &writer, 0);
     wired.run(20 * SECOND);
     assert_eq!(wired.perform(1, Operation::Get), Some("value".into()));
     wired.submit(0, Operation::Get);
-    assert!(wired.finish(0).is_err());
+    assert!(wired.finish(0).ok().is_none_or(|it| it.source.unwrap().origin.counter == 2));
 
     wired.perform(0, Operation::put("new".into()));
     assert_eq!(wired.perform(0, Operation::Get), Some("new".into()));

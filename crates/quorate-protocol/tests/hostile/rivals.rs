@@ -23,7 +23,7 @@ fn rebuilds_in_spite_of(item: Item, serial: u64) {
     let callers = [0, 1, 2, 3].map(|member| tenant.call(&mut group, member));
     group.send(callers[1], second_era(&group, 0, &[tenant.key.public()]));
     group.run(5 * MILLISECOND);
-    group.send(callers[1], tenant.ceiling(2, 10));
+    group.send(callers[1], tenant.ceiling(2, 3 * SECOND));
     group.send(callers[1], tenant.write(item));
 
     assert!(group.replies(callers[1]).iter().any(writes::is_vote));
@@ -53,7 +53,7 @@ fn check_rebuilds(mut group: Group) {
 #[test]
 fn a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild() {
     for serial in [0, 1] {
-        rebuilds_in_spite_of(writes::item(id(1), Ballot::at(Era(2), 1), "v"), serial);
+        rebuilds_in_spite_of(writes::item(id(1), Ballot::at(Era(2), 2 * SECOND), "v"), serial);
     }
 }
 

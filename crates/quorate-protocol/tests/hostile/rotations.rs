@@ -38,15 +38,19 @@ fn a_member_that_missed_a_write_of_the_last_era_gets_it() {
     }
 }
 
-/// Prepares a key in an era and under a ceiling, and returns member 0's last verdict, if it gives one.
+/// A counter above the time at which these tests rotate. An era's counters may begin at that time.
+const LATER: Micros = 20 * SECOND;
+
+/// Prepares a key in an era and under a ceiling, both of which count from [`LATER`]. Returns member 0's last
+/// verdict, if it gives one.
 fn prepare(
     group: &mut Group,
     writer: &Writer,
     (era, ceiling): (u32, Micros),
     counter: Micros,
 ) -> Option<Verdict> {
-    let (caller, ballot) = (writer.connect(group, 0), Ballot::at(Era(era), counter));
-    group.send(caller, writer.ceiling(era, ceiling));
+    let (caller, ballot) = (writer.connect(group, 0), Ballot::at(Era(era), LATER + counter));
+    group.send(caller, writer.ceiling(era, LATER + ceiling));
     group.send(caller, writes::prepare(id(1), ballot, 0));
     Some(writes::verdict(&group.answers(caller).pop().unwrap())?.1)
 }
@@ -55,7 +59,7 @@ fn prepare(
 fn a_members_ceiling_from_a_closed_era_never_counts_again() {
     let mut group = Group::new();
     let writer = group.writer(1);
-    let last = prepare(&mut group, &writer, (1, Micros::MAX), Micros::MAX - 1);
+    let last = prepare(&mut group, &writer, (1, Micros::MAX - LATER), Micros::MAX - LATER - 1);
     assert_eq!(last, Some(Verdict::Promised));
 
     rotate(&mut group);

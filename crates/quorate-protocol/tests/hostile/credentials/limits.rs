@@ -1,5 +1,7 @@
 //! Revocations and rotations, against a liar and a careless owner.
 
+use std::ops::Range;
+
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Reply;
@@ -46,10 +48,11 @@ fn a_rival_charter_makes_no_merge_pass_over_a_chosen_write() {
 fn a_liar_voids_no_key_while_its_group_is_restored_in_turn() {
     let mut group = Group::new();
     let kept = writer(&group, 0);
-    let save = |group: &mut Group, member, era| {
-        assert!(write(group, &kept, member, writes::item(id(0), Ballot::at(Era(era), 1), "value")));
+    let save = |group: &mut Group, members: Range<usize>, era| {
+        let item = writes::item(id(0), Ballot::at(Era(era), group.now), "value");
+        members.for_each(|member| assert!(write(group, &kept, member, item.clone())));
     };
-    (0..4).for_each(|member| save(&mut group, member, 1));
+    save(&mut group, 0..4, 1);
     let copies = [1, 2].map(|member| (member, group.disks[member].copy()));
     rotate(&mut group, 2, &[0]);
     group.set_script(|from, _, reply| {
@@ -58,7 +61,7 @@ fn a_liar_voids_no_key_while_its_group_is_restored_in_turn() {
         }
         MILLISECOND
     });
-    (1..4).for_each(|member| save(&mut group, member, 2));
+    save(&mut group, 1..4, 2);
     for (member, copy) in copies {
         group.disks[member] = copy;
         group.reboot(member);
