@@ -170,6 +170,12 @@ impl Client {
         Running(self.spawner().sweep(self.deadline()).boxed(), None)
     }
 
+    /// Whether a transaction's intent is stored under the key, which no other call shows.
+    #[doc(hidden)]
+    pub fn is_locked(&self, name: impl AsRef<[u8]>) -> Running<bool> {
+        Running(self.spawner().is_locked(self.deadline(), name.as_ref().to_vec()).boxed(), None)
+    }
+
     fn deadline(&self) -> Micros {
         Now::read().steady + self.timeout_micros()
     }

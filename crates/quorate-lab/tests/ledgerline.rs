@@ -89,11 +89,12 @@ async fn audit(ledger: &Ledger) -> Result<()> {
     Ok(())
 }
 
-/// Whether any account was locked. A watch ends the lock, which changes the version.
+/// Whether any account was locked. A settle ends the lock.
 async fn unlock_accounts(client: &Client) -> Result<bool> {
     let mut was_locked = false;
     for name in (0..USERS).map(|index| format!("account/{:?}", user(index))) {
-        was_locked |= client.get_versioned(&name).await?.version != client.watch(&name).await?;
+        was_locked |= client.is_locked(&name).await?;
+        client.settle(&name).await?;
     }
     Ok(was_locked)
 }

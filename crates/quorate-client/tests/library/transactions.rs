@@ -172,20 +172,3 @@ async fn mistakes_are_refused_and_write_nothing() -> Result<(), Error> {
     assert!(!client.resolve("00".repeat(23).parse().unwrap()).await?);
     Ok(())
 }
-
-#[tokio::test]
-async fn a_key_that_changed_and_came_back_fails_the_attempt() -> Result<(), Error> {
-    let cluster = TestCluster::start(1);
-    let (client, other) = (cluster.client(), cluster.client());
-    other.put("read", "same").await?;
-    let function = async |tx: &mut Transaction| {
-        tx.get("read").await?;
-        other.put("read", "other").await?;
-        other.put("read", "same").await?;
-        tx.set("written", "1");
-        Ok::<_, Error>(())
-    };
-    // The first attempt's lock and cleanup come before the lock that counts.
-    assert_eq!(client.transact(function).await?.certificates[0].chosen.header.ballot.step, 3);
-    Ok(())
-}

@@ -167,3 +167,20 @@ fn a_transaction_finds_a_key_expired_only_if_it_was_so_at_its_last_read() {
         assert_eq!(seen[0].is_none(), price >= deadline, "{price} and {deadline}");
     }
 }
+
+#[test]
+fn a_key_that_changed_and_came_back_fails_the_attempt() {
+    let mut world = World::new();
+    let (client, mut keys, mut runs) = (world.client(true, PATIENCE), declare("total price"), 0);
+    world.put("price", "same".into());
+    world.hold(|_, ask| ask == Ask::Lock);
+    keys[1].may_write = false;
+    let call = client.transact_declared(world.deadline(), keys, move |all| {
+        (all[0], runs) = (all[1].clone(), runs + 1);
+        runs
+    });
+    world.pass(10 * MILLISECOND);
+    ["other", "same"].into_iter().for_each(|value| world.put("price", value.into()));
+    world.heal();
+    assert_eq!(world.wait(call).unwrap().unwrap().value, 2);
+}

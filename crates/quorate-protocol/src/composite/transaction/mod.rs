@@ -35,8 +35,8 @@ use self::admission::Admission;
 pub use self::commitment::Commitment;
 use self::groups::Groups;
 pub use self::interactive::Transaction;
-use self::reading::Checks;
 pub(super) use self::reading::read_through;
+use self::reading::{Checks, Stored};
 use self::recovery::Sightings;
 pub(super) use self::renewal::renew;
 use self::scheduler::{Claim, Scheduler};
@@ -48,7 +48,7 @@ use self::waiting::{Pace, Waits};
 use super::executor::{Spawned, Spawner};
 use crate::certificate::Certificate;
 use crate::client::Cause;
-use crate::envelope::Content;
+use crate::envelope::{Content, Space};
 use crate::error::{Error, Reason};
 use crate::formats::ballot::Era;
 use crate::record::{MAX_NAME, Version};
@@ -57,6 +57,7 @@ use crate::time::{MILLISECOND, Micros};
 use crate::transactions::id::TransactionId;
 use crate::transactions::status::{Copies, Serial, StatusCopy};
 use crate::transactions::upgrade::{OldId, OldStatus};
+use crate::transactions::version::Body;
 
 /// The most keys of a transaction or a snapshot. Its entry lists them all, in one record.
 pub const MAX_TRANSACTION_KEYS: usize = 8192;
@@ -215,6 +216,14 @@ impl Spawner {
         self.run((deadline, Error::NotApplied), async move |handle| {
             check_names([&name].into_iter())?;
             Ok(reading::get(&handle, &name).await?.public())
+        })
+    }
+
+    /// Whether `name` holds an intent.
+    pub fn is_locked(&self, deadline: Micros, name: Vec<u8>) -> Spawned<bool> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            let stored = Stored::read(&handle, handle.id(Space::User, &name)).await?;
+            Ok(!matches!(stored.body, Body::Plain(_)))
         })
     }
 

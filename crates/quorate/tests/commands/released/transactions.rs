@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use quorate_client::{Change, Client};
-use quorate_protocol::record::Version;
 
 use super::{CRASHED, Site, entries, upgrade_in_place, upgrade_with_a_reboot};
 use crate::harness::eventually;
@@ -15,12 +14,9 @@ fn keys(transaction: usize) -> [String; 3] {
     ["a", "b", "c"].map(|key| format!("{CRASHED}{transaction}/{key}"))
 }
 
-/// Whether any of the transaction's keys has an intent, which a get shows in its version's top bit.
+/// Whether any of the transaction's keys has an intent.
 fn holds_a_lock(client: &Client, transaction: usize) -> bool {
-    keys(transaction).iter().any(|key| {
-        let version = borsh::to_vec(&client.get_versioned(key).wait().unwrap().version).unwrap();
-        borsh::from_slice::<Version>(&version).unwrap().step >> 63 == 1
-    })
+    keys(transaction).iter().any(|key| client.is_locked(key).wait().unwrap())
 }
 
 /// Whether the transaction has taken effect. It may not show in part.
