@@ -42,7 +42,7 @@ impl World {
             {
                 let _ = write!(detail, " {report:?}");
             }
-            detail += &trace::ledgers(&server.store, &stuck);
+            detail += &trace::ledgers(&server.store, &[self.keys[0].namespace]);
         }
         self.oracle.fail(Check::Liveness, detail);
     }
