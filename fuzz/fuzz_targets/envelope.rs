@@ -13,6 +13,6 @@ libfuzzer_sys::fuzz_target!(|plaintext: &[u8]| {
         if let Some(found) = Plaintext::decode(&plaintext, origin) {
             assert_eq!(Plaintext::decode(&found.encode(later).into(), later), Some(found));
         }
-        Status::decode(0, &plaintext, origin);
+        Status::decode(0, &plaintext, origin).plaintext(0, later).encode(later);
     }
 });

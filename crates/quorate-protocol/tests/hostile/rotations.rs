@@ -113,7 +113,7 @@ fn a_ceiling_is_a_minimum_after_a_merge_until_the_next_rotation() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let caller = writer.connect(&mut group, 1);
-    group.send(caller, writer.ceiling(1, 50));
+    group.send(caller, writer.ceiling(1, LATER + 50));
     group.run(5 * MILLISECOND);
     group.wipe(0);
     group.run_until(10 * SECOND, |group| group.is_voting(0));
