@@ -42,6 +42,8 @@ pub(super) enum Diversion {
 /// What becomes of an honest reply.
 pub(super) enum Lie {
     Withhold,
+    /// The same, but a reply to a pass goes out once the attack has stopped.
+    Shelve,
     Delay,
     Instead(Vec<Reply>),
     /// This goes first, and the honest reply follows.

@@ -131,7 +131,7 @@ pub struct StonewallFetches;
 
 impl Attack for StonewallFetches {
     fn tamper(&self, _: &mut Scene, honest: &Reply) -> Option<Lie> {
-        matches!(body_of(honest)?, Body::Writes(_) | Body::Batches(_)).then_some(Lie::Withhold)
+        matches!(body_of(honest)?, Body::Writes(_) | Body::Batches(_)).then_some(Lie::Shelve)
     }
 }
 

@@ -88,7 +88,7 @@ pub struct Liar<M> {
     attacks_peers: bool,
     /// What each connected peer last said of itself.
     peers: BTreeMap<NodeId, Arc<Standing>>,
-    /// A follower asks nothing more until it is answered, so later lies need these to go out in the end.
+    /// A follower waits many seconds for a reply, so later lies need these to go out in the end.
     withheld: VecDeque<(Micros, SessionId, Question, Reply)>,
     next_churn: Micros,
     sessions: HashMap<SessionId, Session>,
@@ -311,12 +311,12 @@ impl<M: Machine> Liar<M> {
         };
         self.lies.count(attack);
         match lie {
-            Lie::Withhold
+            Lie::Shelve
                 if matches!(honest, Reply::Pass { .. }) && self.withheld.len() < MAX_PENDING =>
             {
                 self.withheld.push_back((now.steady + SECOND_THOUGHTS, id, question, honest));
             }
-            Lie::Withhold => {}
+            Lie::Withhold | Lie::Shelve => {}
             Lie::Delay => self.send(id, Some(now.steady + delay), honest),
             Lie::Instead(all) => all.into_iter().for_each(|it| self.send_made_up(id, attacks, it)),
             Lie::Before(made_up) => {

@@ -17,7 +17,7 @@ pub struct Silent;
 
 impl Attack for Silent {
     fn tamper(&self, _: &mut Scene, _: &Reply) -> Option<Lie> {
-        Some(Lie::Withhold)
+        Some(Lie::Shelve)
     }
 }
 
