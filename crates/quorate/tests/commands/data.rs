@@ -45,18 +45,24 @@ fn values_go_in_and_come_out() {
 }
 
 #[test]
-fn settle_prints_the_value_and_writes_its_successor() {
+fn settle_prints_the_value_and_writes_it_again() {
     let dev = Dev::start("--gateways 0");
     dev.run("settle absent").fails(1, "absent");
-    dev.run("put k 1").ok();
+    dev.run("put k 1 --certificate put").ok();
     assert_eq!(dev.run("settle k").stdout, b"1\n");
     dev.run("cas k 2 --expect 1 --certificate second").ok();
     dev.run("cas absent 2 --expect-absent --certificate first").ok();
-    for (file, step) in [("first", 2), ("second", 3)] {
+    dev.run("cas k 3 --expect 2 --certificate third").ok();
+    let [put, first, second, third] = ["put", "first", "second", "third"].map(|file| {
         let (certificate, _): (Certificate, SignedMap) =
             quorate_files::read_public(&dev.path(file), "write-certificate").unwrap();
-        assert_eq!(certificate.chosen.header.ballot.step, step);
-    }
+        let write = certificate.subject();
+        (write.header.fingerprint(&certificate.key, &write.digest), write.header.trail[0])
+    });
+    // A swap's parent is the last swap's write, unless a settle's lies between them.
+    assert_eq!(third.1, second.0);
+    assert_ne!(second.1, put.0);
+    assert_ne!(first.1, quorate_protocol::record::Fingerprint::ABSENT);
 }
 
 #[test]
@@ -204,7 +210,7 @@ fn credentials_are_confined_and_can_be_revoked() {
 
     assert_eq!(
         dev.run(&format!("namespace revoke {writer} --owner owner")).ok(),
-        "revoked at 4 of 4 servers"
+        format!("revoked {writer}")
     );
     eventually("it is refused", || {
         dev.run("--config writer.toml get k").stderr.contains("revoked")
