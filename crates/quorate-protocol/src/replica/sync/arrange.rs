@@ -141,7 +141,7 @@ impl<S: Storage> Replica<S> {
         if are_tops_unproven && !self.store.is_empty(&namespace) {
             let era = self.verifier.eras(&namespace).map_or(Era::FIRST, |eras| eras.latest());
             ledger.ceiling = ledger.ceiling.max(Ballot::first_of(era));
-            ledger.suspect_below = ledger.ceiling;
+            ledger.suspect_below = ledger.suspect_below.max(Ballot::first_of(era));
         }
         if are_tops_unproven {
             ledger.watermark = Ballot::ZERO;

@@ -106,6 +106,7 @@ impl Pass {
     fn advance(&mut self, cx: Context) {
         let (view, faults) = (cx.view, cx.view.faults());
         (0..view.size()).for_each(|member| self.take_evidence(cx, member));
+        self.follow_ceilings(view);
         self.follow_horizons(view);
         match self.books.is_merging() {
             true => self.books.acceptor.raise_minimum(Ballot::MAX),
@@ -168,6 +169,18 @@ impl Pass {
         let certificates = self.books.certificates().iter().flatten();
         let certified = certificates.filter(|it| view.is_of_its_members(it.scope()));
         certified.map(|it| it.horizon().ballot).chain(left).max().unwrap_or_default()
+    }
+
+    /// A merge takes a ceiling of its era that f+1 peers show, since its signer may be void by now.
+    fn follow_ceilings(&mut self, view: &View) {
+        if self.books.is_merging() {
+            let shown = |at| Some((at, self.session(at).stance()?.bounds.ceiling));
+            let ceiling = view.faults().reached_by_honest((0..view.size()).filter_map(shown));
+            let acceptor = &mut self.books.acceptor;
+            if let Some(ceiling) = ceiling.filter(|it| it.era == acceptor.staged_ceiling().era) {
+                acceptor.raise_ceiling(ceiling);
+            }
+        }
     }
 
     /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.
@@ -264,8 +277,8 @@ impl Pass {
         is_behind.then(|| (lowest, members.collect()))
     }
 
-    /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key that
-    /// only a writer can decide, or members that have not merged it for that reason.
+    /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key or
+    /// a ceiling that takes a writer, or members that have not merged it for that reason.
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
         let (faults, covers) = (view.faults(), self.covers(view));
         let conditions = || covers.iter().map(|it| (it.member, it.condition));
@@ -275,9 +288,12 @@ impl Pass {
             |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
         let lacks_voters = !faults.is_quorum(voters)
             && !((0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions()));
-        self.moved_at + view.settings.hurried_wait <= now
+        let mut listed = self.sources.iter().filter_map(|source| source.session.listed());
+        let lacks_ceiling = listed.any(|it| it.bounds.ceiling > self.books.acceptor.staged_ceiling());
+        let needs_writer = self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
+        self.moved_at + 2 * view.settings.lateness <= now
             && faults.is_quorum(others)
-            && (lacks_voters || self.agenda.offered().is_some() && !self.agenda.has_fresh())
+            && (lacks_voters || needs_writer && !self.agenda.has_fresh())
     }
 
     fn cause(&self, cx: Context) -> Option<Cause> {
