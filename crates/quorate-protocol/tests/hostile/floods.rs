@@ -12,12 +12,12 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::{Event, Machine};
 use quorate_protocol::rules::eras::Eras;
 
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{self, MAX_FRAME, Reply, Request};
 
 use crate::clients::client;
 use crate::eras::rotation;
-use crate::group::{Group, id, key};
+use crate::group::{Group, NEVER, id, key};
 use crate::passes;
 
 const FLOOD: u32 = 1000;
@@ -125,6 +125,8 @@ fn a_liars_incarnations_cost_few_checks_and_no_standing_each() {
 #[test]
 fn a_replica_takes_in_the_last_of_a_burst_of_standings_later() {
     let mut group = Group::new();
+    // The real member's next standing would be the last.
+    group.set_script(|from, _, _| if from == 0 { NEVER } else { MILLISECOND });
     for number in 2..=FLOOD {
         let reply = Reply::Standing(standing(&group, number).into());
         group.tell(3, Event::PeerReply(group.node(0), reply));

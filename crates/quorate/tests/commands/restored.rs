@@ -197,7 +197,14 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     // A replica reviews its leftovers once a second.
     std::thread::sleep(Duration::from_millis(2500));
     drop(running);
-    dev.run("salvage --group 1 --accept-loss").ok();
+    // A salvage's era must begin in every group, so only one that is signed elsewhere gets through.
+    dev.run("salvage --group 1 --accept-loss").fails(3, "group 0 has no quorum");
+    for NodeEntry { name, .. } in &new {
+        let ticket = dev.status_of(name)["ticket"].to_string();
+        let ticket = ticket.trim_matches('"');
+        dev.run(&format!("salvage {name} --accept-loss --ticket {ticket} --out {name}.order")).ok();
+        dev.run(&format!("cluster deliver {name}.order")).ok();
+    }
     eventually("they wait for the old owners", || all_show(&new, "waits_for", &old[0].name));
     let _old = start(&old);
     eventually("all vote", || dev.run("cluster status --strict").code == 0);

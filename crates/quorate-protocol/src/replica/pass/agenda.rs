@@ -82,10 +82,11 @@ impl Agenda {
     }
 
     /// The second try follows at once, since the first had no exact ballots.
-    pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id) {
+    pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id, is_urgent: bool) {
         let tries = self.tries.get_mut(&id).expect("the key was taken");
         let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
         *tries = tries.saturating_add(1);
-        self.later.insert((now + pause.min(settings.longest_pause), id));
+        let longest = if is_urgent { 2 * settings.lateness } else { settings.longest_pause };
+        self.later.insert((now + pause.min(longest), id));
     }
 }

@@ -126,8 +126,8 @@ impl Passes {
     /// Adds a namespace. It is ignored until then, and must be opened before any write of it is accepted.
     pub fn open(&mut self, now: Micros, host: &dyn Host, namespace: Namespace, stored: Stored) {
         let pass = Pass::new(Context { now, view: &self.view, host }, namespace, stored);
+        self.follower.opened(namespace, pass.books().is_merging());
         self.namespaces.insert(namespace, pass);
-        self.follower.opened(namespace);
     }
 
     /// Forgets a namespace that has been evicted, or that stays with its old group.

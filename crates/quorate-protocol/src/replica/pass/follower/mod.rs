@@ -86,8 +86,13 @@ impl Follower {
         self.lookups.values_mut().for_each(|lookup| lookup.supersede(member));
     }
 
-    pub(super) fn opened(&mut self, namespace: Namespace) {
-        self.peers.values_mut().for_each(|peer| peer.again.extend([namespace]));
+    pub(super) fn opened(&mut self, namespace: Namespace, is_merging: bool) {
+        for peer in self.peers.values_mut() {
+            peer.again.insert(namespace);
+            if is_merging {
+                (peer.pull_at, self.wake) = (0, 0);
+            }
+        }
     }
 
     pub(super) fn removed(&mut self, namespace: &Namespace) {

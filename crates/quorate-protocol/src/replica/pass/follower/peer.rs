@@ -22,6 +22,8 @@ const REST_PER_RECEIPT: Micros = 4;
 const REST_PER_PAGE: Micros = 1000;
 /// How long its listing rests for each lookup that it has caused in vain.
 const REST_PER_VAIN_HINT: Micros = 1000;
+/// How many times shorter that rest is in a merge.
+const MERGE_HASTE: usize = 64;
 
 #[derive(Debug)]
 pub(super) enum Asked {
@@ -148,6 +150,8 @@ impl Peer {
             }
             // A liar can list for ever, and each key costs every member a lookup.
             let in_vain = pass.session_mut(member).take_vain_hints();
+            // A merge may need this peer, whose tops may just be old.
+            let in_vain = if pass.books().is_merging() { in_vain / MERGE_HASTE } else { in_vain };
             self.listed_at.1 =
                 self.listed_at.1.max(cx.now) + REST_PER_VAIN_HINT * in_vain as Micros;
         }

@@ -104,7 +104,8 @@ impl Pass {
             self.unreadable.retain(|other| *other != id);
         }
         match self.is_unsettled(cx, id) {
-            true => self.agenda.retry(cx.now, &cx.view.settings, id),
+            // Room or a writer may come at any moment, and a merge must then go on.
+            true => self.agenda.retry(cx.now, &cx.view.settings, id, self.books.is_merging()),
             false => self.agenda.done(&id),
         }
     }
