@@ -177,6 +177,10 @@ impl Model {
         for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
             let failures = self.bank.failures.len();
             self.env.now += 30 * SECOND;
+            if kind == Kind::Sweep {
+                // No sweep can see an entry that is still undecided.
+                self.registers.seal(self.now().wall, None);
+            }
             self.begin(0, kind, 60 * SECOND);
             self.drain();
             if self.bank.failures.len() > failures || !self.bank.calls.is_empty() {
@@ -329,6 +333,10 @@ impl Model {
             Progress::Ended(result) => Event::End(*waiter, result),
             Progress::Moved => Event::Step(running),
             Progress::Blocked(until) => {
+                // Its function may have woken a task.
+                if is_local {
+                    self.after(0, Event::Poll(waiter.0));
+                }
                 let until = until.min(operation.deadline);
                 self.after(until - now.steady, Event::Unpark(id));
                 return self.parked.push((running, (until, self.events)));
