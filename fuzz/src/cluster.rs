@@ -20,6 +20,8 @@ use crate::keys::{CREDENTIAL, KEY, KEYS, MAP, WRITER};
 
 /// The replica whose messages are edited.
 const VICTIM: usize = 0;
+/// More than it sends or hears in a run without edits.
+const MESSAGES: usize = 512;
 const PATIENCE: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +82,8 @@ impl Cluster<'_> {
         }
         self.messages += 1;
         let mut bytes = encode(&message);
-        let edits = self.edits.iter().filter(|edit| usize::from(edit.target) == self.messages);
+        let edits =
+            self.edits.iter().filter(|edit| usize::from(edit.target) % MESSAGES == self.messages);
         edits.for_each(|edit| edit.apply(&mut bytes));
         T::deserialize(&mut &bytes[..]).ok()
     }
@@ -206,8 +209,5 @@ pub fn play(edited: Edited, (has_asides, edits): &(bool, Vec<Edit>)) {
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
     cluster.run(SECOND);
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
-    assert!(
-        !edits.is_empty() || cluster.messages <= u8::MAX.into(),
-        "edits miss the last messages"
-    );
+    assert!(!edits.is_empty() || cluster.messages < MESSAGES, "edits miss the last messages");
 }

@@ -11,7 +11,7 @@ pub mod keys;
 #[derive(Debug, arbitrary::Arbitrary)]
 pub struct Edit {
     /// Which string.
-    pub target: u8,
+    pub target: u16,
     offset: u16,
     change: Change,
 }

@@ -66,11 +66,13 @@ pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, call
     }
 }
 
-/// Has `client` send its requests and hear the replies. Returns how an operation ended, if one did.
+/// Has `client` send its requests and hear the replies, as `tamper` leaves them.
+/// Returns how an operation ended, if one did.
 pub fn exchange(
     group: &mut Group,
     client: &mut Client<Plain>,
     callers: &[Caller],
+    tamper: fn(usize, &mut Reply),
 ) -> Option<Result<Success, Failure>> {
     let (mut outputs, mut ended) = (Vec::new(), None);
     client.poll(group.clock(), &mut outputs);
@@ -82,7 +84,12 @@ pub fn exchange(
             _ => {}
         }
     }
-    deliver_replies(group, client, callers);
+    for &caller in callers {
+        for mut reply in group.replies(caller) {
+            tamper(caller.0, &mut reply);
+            client.handle(group.clock(), Event::Reply(group.node(caller.0), reply));
+        }
+    }
     ended
 }
 

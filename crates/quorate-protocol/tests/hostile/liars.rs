@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::client::{Event, Operation};
+use quorate_protocol::client::{Event, Operation, Success};
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
@@ -85,12 +85,12 @@ fn reader(group: Group) -> Wired {
 }
 
 /// Runs an operation on key 1. The far member is heard only after two seconds.
-fn perform_without_the_far(wired: &mut Wired, operation: Operation) -> Option<Vec<u8>> {
+fn perform_without_the_far(wired: &mut Wired, operation: Operation) -> Success {
     wired.down.speeds[FAR] = 0;
     wired.submit(1, operation);
     wired.run(2 * SECOND);
     wired.down.speeds[FAR] = usize::MAX;
-    wired.finish(1).unwrap().found
+    wired.finish(1).unwrap()
 }
 
 /// The later write has two accepts, so the next writer may pass over it.
@@ -122,7 +122,7 @@ fn false_bounds_make_no_older_answer_current() {
             let mut wired = Wired::join(group, &writer, 0);
             claim(&mut wired, bounds);
             lie(&mut wired, call_final);
-            assert_eq!(perform_without_the_far(&mut wired, operation()), Some(vec![2]));
+            assert_eq!(perform_without_the_far(&mut wired, operation()).found, Some(vec![2]));
         }
     }
 }
@@ -130,13 +130,13 @@ fn false_bounds_make_no_older_answer_current() {
 #[test]
 fn a_false_horizon_drops_no_key_and_stops_no_call() {
     let mut wired = Wired::new();
-    wired.perform(1, Operation::put(vec![1]));
     claim(&mut wired, HIGH_BOUNDS);
     lie(&mut wired, call_absent);
-    assert_eq!(perform_without_the_far(&mut wired, Operation::Get), Some(vec![1]));
+    let absent = perform_without_the_far(&mut wired, Operation::Get).source.unwrap();
+    assert_eq!(absent.missing_under, Some(Horizon::default()));
+    wired.perform(1, Operation::put(vec![1]));
+    assert_eq!(perform_without_the_far(&mut wired, Operation::Get).found, Some(vec![1]));
     assert_eq!(wired.perform(1, Operation::update(|_| Some(vec![2]))), Some(vec![1]));
-    wired.submit(2, Operation::Get);
-    assert_eq!(wired.finish(2).unwrap().source.unwrap().missing_under, Some(Horizon::default()));
 }
 
 #[test]
@@ -244,7 +244,11 @@ fn no_call_takes_a_revoked_writers_write_from_a_liar() {
         group.disks[LIAR].plant(thief.sign(writes::item(id(1), stolen, "planted")));
         let mut wired = Wired::join(group, &writer, 0);
         for operation in [Operation::Get, Operation::settle(), Operation::Get] {
-            assert_eq!(perform_without_the_far(&mut wired, operation), Some(vec![1]), "era {era}");
+            assert_eq!(
+                perform_without_the_far(&mut wired, operation).found,
+                Some(vec![1]),
+                "era {era}"
+            );
         }
     }
 }
@@ -274,11 +278,17 @@ fn a_liars_repeated_receipts_make_no_write_final() {
 
 #[test]
 fn a_peers_false_bounds_move_nobody_elses() {
+    for ballot in [ballot(2), HIGH] {
+        assert_peers_ignore(Bounds { horizon: Horizon { ballot, clock: SECOND }, ..HIGH_BOUNDS });
+    }
+}
+
+fn assert_peers_ignore(bounds: Bounds) {
     let mut group = Group::new();
     let writer = group.writer(1);
-    group.set_script(|from, _, reply| {
+    group.set_script(move |from, _, reply| {
         if let (LIAR, Reply::Pass { message, .. }) = (from, reply) {
-            message.reports.iter_mut().for_each(|report| report.stance.bounds = HIGH_BOUNDS);
+            message.reports.iter_mut().for_each(|report| report.stance.bounds = bounds);
         }
         MILLISECOND
     });
@@ -290,7 +300,7 @@ fn a_peers_false_bounds_move_nobody_elses() {
 }
 
 /// The first put is chosen late. Meanwhile a second write, with a higher ballot, has had the promises of
-/// members 0 and 1 and the liar, and has been signed and given up. The liar hides it from the real client's put.
+/// members 0 and 1 and the liar, and has been signed and given up. The liar hides both from the last put.
 #[test]
 fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
     let mut wired = Wired::new();
@@ -321,7 +331,11 @@ fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
             wired.group.send(wired.callers[2], wired.last_lost.take().unwrap());
         }
         wired.run(STEP);
-        exchange(&mut wired.group, &mut last, &callers)
+        exchange(&mut wired.group, &mut last, &callers, |member, reply| {
+            if member == LIAR && !matches!(reply, Reply::Bounds(_)) {
+                call_absent(reply)
+            }
+        })
     });
     assert!(wired.finish(1).unwrap().ballot.unwrap() < ballot(counter));
     assert!(saved.unwrap().unwrap().certificate.unwrap().rank().ballot > ballot(counter));
