@@ -17,6 +17,9 @@ use quorate_protocol::wire::{Reply, Request};
 use crate::group::{Caller, Group, id};
 use crate::writes::Writer;
 
+/// The one ciphertext that does not decrypt.
+pub const RUBBISH: &[u8] = b"rubbish";
+
 pub struct Plain;
 
 impl Cipher for Plain {
@@ -25,7 +28,7 @@ impl Cipher for Plain {
     }
 
     fn open(&mut self, _: &Key, _: Ballot, ciphertext: &[u8]) -> Option<Vec<u8>> {
-        Some(ciphertext.to_vec())
+        (ciphertext != RUBBISH).then(|| ciphertext.to_vec())
     }
 
     fn keyed_hash(&self, _: &[u8; 16]) -> u32 {

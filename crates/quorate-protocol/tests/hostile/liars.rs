@@ -306,18 +306,16 @@ fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
     let mut wired = Wired::new();
     wired.perform(100, Operation::put(vec![7]));
     wired.group.set_script(|_, _, _| NEVER);
-    wired.is_lost = |member, request| match request {
-        Request::Write { .. } => member == 1 || member == 2,
-        _ => false,
-    };
+    wired.is_lost =
+        |member, request| member == 1 || member == 2 && matches!(request, Request::Write { .. });
     wired.submit(1, Operation::put("first".into()));
-    wired.run(5 * STEP);
+    wired.run(3 * STEP);
+    let late = wired.last_lost.take().filter(|it| matches!(it, Request::Write { .. })).unwrap();
     let (writer, counter) = (wired.group.writer(1), wired.group.now);
-    for member in 0..2 {
+    for member in [0, 1, LIAR] {
         let caller = writer.call(&mut wired.group, member);
         wired.group.send(caller, writes::prepare(id(1), ballot(counter), 2 * SECOND));
-        wired.group.run(SECOND / 2);
-        wired.group.send(caller, writes::prepare(id(1), ballot(counter), 2 * SECOND));
+
         assert!(wired.group.replies(caller).iter().any(writes::is_promise));
     }
 
@@ -326,9 +324,9 @@ fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
     last.submit(now, 0, id(1), Operation::put("last".into()), now.steady + 20 * SECOND);
     (0..4).for_each(|member| last.handle(now, Event::Connected(wired.group.node(member))));
     let saved = (0..).find_map(|step| {
-        if step == 5 {
+        if step == 3 {
             wired.is_lost = |_, _| false;
-            wired.group.send(wired.callers[2], wired.last_lost.take().unwrap());
+            wired.group.send(wired.callers[2], late.clone());
         }
         wired.run(STEP);
         exchange(&mut wired.group, &mut last, &callers, |member, reply| {

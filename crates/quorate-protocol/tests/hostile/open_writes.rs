@@ -143,6 +143,20 @@ fn a_liar_with_a_writer_that_overfills_a_merge_stops_no_later_one() {
     }
 }
 
+/// Each copy is an open write, which takes memory until it is decided. Three honest peers hold six at most.
+#[test]
+#[should_panic(expected = "the merge has copied")]
+fn known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes() {
+    let mut group = Group::with(|it| it.passes.acceptor.open_writes = 1);
+    let writer = group.writer(1);
+    assert!(write(&mut group, &writer, 0, put(0, 1)));
+    (1..=500).for_each(|key| group.disks[0].plant(writer.sign(put(key, 1))));
+    group.reboot(3);
+    group.run(3 * SECOND);
+    let copies = (0..=500).filter(|&key| held(&group, 3, key).is_some()).count();
+    assert!(copies <= 24, "the merge has copied {copies}");
+}
+
 #[test]
 fn small_updates_go_on_while_the_backlog_from_before_a_restart_drains() {
     let (mut group, writer) = limited(4);

@@ -8,9 +8,10 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
+use crate::clients::RUBBISH;
 use crate::eras::{self, OWNER, rotation, second_era};
 use crate::group::{Group, LONG_AGO, NEVER, id, key};
-use crate::passes::{held, put, write};
+use crate::passes::{held, put, without_repair, write};
 use crate::wired::Wired;
 use crate::writes::{self, Writer};
 
@@ -169,20 +170,37 @@ fn a_rotation_lists_a_key_whose_write_is_not_decided() {
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }
 
-/// Two members hold each write, and have room for no other. Member 3 is silent, so either may be chosen.
-#[test]
-fn an_era_completes_while_undecided_writes_fill_the_room() {
-    let mut group = Group::with(|it| it.passes.acceptor.open_writes = 1);
-    let (writer, owner) = (group.writer(1), eras::owner(&group));
-    group.set_script(|_, _, _| NEVER);
-    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1 + member / 2, 1))));
+/// Rotates, and runs the owner's client until the era is complete.
+fn complete_without_member_3(mut group: Group) -> Wired {
+    let owner = eras::owner(&group);
     rotate(&mut group);
     group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
     let mut wired = Wired::join(group, &owner, 0);
     wired.is_lost = |member, _| member == 3;
     wired.run(LONG_AGO);
     eras::complete(&mut wired.group, 0..3, 2);
+    wired
+}
+
+/// Two members hold each write, and have room for no other. Member 3 is silent, so either may be chosen.
+#[test]
+fn an_era_completes_while_undecided_writes_fill_the_room() {
+    let mut group = Group::with(|it| it.passes.acceptor.open_writes = 1);
+    let writer = group.writer(1);
+    group.set_script(|_, _, _| NEVER);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1 + member / 2, 1))));
+    let mut wired = complete_without_member_3(group);
     (1..3).for_each(|key| assert_eq!(wired.perform(key, Operation::Get), Some("value".into())));
+}
+
+/// If the owner's client passed over it, the era would never complete.
+#[test]
+fn the_owner_saves_a_write_that_does_not_decrypt() {
+    let (mut group, writer) = without_repair();
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1, 5))));
+    assert!(write(&mut group, &writer, 0, writes::item(id(1), writes::ballot(6), RUBBISH)));
+    let wired = complete_without_member_3(group);
+    assert!((0..3).all(|member| held(&wired.group, member, 1) == Some(6)));
 }
 
 /// The put is signed, and reaches nobody until the next era is complete.
