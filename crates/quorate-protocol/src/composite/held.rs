@@ -8,9 +8,11 @@ use crate::error::{Error, Reason};
 use crate::time::Micros;
 use crate::transactions::version::Version;
 
-/// How many keys are read before any size is known, and the bytes that each later wave aims at.
-pub(super) const FIRST_WAVE: usize = 16;
-const WAVE_BYTES: usize = 8 << 20;
+/// So many keys are read at once, whatever they hold.
+pub(super) const FEW_KEYS: usize = 16;
+/// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes.
+const FIRST_WAVE: usize = 8;
+const WAVE_BYTES: usize = 4 << 20;
 
 /// Its clones share one count.
 #[derive(Clone)]
@@ -46,10 +48,11 @@ impl Held {
     /// so far, since a value takes memory before it can be counted.
     pub(super) async fn in_waves<T, E>(
         &self,
-        steps: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
+        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>>,
     ) -> Result<Vec<T>, E> {
-        let (mut steps, mut outputs) = (steps.into_iter().peekable(), Vec::new());
-        let mut wave = if self.has_limit() { FIRST_WAVE } else { usize::MAX };
+        let (mut steps, mut outputs) = (steps.peekable(), Vec::new());
+        let mut wave =
+            if self.has_limit() && steps.len() > FEW_KEYS { FIRST_WAVE } else { usize::MAX };
         while steps.peek().is_some() {
             let before = self.bytes.load(Relaxed);
             outputs.extend(all(steps.by_ref().take(wave)).await?);

@@ -4,6 +4,7 @@ mod atomicity;
 mod forwarding;
 mod given_up;
 mod idle;
+mod memory;
 mod pauses;
 mod remedies;
 mod renewal;

@@ -7,7 +7,7 @@ use futures_util::future::try_join;
 use super::{Halt, Owner};
 use crate::client::{self, Growth, Operation, Write};
 use crate::composite::executor::all;
-use crate::composite::held::FIRST_WAVE;
+use crate::composite::held::FEW_KEYS;
 use crate::composite::transaction::groups::{self, Need};
 use crate::composite::transaction::scheduler::Claim;
 use crate::composite::transaction::status::{self, Edit};
@@ -99,7 +99,7 @@ impl Owner {
     async fn find_all(&self) -> Result<Vec<Result<Found, Error>>, Halt> {
         // Many small members go at once, as they would by themselves.
         let has_waves = self.held.has_limit()
-            && self.members.iter().any(|(member, _)| member.claims.len() > FIRST_WAVE);
+            && self.members.iter().any(|(member, _)| member.claims.len() > FEW_KEYS);
         let find = async |claim: &Claim| {
             let found = match claim.locks {
                 true => self.prepare(claim, !has_waves).await,
