@@ -37,6 +37,15 @@ impl Restore {
         let mut admin = Admin::as_operator(map.clone(), &key)?;
         admin.offer_map(&map, PATIENCE)?;
         ensure!(admin.map().layout.groups.contains_key(&group), "the map has no group {group}");
+        let statuses = admin.statuses(PATIENCE);
+        let members = admin.map().layout.members(group).iter();
+        let waits = members.filter_map(|node| statuses.get(node)?.as_ref().ok()?.wait.as_ref());
+        ensure!(
+            waits.filter(|wait| wait.needs_salvage).count() <= map.faults(),
+            "nothing was done, since more than f members count as lost. So do copies from before a reboot \
+             or a change that others have seen. Check that each member runs on its copy, run `quorate \
+             salvage --group {group} --accept-loss`, and then run this again"
+        );
 
         let mut inventory = admin.inventory(group, &self.namespaces, timeout)?;
         let doubts = [

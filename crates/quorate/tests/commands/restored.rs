@@ -329,6 +329,26 @@ fn no_erased_record_outranks_an_update_that_precedes_the_restores_command() {
     update_after_a_restore(false, Some("saved"));
 }
 
+#[test]
+fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    crate::rotation::restores::with_each_disk(&mut dev, |_| {});
+    dev.stop();
+    let nodes = dev.manifest().nodes;
+    nodes[1..].iter().for_each(restore_disk);
+    empty(&nodes[0].runtime_dir);
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    let asks =
+        |node: &NodeEntry| dev.status_of(&node.name)["advice"].to_string().contains("salvage");
+    eventually("they wait", || nodes.iter().all(asks));
+    dev.run("cluster restore --group 0").fails(2, "quorate salvage --group 0");
+    dev.run("salvage --group 0 --accept-loss").ok();
+    eventually("they have caught up", || dev.run("cluster restore --group 0").code == 0);
+    assert_eq!(count(&dev, "copied"), KEYS);
+}
+
 /// The put is on three servers. One of them is silent, and the other two come back with older disks.
 #[test]
 #[should_panic(expected = "a saved put is lost")]

@@ -289,8 +289,10 @@ impl Pass {
         let lacks_voters = !faults.is_quorum(voters)
             && !((0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions()));
         let mut listed = self.sources.iter().filter_map(|source| source.session.listed());
-        let lacks_ceiling = listed.any(|it| it.bounds.ceiling > self.books.acceptor.staged_ceiling());
-        let needs_writer = self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
+        let lacks_ceiling =
+            listed.any(|it| it.bounds.ceiling > self.books.acceptor.staged_ceiling());
+        let needs_writer =
+            self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
         self.moved_at + 2 * view.settings.lateness <= now
             && faults.is_quorum(others)
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())
