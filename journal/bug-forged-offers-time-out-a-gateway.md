@@ -16,5 +16,5 @@ Checking only the first proposal before one large batch was rejected, since a li
 
 ## Test and cost
 
-`a_forged_offer_is_dropped_early_and_its_sender_is_blamed` counts the signature checks. An honest offer is checked in batches of 32 and not in one, which was not timed.
+`false_offers_cost_no_signature_and_no_prepare` counts the signature checks. An honest offer is checked in batches of 32 and not in one, which was not timed.
 The schedule `invented-offer` now marks the server that forges as a liar, since the client blames it.

@@ -46,4 +46,4 @@ An accept of a new proposal that took over 10 s to arrive was outbid on every tr
 A prepare already says how long a turn it needs. After a lost accept, the client now asks for 64 microseconds for each byte of its value. A replica still gives a turn of at most 2 s, but remembers the promise for the time that was asked, or until the accept comes.
 It does so for up to 67 s and 1,024 keys, also when it is crowded with other promises. Keeping every unused promise that long was rejected, since each crashed proposer leaves one. The wire is unchanged, and replicas of 0.2.0 forget as before.
 
-`an_update_whose_accept_outlasts_its_promise_is_saved_on_its_next_try` failed before, and 1,500 new seeds of the simulator passed. The first try is still lost. If a client crashes after losing an accept of over 30 KB, it holds the key's line for 2 s, where it held it for a few hundred milliseconds.
+`an_update_whose_accept_outlasts_its_promise_is_saved` failed before, and 1,500 new seeds of the simulator passed. The first try is still lost. If a client crashes after losing an accept of over 30 KB, it holds the key's line for 2 s, where it held it for a few hundred milliseconds.

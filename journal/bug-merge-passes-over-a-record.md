@@ -49,8 +49,8 @@ The credential comes with a peer's facts and not with its records, so a replica 
 
 ## Tests
 
-All of these failed before the fix: `a_probe_is_refused_while_its_writers_credential_cannot_be_saved`, `a_saved_record_replaces_an_orphan`, `an_orphan_supersedes_no_proposal`, `no_vote_rests_on_an_orphan`,
-`a_merge_that_had_no_room_for_a_decree_takes_the_proposals_that_it_admits`, and on real processes `a_saved_write_outlives_a_record_whose_credential_is_lost`. No test runs 0.1.0 itself: they
+All of these failed before the fix: `a_probe_is_refused_while_its_writers_credential_cannot_be_saved`, `a_saved_write_replaces_an_orphan_for_good`, `an_orphan_supersedes_no_proposal`, `no_vote_rests_on_an_orphan`,
+`a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits`, and on real processes `a_saved_write_outlives_a_record_whose_credential_is_lost`. No test runs 0.1.0 itself: they
 build the store that it could leave.
 
 ## Why the simulator missed it

@@ -22,6 +22,6 @@ The operator can replace a dead member. While the map changes, 2f answers are en
 
 ## Test
 
-`known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down` in `tests/hostile/damage.rs` is expected to fail.
+`a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down` in `tests/hostile/damage.rs` is expected to fail.
 
 The simulator still demands that such a record is mended unaided: its operator steps in only if no honest peer has the record *or a later one*. That check was left as strict as it is, so these seeds fail `Liveness`.

@@ -51,7 +51,7 @@ Merges can also spread a thief's record to 2f+1. The owner must then carry it an
 |---|---|---|
 | Checkpoint before records | The schedule `restored-in-turn` | `claim-before-records` |
 | False checkpoints | `the_owner_repairs_a_restore_that_the_checkpoints_deny`, on real processes | `false-checkpoint-believed` |
-| Unlisted writers | `a_merge_takes_a_restored_record_whose_writer_is_no_longer_listed` | `delisted-writer-passed-over` |
+| Unlisted writers | `a_merge_takes_a_restored_write_whose_writer_is_no_longer_listed` | `delisted-writer-passed-over` |
 | The owner's answer | `the_owners_word_discards_no_record_that_a_quorum_holds`, on real processes | `saved-record-discarded` |
 
 `the_owner_can_say_that_no_disks_were_restored` used to restore a saved key and discard it, which is the bug. It now discards a record that two servers hold.

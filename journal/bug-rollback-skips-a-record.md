@@ -32,7 +32,7 @@ One listing of each feed at the upgrade, and of the pass in hand when a peer res
 
 ## Tests
 
-`a_follower_in_mid_pass_gets_a_record_that_a_rollback_moves_back` runs in memory, and `a_follower_in_mid_pass_gets_a_record_that_an_old_disk_moves_back` on real processes. Both failed
+`a_follower_in_mid_pass_gets_a_write_that_a_rollback_moves_back` runs in memory, and `a_follower_in_mid_pass_gets_a_write_that_an_old_disk_moves_back` on real processes. Both failed
 before the fix.
 
 ## Why the simulator missed it

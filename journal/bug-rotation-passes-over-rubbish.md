@@ -15,7 +15,7 @@ So the key ends either carried or with that record saved, and a backup names it.
 
 ## Test
 
-`the_owner_saves_a_record_that_does_not_decrypt` hides the record from gets. It fails under the old rule, which is the mutant `rubbish-passed-over`.
+`the_owner_saves_a_write_that_does_not_decrypt` hides the record from gets. It fails under the old rule, which is the mutant `rubbish-passed-over`.
 
 ## Cost
 

@@ -21,5 +21,5 @@ That is what it does after a new map. Each member can split an item's batch once
 
 ## Test and cost
 
-`an_unreadable_record_fails_no_other_key_of_its_batch` saved none of eight unharmed keys before the fix. The first attempt saved none either, since the check for cold records refused the batch before the write saw it.
+`an_unreadable_record_fails_no_key_of_its_batch` saved none of eight unharmed keys before the fix. The first attempt saved none either, since the check for cold records refused the batch before the write saw it.
 A client or replica of 0.2.0 behaves as before. Other writes cost nothing more.

@@ -57,7 +57,7 @@ the upgrade. The rest of these have only their tests.
 | [A rotation](../docs/keys.md) loses nothing, stays linearizable, resumes after a kill, and needs no restart of clients or gateways | A write in flight may end as unknown. A reader's get may wait. On a saturated group it takes about 2,000 keys a second | `lab/chaos.rs`: `the_data_key_is_rotated_under_faults_and_gateways_follow`; `cli/commands/rotation.rs`: `a_rotation_survives_writes_and_a_kill_and_locks_out_the_thief` |
 | Disks that are [restored from before a rotation](../docs/keys.md#after-the-disks-are-restored) lose no key that they hold. Calls work, or fail and name the cause until the owner rotates again | Stop a running `rotate` first | `cli/commands/rotation/restores.rs`: `disks_from_before_a_rotation_lose_no_key`, `a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move`, `a_rotation_does_not_resume_past_what_a_restore_undid` |
 | Of two rotations at once, at most one succeeds. A revoked credential is not given the data key | | `cli/commands/rotation/owners.rs`: `of_two_rotations_at_once_at_most_one_succeeds`, `a_revoked_credential_is_not_given_the_data_key` |
-| Nothing that a namespace signs stops a rebuild, or has an honest server blamed | | `protocol/hostile/rivals.rs`: `a_record_that_a_later_or_rival_decree_disowns_stops_no_rebuild`, `a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild`; the simulator's hostile namespace |
+| Nothing that a namespace signs stops a rebuild, or has an honest server blamed | | `protocol/hostile/rivals.rs`: `a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild`, `a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild`; the simulator's hostile namespace |
 | A rotation locks out a thief | The thief can still test guessed names, and decrypt old copies | `quorate-lab/src/sim/tests.rs`: `rotations_lock_out_the_thief_and_lose_nothing` |
 | A caller with no credential, or with another's and not its key, can't read or write | It can get the map and a replica's state | `replica/server/bad_input.rs`: `strangers_and_malformed_frames_harm_nothing` |
 | A credential can't touch another namespace, and a reader can't write | A busy namespace slows the others | `client/access.rs`: `namespaces_do_not_touch`, `a_reader_only_reads` |
@@ -135,18 +135,18 @@ the upgrade. The rest of these have only their tests.
 | Overload is refused, and a flood starves no other client | | `lab/resources.rs`: `overload_is_shed_and_a_flood_starves_nobody` |
 | Input past a limit is refused, with the cause | | `client/operations.rs`: `the_limits_are_exact`; `replica/server/bad_input.rs`: `strangers_and_malformed_frames_harm_nothing` |
 | Memory for a session, a turn's replies and a client's operations is [bounded](../docs/limits.md) | [A merge takes what peers show](../docs/threat-model.md#limits) | `protocol/hostile/memory.rs`: `a_line_that_moves_all_at_once_is_shown_few_values`, `ceilings_do_not_pile_up_while_the_disk_is_full`; `client/operations.rs`: `bytes_in_flight_are_bounded`; `quorate-gateway/src/tests/limits.rs`: `a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped` |
-| No namespace takes another's share of a replica's memory | It can slow the others | `protocol/hostile/shares.rs`: `a_crowd_of_writers_leaves_room_for_the_writes_and_write_backs_of_another_namespace`, `audits_read_little_in_a_turn_and_hold_up_no_other_namespace` |
+| No namespace takes another's share of a replica's memory | It can slow the others | `protocol/hostile/shares.rs`: `a_crowd_of_writers_leaves_room_for_the_writes_of_another_namespace`, `audits_read_little_in_a_turn_and_hold_up_no_other_namespace` |
 | Credentials and revocations are [bounded](../docs/keys.md#how-many-credentials), and no merge loses one that is needed | A merge takes every writer's credential | `protocol/hostile/credentials.rs`: `a_merge_keeps_out_everyone_whom_any_replica_revoked`, `a_merge_takes_the_records_of_writers_that_repair_had_no_room_for` |
 | A [quota](../docs/quotas.md) refuses growth as not applied, and an eviction frees a namespace's space for good | A namespace may pass its quota by its overdraft | `cli/commands/space.rs`: `a_quota_refuses_growth_as_not_applied_until_keys_are_deleted`, `an_eviction_needs_confirming_and_gives_the_disk_back_for_good` |
 | On full disks, reads and deletes go on, also after the group reboots | Deleting very small values frees little | `cli/commands/space.rs`: `a_namespace_that_fills_one_shared_disk_deletes_its_way_out`, `reads_go_on_with_most_disks_full_and_after_a_reboot` |
 | Updates work again by themselves, however many were abandoned | A writer must be connected. It takes a few seconds | `lab/abandoned.rs`; `Drained`; the schedules `full-of-different-proposals`, `adopters-die` and `liar-fills-the-reserve` |
 | Open proposals are bounded over all namespaces, and in a merge | A peer that lists too many does not count toward the merge | `protocol/hostile/proposals.rs` |
-| One namespace can't use up another's room for proposals and waiting updates | They share disk, index and CPU | `protocol/hostile/namespaces.rs`: `one_namespace_cannot_make_a_replica_forget_the_proposals_of_another`, `places_in_line_are_bounded_over_all_of_a_namespaces_sessions` |
+| One namespace can't use up another's room for proposals and waiting updates | They share disk, index and CPU | `protocol/hostile/namespaces.rs`: `one_namespace_cannot_make_a_replica_forget_the_headers_of_another`, `places_in_line_are_bounded_over_all_of_a_namespaces_sessions` |
 | No namespace or credential can take every connection. Peers and the operator always get in | A flood of handshakes from thousands of networks can displace an honest one | `cli/commands/crowds.rs`; `quorate-net/tests/sessions.rs`: `at_the_limit_the_largest_holder_gives_way_and_peers_and_the_operator_get_in` |
 | A log that can't be written, or SIGHUP, stops no replica or gateway | Log lines are lost | `cli/commands/logs.rs` |
 | `status` and `can-stop` count only replicas that answer reads correctly and finish a commit | A liar that lies rarely, or only about writes, can pass | `lab/status.rs`; `cli/commands/status.rs` |
 | Strangers can't crowd out a caller with a credential | They can spend bandwidth | `quorate-net/tests/sessions.rs`: `silent_callers_cannot_crowd_out_a_real_one`, `strangers_that_greet_cannot_crowd_out_a_real_caller` |
-| Liars can't use up a namespace's ballots, and a rotation undoes what a stolen writer did to ballots and counters | Liars can put ballots a minute ahead of the clock | `Ballots`; `protocol/hostile/rotations.rs`: `a_members_ceiling_from_a_closed_generation_never_counts_again`, `a_writer_that_was_left_behind_gets_no_promise` |
+| Liars can't use up a namespace's ballots, and a rotation undoes what a stolen writer did to ballots and counters | Liars can put ballots a minute ahead of the clock | `Ballots`; `protocol/hostile/rotations.rs`: `a_members_ceiling_from_a_closed_era_never_counts_again`, `a_writer_that_was_left_behind_gets_no_promise` |
 | What a liar can make a client keep is bounded | 128 MiB for each replica | `protocol/hostile/retention.rs`: `a_read_drops_the_values_of_a_member_whose_answers_stop_counting`, `all_reads_together_keep_a_bounded_amount_from_one_member` |
 | A liar's forged maps and standings cost clients, listings and replicas few checks | It can spend their bandwidth | `protocol/hostile/floods.rs`: `a_client_checks_few_of_a_liars_forgeries`, `a_replica_checks_few_of_a_liars_forgeries`; `quorate-protocol/src/listing/tests.rs`: `a_member_that_forged_a_map_has_no_other_checked_for_a_while` |
 
@@ -244,5 +244,5 @@ These runs do not cover adding a group, recorded clients on several machines, to
 | Bitwarden #7709 | A rotation misses data, which becomes unreadable | `lab/known_faults.rs`: `a_rotation_from_a_partial_view_loses_no_key` |
 | Vault #3140 | A wrong key gives no clear error | `client/access.rs`: `mismatched_secrets_keys_and_clusters_are_named_at_open` |
 | TiKV #5420 | A full disk stops nodes for good | `lab/resources.rs`: `a_full_disk_refuses_writes_serves_reads_and_recovers` |
-| Scylla #1466 | Repair exhausts memory | `protocol/hostile/catch_up.rs`: `memory_for_a_backlog_is_bounded_however_slow_the_disk`; `protocol/hostile/backlog.rs`: `a_rebuild_holds_little_more_than_its_disk_has_taken`; `protocol/hostile/repair.rs`: `old_proposals_cannot_fill_a_rebuilding_replica`. These bound the state machine, not a whole process |
+| Scylla #1466 | Repair exhausts memory | `protocol/hostile/catch_up.rs`: `memory_for_a_backlog_is_bounded_however_slow_the_disk`; `protocol/hostile/backlog.rs`: `a_rebuild_holds_little_more_than_its_disk_has_taken`; `protocol/hostile/repair.rs`: `old_writes_cannot_fill_a_rebuilding_replica`. These bound the state machine, not a whole process |
 | Scylla #8987 | Repair raises tail latency | Tests assert no speed. `protocol/hostile/catch_up.rs` bounds a peer's share of a serving replica's time, and `bench/hour-away` measures live traffic during a repair |

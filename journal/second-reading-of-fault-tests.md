@@ -91,7 +91,7 @@ The machine was too busy for every schedule to meet every mutant, which takes mo
 | `salvage-ignores-leftovers` | Its test did not check the wait | Its author had added that meanwhile, and it is caught |
 | `mend-within-an-attempt` | Its rule guarded a comparison of marks. Multi-gets now compare versions, and read again after a lock | It is deleted |
 
-`orphan-stays` escaped 600 seeds, and `a_saved_record_replaces_an_orphan` catches it. The simulator caught all its others. The last was `one-pass-from-everyone`, at seed 5353 and only by a merge that never ended, so its rule still lacks a test of safety.
+`orphan-stays` escaped 600 seeds, and `a_saved_write_replaces_an_orphan_for_good` catches it. The simulator caught all its others. The last was `one-pass-from-everyone`, at seed 5353 and only by a merge that never ended, so its rule still lacks a test of safety.
 
 Of the twenty mutants that this release had deleted, nineteen broke rules that are gone or have other mutants.
 

@@ -36,7 +36,7 @@ The test is `a_signed_write_outwaits_an_overload`.
 
 In 30523929 a prepare was refused for 1.7 s because there was no room for proposals, which never ends a round. It was then refused once as
 overloaded. The round kept one time for each member, whatever the obstacle, so it took that for a lasting overload. It now counts only the time
-since the obstacle became one that ends a round. The test is `a_wait_for_room_for_proposals_does_not_count_as_overload`.
+since the obstacle became one that ends a round. The test is `a_wait_for_room_for_open_writes_does_not_count_as_overload`.
 
 ## What is left
 

@@ -29,7 +29,7 @@ The recorded checks on real processes had found nothing either.
 
 The value cache and the table of known versions were already keyed by fingerprint, so they could not go out of date. The bounds behind `is_surely_below` are raised before a commit is shown.
 
-`no_answer_is_older_than_what_the_store_shows` failed before the fix, for a lookup, a read and a probe. Three seeds in ten now hold some reports back for up to eight network delays. Even so, 10,000 seeds did not catch the old code, so only that test guards the rule.
+`answers_agree_while_the_store_is_ahead_of_its_replica` failed before the fix, for a lookup, a read and a probe. Three seeds in ten now hold some reports back for up to eight network delays. Even so, 10,000 seeds did not catch the old code, so only that test guards the rule.
 
 The fix also made the mutant `shown-before-durable` harmless, since that one worked by putting records in the table early. It now removes the new check too.
 
