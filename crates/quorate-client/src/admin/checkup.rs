@@ -284,8 +284,9 @@ impl Exam<'_> {
 
     /// Reads one key of each group at a time, from all its members. Also returns the keys on which all agreed.
     fn read(&mut self, sample: BTreeMap<GroupId, Vec<Id>>) -> (Arrears, Vec<Id>) {
-        let (mut arrears, mut undisputed, began) = (Arrears::new(), Vec::new(), Instant::now());
+        let (mut arrears, mut undisputed, mut began) = (Arrears::new(), Vec::new(), Instant::now());
         for n in 0..=SAMPLE {
+            let sound = self.sound();
             for (id, tops) in self.read_round(sample.values().filter_map(|ids| ids.get(n))) {
                 undisputed.extend(tops.is_undisputed().then_some(id));
                 self.stored.extend(tops.is_stored().then_some(id));
@@ -294,6 +295,10 @@ impl Exam<'_> {
                     let lagging = tops.by_node.keys().copied().filter(|it| tops.lacks(*it, chosen));
                     arrears.insert(id, (chosen, lagging.collect()));
                 }
+            }
+            // A replica that has just failed must not use up the others' time.
+            if self.sound() != sound {
+                began = Instant::now();
             }
             if began.elapsed() > self.timeout / 2 && n > self.map.faults() {
                 break;

@@ -20,12 +20,14 @@ pub fn pipeline(mut stream: &TcpStream, commands: &str) -> Vec<String> {
     lines.take(commands.split('|').count()).collect()
 }
 
-/// Has a call ask for the time. It goes no further until it is polled again.
+fn set_paused(cluster: &Fixture, is_paused: bool) {
+    names(&cluster.nodes()).iter().for_each(|name| cluster.set_paused(name, is_paused).unwrap());
+}
+
+/// Has a call ask for the time. It goes no further until the replicas are resumed.
 fn begin<T>(cluster: &Fixture, call: &mut LocalBoxFuture<T>) {
-    let replicas = names(&cluster.nodes());
-    replicas.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
+    set_paused(cluster, true);
     assert!(call.now_or_never().is_none());
-    replicas.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
 }
 
 #[test]
@@ -50,9 +52,9 @@ async fn a_call_that_is_held_up_after_it_asked_for_the_time_gives_the_whole_life
     let expire = client.expire("k", Some(hour)).map(|it| assert!(it.unwrap())).boxed_local();
     for mut call in [put, expire] {
         begin(&cluster, &mut call);
-        client.times("k").await.unwrap();
         std::thread::sleep(Duration::from_millis(50));
         let resumed = Now::read().wall;
+        set_paused(&cluster, false);
         call.await;
         let deadline = client.get_content("k").await.unwrap().unwrap().deadline.unwrap();
         assert!(deadline >= resumed + hour.as_micros() as Micros);
@@ -67,8 +69,8 @@ async fn reading_the_time_counts_toward_a_calls_timeout() {
     let hurried = client.with_timeout(timeout);
     let mut expire = hurried.expire("k", Some(Duration::from_secs(3600))).boxed_local();
     begin(&cluster, &mut expire);
-    std::thread::sleep(timeout);
     assert!(!expire.await.unwrap_err().is_outcome_unknown());
+    set_paused(&cluster, false);
     assert_eq!(client.get_content("k").await.unwrap().unwrap().deadline, None);
 }
 
