@@ -48,7 +48,11 @@ fn record_path(owner: &Path) -> PathBuf {
 
 /// The charter in that record, if it can be read.
 pub(crate) fn last_charter(owner: &Path) -> Option<Charter> {
-    parse_record(&quorate_files::read_text(&record_path(owner)).ok()?).ok()?.charter()
+    recorded_charter(&record_path(owner))
+}
+
+fn recorded_charter(path: &Path) -> Option<Charter> {
+    parse_record(&quorate_files::read_text(path).ok()?).ok()?.charter()
 }
 
 fn parse_record(text: &str) -> Result<EraCertificate, Cause> {
@@ -75,7 +79,6 @@ fn read_record(path: &Path) -> anyhow::Result<Option<EraCertificate>> {
 /// A rotator whose charters go to the rotation record.
 struct Session {
     path: PathBuf,
-    recorded: Option<EraCertificate>,
     rotator: Rotator,
     json: bool,
 }
@@ -87,7 +90,7 @@ impl Session {
         let options = Options { timeout: TIMEOUT, ..Options::default() };
         let rotator = Rotator::open(owner, target.map(global)?, options, recorded.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        Ok(Self { path, recorded, rotator, json: global.json })
+        Ok(Self { path, rotator, json: global.json })
     }
 
     /// Takes a step, and records the charter even if the step fails.
@@ -96,14 +99,14 @@ impl Session {
         step: impl FnOnce(&mut Rotator) -> Result<T, RotationError>,
     ) -> Result<T, RotationError> {
         let outcome = step(&mut self.rotator);
-        if let Some(latest) =
-            self.rotator.certificate().filter(|it| Some(*it) != self.recorded.as_ref())
+        // Another command may have recorded a later one meanwhile.
+        let is_news = recorded_charter(&self.path)
+            .is_none_or(|it| it.edition() < self.rotator.charter().edition());
+        if let Some(latest) = self.rotator.certificate().filter(|_| is_news)
+            && let Err(error) = quorate_files::write_public(&self.path, RECORD_FILE, latest)
         {
             // The owner's file may be on a medium that can't be written, and a thief must still be shut out.
-            match quorate_files::write_public(&self.path, RECORD_FILE, latest) {
-                Ok(()) => self.recorded = Some(latest.clone()),
-                Err(error) => note(format_args!("can't update the rotation record: {error}")),
-            }
+            note(format_args!("can't update the rotation record: {error}"));
         }
         outcome
     }
