@@ -7,7 +7,6 @@ looks for a free port or cleans up.
 import itertools
 import json
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -216,25 +215,3 @@ class Cluster:
         self.program = QUORATE
         for replica in self.replicas:
             replica.start()
-
-    def copy_disks(self) -> None:
-        """Copies all disks as they are at one instant."""
-        for replica in self.replicas:
-            replica.pause()
-        for replica in self.replicas:
-            shutil.copytree(replica.disk, f"{replica.name}-copy")
-        for replica in self.replicas:
-            replica.resume()
-
-    def reboot(self, from_copies: bool) -> None:
-        for replica in self.replicas:
-            replica.stop()
-        for replica in self.replicas:
-            shutil.rmtree(replica.runtime_dir)
-            if from_copies:
-                shutil.rmtree(replica.disk)
-                os.rename(f"{replica.name}-copy", replica.disk)
-            else:
-                shutil.rmtree(f"{replica.name}-copy")
-            replica.start()
-        self.wait_until_all_vote()
