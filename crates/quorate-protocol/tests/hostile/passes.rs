@@ -136,7 +136,8 @@ fn a_saved_write_replaces_an_orphan_for_good() {
         let (mut group, writer) = without_repair();
         voters.for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
         orphan(&mut group);
-        (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(1, 100))));
+        let later = put(1, group.now);
+        (0..4).for_each(|member| assert!(write(&mut group, &writer, member, later.clone())));
         group.run(2 * LONG_AGO);
         assert!((0..4).all(|member| held(&group, member, 0) == Some(1)));
         group.set_script(|_, _, _| NEVER);

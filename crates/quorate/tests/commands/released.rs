@@ -297,3 +297,27 @@ fn a_rotated_group_of_the_second_release_upgrades_in_place() {
 fn a_rotated_group_of_the_second_release_upgrades_with_a_reboot() {
     upgrade_with_a_reboot("562c375/rotated.tar.gz").carry_on(2);
 }
+
+#[test]
+fn a_group_of_the_third_release_with_open_proposals_upgrades() {
+    upgrade_with_a_reboot("9b5a03a/open-proposals.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_cluster_that_was_killed_while_it_grew_upgrades_in_place() {
+    upgrade_in_place("9b5a03a/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_cluster_that_was_killed_while_it_grew_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("9b5a03a/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
+    for upgrade in [upgrade_in_place, upgrade_with_a_reboot] {
+        let mut site = upgrade("9b5a03a/replacing.tar.gz");
+        fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+        site.carry_on(1);
+    }
+}

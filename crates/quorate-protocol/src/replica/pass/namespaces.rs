@@ -140,10 +140,12 @@ impl Namespaces {
         out: &mut Vec<Output>,
     ) -> Result<Vec<Namespace>, Damaged> {
         self.touched.extend(self.polls.due(cx.now));
-        let tick = cx.view.settings.patience.max(TICK_EACH * self.passes.len() as Micros);
+        let (patience, least) = (cx.view.settings.patience, TICK_EACH * self.passes.len() as Micros);
         let mut changed = Vec::new();
         while let Some(namespace) = self.touched.pop_first() {
             let pass = self.passes.get_mut(&namespace).expect("only open namespaces are touched");
+            // Clients may be waiting for a merge.
+            let tick = least.max(if pass.books().is_merging() { patience / 10 } else { patience });
             self.polls.set(namespace, pass.poll(now, cx, tick, out)?);
             changed.extend(pass.has_new_report(cx.view).then_some(namespace));
             self.commits.set(namespace, pass.books().commit_by());

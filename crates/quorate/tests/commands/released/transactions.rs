@@ -34,7 +34,7 @@ fn committed(client: &Client) -> BTreeSet<usize> {
 
 /// Reads through the killed gateway's locks, and then sweeps them. Returns what has committed.
 fn finish_crashed_transactions(site: &Site) -> BTreeSet<usize> {
-    let (reader, writer) = (site.client("reader.toml"), site.client("writer.toml"));
+    let reader = site.client("reader.toml");
     let answered: BTreeSet<usize> =
         site.read("answered.txt").lines().map(|it| it.parse().unwrap()).collect();
     assert!(answered.iter().all(|it| has_committed(&reader, *it)));
@@ -43,6 +43,7 @@ fn finish_crashed_transactions(site: &Site) -> BTreeSet<usize> {
     let is_undecided = |it| is_locked(it) && !has_committed(&reader, it);
     assert!((0..TRANSACTIONS).any(is_undecided), "no undecided transaction has left a lock");
 
+    let writer = site.client("writer.toml");
     eventually("the committed ones are cleaned up", || {
         writer.sweep().wait().is_ok() && !answered.iter().copied().any(is_locked)
     });

@@ -294,7 +294,7 @@ impl Pass {
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
         self.moved_at + 2 * view.settings.lateness <= now
-            && faults.is_quorum(others)
+            && faults.is_quorum(others.chain(ahead()))
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())
     }
 
