@@ -232,7 +232,7 @@ impl Group {
 
     fn dial(&mut self, from: usize, to: usize) {
         let node = self.node(to);
-        let is_stale = |event: &Event| matches!(event, Event::PeerReply(peer, _) if *peer == node);
+        let is_stale = |event: &Event| matches!(event, Event::PeerReply(peer, _) | Event::PeerConnected(peer) if *peer == node);
         self.in_flight.retain(|_, (at, event)| *at != from || !is_stale(event));
         self.withheld.retain(|(sender, receiver, _)| (*sender, *receiver) != (to, from));
         self.arrivals[to][from] = 0;

@@ -106,11 +106,7 @@ fn a_member_that_cannot_read_a_key_and_proves_to_be_an_old_disk_recovers() {
 #[test]
 fn two_members_with_damage_of_unknown_extent_wait_for_salvage() {
     let mut group = damage_replaced_records([0, 0]);
-    group.set_script(|_, _, _| 50 * MILLISECOND);
-    for member in 0..2 {
-        group.reboot_damaged(member);
-        group.run(5 * MILLISECOND);
-    }
+    (0..2).for_each(|member| group.reboot_damaged(member));
     group.run(20 * SECOND);
     for member in 0..2 {
         assert!(group.replicas[member].status().wait.is_some_and(|wait| wait.needs_salvage));

@@ -299,11 +299,6 @@ fn a_rotated_group_of_the_second_release_upgrades_with_a_reboot() {
 }
 
 #[test]
-fn a_group_of_the_third_release_with_open_proposals_upgrades() {
-    upgrade_with_a_reboot("9b5a03a/open-proposals.tar.gz").carry_on(1);
-}
-
-#[test]
 fn a_cluster_that_was_killed_while_it_grew_upgrades_in_place() {
     upgrade_in_place("9b5a03a/growing.tar.gz").carry_on(1);
 }

@@ -288,9 +288,11 @@ impl Pass {
             |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
         let lacks_voters = !faults.is_quorum(voters)
             && !((0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions()));
-        let mut listed = self.sources.iter().filter_map(|source| source.session.listed());
-        let lacks_ceiling =
-            listed.any(|it| it.bounds.ceiling > self.books.acceptor.staged_ceiling());
+        let ceiling = self.books.acceptor.staged_ceiling();
+        let is_ahead =
+            |at: &usize| self.session(*at).stance().is_some_and(|it| it.bounds.ceiling > ceiling);
+        let ahead = || (0..view.size()).filter(is_ahead);
+        let lacks_ceiling = ahead().next().is_some();
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
         self.moved_at + 2 * view.settings.lateness <= now
