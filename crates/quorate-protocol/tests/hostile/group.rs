@@ -234,6 +234,9 @@ impl Group {
         let node = self.node(to);
         let is_stale = |event: &Event| matches!(event, Event::PeerReply(peer, _) | Event::PeerConnected(peer) if *peer == node);
         self.in_flight.retain(|_, (at, event)| *at != from || !is_stale(event));
+        let is_unread =
+            |event: &Event| matches!(event, Event::Request(it, _) if *it == from as SessionId);
+        self.in_flight.retain(|_, (at, event)| *at != to || !is_unread(event));
         self.withheld.retain(|(sender, receiver, _)| (*sender, *receiver) != (to, from));
         self.arrivals[to][from] = 0;
         self.post(0, to, Event::Closed(from as SessionId));

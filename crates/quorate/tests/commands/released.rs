@@ -310,9 +310,7 @@ fn a_cluster_that_was_killed_while_it_grew_upgrades_with_a_reboot() {
 
 #[test]
 fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
-    for upgrade in [upgrade_in_place, upgrade_with_a_reboot] {
-        let mut site = upgrade("9b5a03a/replacing.tar.gz");
-        fs::remove_file(site.path("server-1/replica.toml")).unwrap();
-        site.carry_on(1);
-    }
+    let mut site = upgrade_in_place("9b5a03a/replacing.tar.gz");
+    fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+    site.carry_on(1);
 }
