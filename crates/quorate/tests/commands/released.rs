@@ -297,3 +297,20 @@ fn a_rotated_group_of_the_second_release_upgrades_in_place() {
 fn a_rotated_group_of_the_second_release_upgrades_with_a_reboot() {
     upgrade_with_a_reboot("562c375/rotated.tar.gz").carry_on(2);
 }
+
+#[test]
+fn a_cluster_that_was_killed_while_it_grew_upgrades_in_place() {
+    upgrade_in_place("9b5a03a/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_cluster_that_was_killed_while_it_grew_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("9b5a03a/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
+    let mut site = upgrade_in_place("9b5a03a/replacing.tar.gz");
+    fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+    site.carry_on(1);
+}
