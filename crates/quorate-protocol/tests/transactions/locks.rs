@@ -2,6 +2,7 @@
 
 use quorate_protocol::client::{Decision, Operation, Write};
 use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::envelope::Content;
 use quorate_protocol::error::ErrorKind;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
@@ -111,4 +112,30 @@ fn no_watch_fails_on_the_stale_parent_of_a_kept_promise() {
     let read =
         client.transact_declared(world.deadline(), keys, |all| all[0].clone().unwrap().bytes);
     assert_eq!(world.wait(read).unwrap().map(|it| it.value), Some(vec![2]));
+}
+
+#[test]
+fn transactions_clear_old_entries_out_of_their_status_record() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.fate = Box::new(|_, ask| if ask == Ask::Write { Fate::Dangles } else { Fate::Runs });
+    world.wait(world.set(&client, "a", (1, None))).unwrap();
+    world.pass(80 * SECOND);
+    world.heal();
+    assert_eq!(world.entries().len(), 1);
+    world.wait(world.set(&client, "b", (1, None))).unwrap();
+    world.pass(SECOND);
+    assert!(world.entries().is_empty() && !world.is_locked("a"));
+}
+
+#[test]
+fn a_transaction_that_needs_half_a_minute_for_its_locks_commits() {
+    let mut world = World::new();
+    (world.round_trip, world.max_in_flight) = (100 * MILLISECOND, 4);
+    let client = world.client(true, PATIENCE);
+    let keys = declare(&Vec::from_iter((0..100).map(|key| key.to_string())).join(" "));
+    let write = |all: &mut [_]| all.fill(Some(Content::string(vec![1])));
+    let call = client.transact_declared(world.time + 200 * SECOND, keys, write);
+    world.pass(150 * SECOND);
+    world.wait(call).unwrap();
 }

@@ -164,6 +164,10 @@ pub(super) async fn sweep(handle: &Handle) -> Result<(), Error> {
     own.into_iter().chain(old).collect::<Result<(), _>>().map_err(Error::into_not_applied)
 }
 
+pub(super) fn is_ancient(entry: &Entry, wall: Micros) -> bool {
+    wall.saturating_sub(entry.limit.counter) > ANCIENT
+}
+
 /// Notes a record's entries, and gives those that have stayed in it too long.
 fn stale<'a>(handle: &Handle, record: u8, entries: &'a [Entry]) -> Vec<&'a Entry> {
     let now = handle.now();
@@ -173,12 +177,12 @@ fn stale<'a>(handle: &Handle, record: u8, entries: &'a [Entry]) -> Vec<&'a Entry
     handle.with(|it| it.sightings.insert(record, sightings));
     let is_stale = |entry: &&Entry| {
         now.steady - since(entry) >= 3 * entry.patience.min(LONGEST_PATIENCE)
-            || now.wall.saturating_sub(entry.limit.counter) > ANCIENT
+            || is_ancient(entry, now.wall)
     };
     entries.iter().filter(is_stale).collect()
 }
 
-async fn sweep_record(handle: &Handle, record: u8) -> Result<(), Error> {
+pub(super) async fn sweep_record(handle: &Handle, record: u8) -> Result<(), Error> {
     let copy = status::read(handle, record).await?;
     let stale = stale(handle, record, copy.status.entries());
     if stale.is_empty() { Ok(()) } else { Box::pin(recover(handle, record, stale)).await }

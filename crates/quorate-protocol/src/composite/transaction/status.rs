@@ -7,7 +7,7 @@ use std::rc::Rc;
 use futures_channel::oneshot;
 
 use super::groups::{self, Need};
-use super::recovery::{housekeeping, in_background};
+use super::recovery::{self, housekeeping, in_background};
 use super::sharing::{by_deadline, share};
 use super::turn::{Event, Offer, Turn};
 use crate::certificate::Certificate;
@@ -30,8 +30,12 @@ const SHUNNED: Micros = 10 * SECOND;
 
 /// A change to a record.
 pub(super) enum Edit {
-    /// Adds an entry with this patience and these keys, which are in order.
-    Open(Micros, Vec<Id>),
+    /// Adds an entry, whose limit is further off by `leeway`. The keys are in order.
+    Open {
+        patience: Micros,
+        leeway: Micros,
+        keys: Vec<Id>,
+    },
     Commit(Serial),
     Abort(Serial),
     /// Only removes the client's finished entries, as every write does.
@@ -57,6 +61,8 @@ struct Request {
 #[derive(Default)]
 struct Record {
     shunned_until: Micros,
+    /// When a write may next begin a sweep of it.
+    next_sweep: Micros,
     /// How many of its undecided attempts have chosen the record.
     attempts: usize,
     /// What its next write does.
@@ -280,15 +286,15 @@ impl Batch<'_> {
         let mut is_crowded = self.copy.is_some();
         for request in &mut self.requests {
             match &request.edit {
-                Edit::Open(patience, keys) if !request.caller.is_canceled() => {
-                    let terms = (latest.saturating_add(*patience), *patience);
+                Edit::Open { patience, leeway, keys } if !request.caller.is_canceled() => {
+                    let terms = (latest.saturating_add(*leeway), *patience);
                     request.opened =
                         status.open(ballot, terms, keys.clone()).ok().map(|it| it.serial);
                     is_crowded |= request.opened.is_none();
                 }
                 Edit::Commit(serial) => _ = status.commit(*serial),
                 Edit::Abort(serial) => _ = status.abort(*serial),
-                Edit::Open(..) | Edit::Flush => {}
+                Edit::Open { .. } | Edit::Flush => {}
             }
         }
         if is_crowded {
@@ -301,6 +307,15 @@ impl Batch<'_> {
         let Self { handle, record, requests, copy, .. } = self;
         let (copy, namespace) = (copy.expect("it has answered"), certificate.key.namespace);
         handle.with(|it| it.statuses.copies.learn(record, &copy));
+        // In a namespace with no gateway, what crashed clients leave would fill the record.
+        let (now, oldest) = (handle.now(), copy.status.entries().first());
+        if oldest.is_some_and(|entry| recovery::is_ancient(entry, now.wall))
+            && with(handle, record, |it| it.next_sweep <= now.steady)
+        {
+            let own = in_background(handle);
+            with(handle, record, |it| it.next_sweep = own.deadline);
+            handle.spawn(async move { _ = recovery::sweep_record(&own, record).await });
+        }
         for Request { opened: serial, caller, .. } in requests {
             let opened = serial.map(|serial| AttemptId { namespace, record, serial });
             let saved = Saved { copy: copy.clone(), certificate: certificate.clone(), opened };

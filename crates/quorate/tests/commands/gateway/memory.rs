@@ -1,6 +1,6 @@
 //! A transaction's values count against what its connection may hold.
 
-use quorate_client::{Client, ClientConfig};
+use quorate_client::Client;
 
 use super::{Gateway, Peer};
 use crate::harness::{Dev, eventually};
@@ -9,7 +9,7 @@ use crate::harness::{Dev, eventually};
 #[test]
 fn a_transaction_that_deletes_large_values_keeps_to_its_connections_memory() {
     let dev = Dev::start("--gateways 0");
-    let config = ClientConfig::load(&dev.path("cluster/client/client.toml")).unwrap();
+    let config = dev.path("cluster/client/client.toml");
     let (client, keys) =
         (Client::open(&config).unwrap(), Vec::from_iter((0..100).map(|n| format!("blob{n}"))));
     for key in &keys {

@@ -19,12 +19,15 @@ use crate::formats::ballot::Ballot;
 use crate::record::Id;
 use crate::register::Parent;
 use crate::rules::clock::CLOCK_AGREEMENT;
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
 use crate::transactions::cleanup::Cleanup;
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::status::{AttemptId, StatusCopy};
 use crate::transactions::version::{Body, Premise, Version};
 use crate::transactions::writes;
+
+/// The most by which an attempt puts off its limit, and so a sweep's rollback.
+const LONGEST_LEEWAY: Micros = 600 * SECOND;
 
 /// What a key held before the attempt.
 pub(super) struct Found {
@@ -75,8 +78,11 @@ impl Owner {
         let id = Cell::new(None);
         let gathered = {
             let locked = self.keys.iter().filter(|(_, key)| key.claim.locks).map(|(id, _)| *id);
-            let saved =
-                status::edit(&self.handle, record, Edit::Open(self.patience, locked.collect()));
+            // An earlier attempt may have passed its limit, as one that locks many keys over a slow link does.
+            let left = self.handle.deadline.saturating_sub(self.began.steady).min(LONGEST_LEEWAY);
+            let leeway = if self.most(|it| it.failures) > 0 { left } else { self.patience };
+            let edit = Edit::Open { patience: self.patience, leeway, keys: locked.collect() };
+            let saved = status::edit(&self.handle, record, edit);
             let open = async {
                 let saved = saved.await?;
                 id.set(saved.opened);
