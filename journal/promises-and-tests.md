@@ -57,7 +57,7 @@ the upgrade. The rest of these have only their tests.
 | [A rotation](../docs/keys.md) loses nothing, stays linearizable, resumes after a kill, and needs no restart of clients or gateways | A write in flight may end as unknown. A reader's get may wait. On a saturated group it takes about 2,000 keys a second | `lab/chaos.rs`: `the_data_key_is_rotated_under_faults_and_gateways_follow`; `cli/commands/rotation.rs`: `a_rotation_survives_writes_and_a_kill_and_locks_out_the_thief` |
 | Disks that are [restored from before a rotation](../docs/keys.md#after-the-disks-are-restored) lose no key that they hold. Calls work, or fail and name the cause until the owner rotates again | Stop a running `rotate` first | `cli/commands/rotation/restores.rs`: `disks_from_before_a_rotation_lose_no_key`, `a_group_that_is_restored_alone_loses_no_key_even_where_its_slots_move`, `a_rotation_does_not_resume_past_what_a_restore_undid` |
 | Of two rotations at once, at most one succeeds. A revoked credential is not given the data key | | `cli/commands/rotation/owners.rs`: `of_two_rotations_at_once_at_most_one_succeeds`, `a_revoked_credential_is_not_given_the_data_key` |
-| Nothing that a namespace signs stops a rebuild, or has an honest server blamed | | `protocol/hostile/rivals.rs`: `a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild`, `a_proposal_that_a_later_or_rival_decree_disowns_stops_no_rebuild`; the simulator's hostile namespace |
+| Nothing that a namespace signs stops a rebuild, or has an honest server blamed | | `protocol/hostile/rivals.rs`: `a_record_that_a_later_or_rival_charter_disowns_stops_no_rebuild`; the simulator's hostile namespace |
 | A rotation locks out a thief | The thief can still test guessed names, and decrypt old copies | `quorate-lab/src/sim/tests.rs`: `rotations_lock_out_the_thief_and_lose_nothing` |
 | A caller with no credential, or with another's and not its key, can't read or write | It can get the map and a replica's state | `replica/server/bad_input.rs`: `strangers_and_malformed_frames_harm_nothing` |
 | A credential can't touch another namespace, and a reader can't write | A busy namespace slows the others | `client/access.rs`: `namespaces_do_not_touch`, `a_reader_only_reads` |

@@ -30,11 +30,7 @@ pub fn after(request: &Request) -> Vec<Request> {
 }
 
 /// What a liar may send before `reply`.
-pub fn before(reply: &Reply) -> Option<Reply> {
-    match reply {
-        Reply::Bounds(_) => Some(Reply::WantClock),
-        Reply::Found { .. } => Some(Reply::Offer(vec![KEY.id])),
-        Reply::Voted(voted) => Some(Reply::WantVotes(voted.root)),
-        _ => None,
-    }
+pub fn before(reply: &Reply) -> Vec<Reply> {
+    let Reply::Voted(voted) = reply else { return Vec::new() };
+    vec![Reply::WantVotes(voted.root), Reply::WantClock, Reply::Offer(vec![KEY.id])]
 }

@@ -20,8 +20,7 @@ use crate::keys::{CREDENTIAL, KEY, KEYS, MAP, WRITER};
 
 /// The replica whose messages are edited.
 const VICTIM: usize = 0;
-/// More than it sends or hears in a run without edits.
-const MESSAGES: usize = 512;
+
 const PATIENCE: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,8 +81,7 @@ impl Cluster<'_> {
         }
         self.messages += 1;
         let mut bytes = encode(&message);
-        let edits =
-            self.edits.iter().filter(|edit| usize::from(edit.target) % MESSAGES == self.messages);
+        let edits = self.edits.iter().filter(|edit| usize::from(edit.target) == self.messages);
         edits.for_each(|edit| edit.apply(&mut bytes));
         T::deserialize(&mut &bytes[..]).ok()
     }
@@ -111,8 +109,8 @@ impl Cluster<'_> {
     fn reply(&mut self, from: usize, to: usize, reply: Reply) {
         let (node, is_edited) =
             (NodeId(from as u32), from == VICTIM && self.edited == Edited::Replies);
-        let aside = asides::before(&reply).filter(|_| self.has_asides && is_edited);
-        for reply in aside.into_iter().chain([reply]) {
+        let asides = if self.has_asides && is_edited { asides::before(&reply) } else { Vec::new() };
+        for reply in asides.into_iter().chain([reply]) {
             let reply = self.edit(reply, is_edited);
             self.queue.extend(reply.map(|reply| match to {
                 WRITER => Delivery::Client(client::Event::Reply(node, reply)),
@@ -209,5 +207,8 @@ pub fn play(edited: Edited, (has_asides, edits): &(bool, Vec<Edit>)) {
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
     cluster.run(SECOND);
     assert_eq!(cluster.perform(Operation::Get).found.as_deref(), Some(&b"a++"[..]));
-    assert!(!edits.is_empty() || cluster.messages < MESSAGES, "edits miss the last messages");
+    assert!(
+        !edits.is_empty() || cluster.messages <= u8::MAX.into(),
+        "edits miss the last messages"
+    );
 }

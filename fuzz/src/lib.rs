@@ -11,7 +11,7 @@ pub mod keys;
 #[derive(Debug, arbitrary::Arbitrary)]
 pub struct Edit {
     /// Which string.
-    pub target: u16,
+    pub target: u8,
     offset: u16,
     change: Change,
 }

@@ -56,6 +56,8 @@ pub struct Group {
     withheld: Vec<(usize, usize, Reply)>,
     /// When the last reply from each member to each other arrives.
     arrivals: [[Micros; 4]; 4],
+    /// Whether each member knows of its present session to each other. What it sends until then is dropped.
+    is_connected: [[bool; 4]; 4],
     /// What each member was last asked by each follower's pass.
     pub asked: Rc<RefCell<BTreeMap<(usize, usize), pass::Request>>>,
     /// How long a disk takes over a commit.
@@ -110,6 +112,7 @@ impl Group {
             script: Box::new(|_, _, _| MILLISECOND),
             withheld: Vec::new(),
             arrivals: Default::default(),
+            is_connected: Default::default(),
             asked: Rc::default(),
             commit_time: 0,
             largest_commit: 0,
@@ -202,6 +205,9 @@ impl Group {
     }
 
     pub fn tell(&mut self, member: usize, event: Event) {
+        if let Event::PeerConnected(peer) = event {
+            self.is_connected[member][self.member(peer)] = true;
+        }
         let now = self.clock();
         self.replicas[member].handle(now, event);
     }
@@ -232,8 +238,12 @@ impl Group {
 
     fn dial(&mut self, from: usize, to: usize) {
         let node = self.node(to);
-        let is_stale = |event: &Event| matches!(event, Event::PeerReply(peer, _) | Event::PeerConnected(peer) if *peer == node);
-        self.in_flight.retain(|_, (at, event)| *at != from || !is_stale(event));
+        self.in_flight.retain(|_, (at, event)| match event {
+            Event::PeerReply(peer, _) => (*at, *peer) != (from, node),
+            Event::Request(session, _) => (*at, *session) != (to, from as SessionId),
+            _ => true,
+        });
+        self.is_connected[from][to] = false;
         let is_unread =
             |event: &Event| matches!(event, Event::Request(it, _) if *it == from as SessionId);
         self.in_flight.retain(|_, (at, event)| *at != to || !is_unread(event));
