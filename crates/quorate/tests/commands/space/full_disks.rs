@@ -53,6 +53,17 @@ fn a_full_member_is_relied_on_only_in_a_full_group() {
 }
 
 #[test]
+fn a_first_revocation_ends() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 32);
+        tenant(&dev).1.put("key", "value").wait().unwrap();
+        fill_disks(&dev);
+        dev.run("namespace revoke tenant.cred --owner tenant.owner").ok();
+        dev.run("--config tenant.toml get key").fails(2, "revoked");
+    });
+}
+
+#[test]
 fn a_first_rotation_ends() {
     with_own_mounts(|| {
         let dev = with_small_disks(4, 32);
