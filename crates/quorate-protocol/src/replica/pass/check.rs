@@ -3,6 +3,7 @@
 //! In an old store few writes share a signature, and checking them takes longer than all the rest of a
 //! rebuild. It needs none of the replica's state, so the driver may do it on other threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -20,6 +21,7 @@ use crate::map::{Epoch, NodeId};
 use crate::offence::Offence;
 use crate::record::{Key, Namespace};
 use crate::replica::acceptor::CheckedBatch;
+use crate::rules::quorum::Faults;
 
 /// A reply whose signatures hold. Whether their signers may write is still to be seen.
 pub(super) type CheckedReply = Reply<Held, CheckedBatch>;
@@ -38,11 +40,25 @@ pub(super) struct Unchecked {
 }
 
 /// A forwarded vote, which is as good as its member's receipt.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Forwarded {
     pub(super) member: usize,
-    pub(super) incarnation: u32,
+    /// The number that it knew of each member.
+    pub(super) incarnations: Vec<u32>,
     pub(super) accepted: Bitmap,
+}
+
+impl Forwarded {
+    /// The writes that 2f+1 of these votes accept, none of which knew a later incarnation of another's member.
+    pub(super) fn certify(faults: Faults, votes: &[Self]) -> Bitmap {
+        let mut accepted = BTreeMap::<usize, Bitmap>::new();
+        for Self { member, incarnations, accepted: more } in votes {
+            if votes.iter().all(|other| other.incarnations[*member] <= incarnations[*member]) {
+                accepted.entry(*member).and_modify(|it| *it = *it | *more).or_insert(*more);
+            }
+        }
+        faults.accepted_by_quorum(accepted.into_values())
+    }
 }
 
 #[derive(Debug)]

@@ -51,6 +51,7 @@ use namespace::Pass;
 use namespaces::Namespaces;
 use view::{Context, View};
 
+use crate::certificate::Vote;
 use crate::crypto::{Claim, Cluster, SecretKey, Signed};
 use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::bounds::{Bounds, Ceiling};
@@ -218,14 +219,22 @@ impl Passes {
         let Some((tree, counted)) = undecided.filter(|_| votes.epoch == view.group().epoch) else {
             return;
         };
-        let claim = |(accepted, vote): &(Bitmap, crate::certificate::Vote)| {
-            let member = view.member(vote.node)?;
+        // A superseded vote is no receipt, but may still be part of a certificate.
+        let is_superseded = |(_, vote): &(Bitmap, Vote)| {
+            view.member(vote.node).is_some_and(|it| vote.incarnations.get(it) < known.get(it))
+        };
+        let needs_all = votes.votes.iter().any(is_superseded);
+        let claim = |(accepted, vote): &(Bitmap, Vote)| {
+            let member =
+                view.member(vote.node).filter(|_| vote.incarnations.len() == known.len())?;
             let is_news = !(*accepted - counted[member]).is_empty();
-            (is_news && is_of_latest(&known, member, &vote.incarnations)).then_some(())?;
+            (needs_all || is_news && is_of_latest(&known, member, &vote.incarnations))
+                .then_some(())?;
             let statement =
                 vote.statement(votes.epoch, &AcceptedTree::new(&tree, *accepted)?.subject())?;
             let key = &view.group().scope.members[member].1;
-            let forwarded = Forwarded { member, incarnation: known[member], accepted: *accepted };
+            let forwarded =
+                Forwarded { member, incarnations: vote.incarnations.to_vec(), accepted: *accepted };
             Some((forwarded, Claim::new(&view.cluster, key, &statement, &vote.signature)))
         };
         let claims = Vec::from_iter(votes.votes.iter().filter_map(claim).take(4 * view.size()));
@@ -475,9 +484,12 @@ impl Passes {
                 let pass =
                     self.namespaces.get_mut(&namespace).filter(|_| epoch == cx.view.group().epoch);
                 let (Some(pass), known) = (pass, cx.view.numbers()) else { return };
-                for vote in votes.into_iter().filter(|it| it.incarnation == known[it.member]) {
+                for vote in
+                    votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
+                {
                     pass.count(cx, vote.member, root, vote.accepted);
                 }
+                pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
             }
         }
     }

@@ -106,6 +106,14 @@ impl Receipts {
         news
     }
 
+    /// Notes that these writes were chosen. Returns those of which that is news.
+    pub(super) fn choose(&mut self, root: &Digest, chosen: Bitmap) -> Vec<Named> {
+        let Some(batch) = self.batches.get_mut(root) else { return Vec::new() };
+        let news = chosen - batch.chosen;
+        batch.chosen = batch.chosen | chosen;
+        batch.named(news)
+    }
+
     /// Drops what a member has said, since its incarnation has been superseded.
     pub(super) fn forget(&mut self, member: usize) {
         self.batches.values_mut().for_each(|batch| batch.accepted[member] = Bitmap::EMPTY);

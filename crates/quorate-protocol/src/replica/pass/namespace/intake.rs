@@ -113,14 +113,24 @@ impl Pass {
             self.receipts.learn(cx.now, cx.view, self.books.acceptor.batch(&root)?);
         }
         let news = self.receipts.count(cx.view, &root, member, accepted);
+        self.finalize(cx, root, news.chosen);
+        Some(news.missed)
+    }
+
+    /// Makes final the writes of a batch for which its writer has forwarded a certificate.
+    pub(in crate::replica::pass) fn choose(&mut self, cx: Context, root: Digest, chosen: Bitmap) {
+        let chosen = self.receipts.choose(&root, chosen);
+        self.finalize(cx, root, chosen);
+    }
+
+    fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
-        for chosen in news.chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
+        for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
             if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
                 self.catch_up(cx, root, chosen);
             }
         }
-        Some(news.missed)
     }
 
     /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top.
