@@ -22,7 +22,7 @@ use crate::formats::ballot::Ballot;
 use crate::formats::batch::Batch;
 use crate::formats::bounds::{Bounds, Ceiling};
 use crate::formats::era::{EraCertificate, EraReport, EraSummary};
-use crate::formats::messages::{Ask, Tell};
+use crate::formats::messages::{Ask, Tell, Verdict};
 use crate::formats::pass;
 use crate::formats::votes::{BatchVotes, Bitmap};
 use crate::formats::write::Write;
@@ -313,6 +313,16 @@ fn read_testimonies<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Resu
 }
 
 impl Reply {
+    /// Whether a key's other callers may be waiting for what its receiver does next.
+    pub fn is_awaited_by_others(&self) -> bool {
+        match self {
+            Self::Tell { tell: Tell::Verdict { verdict, .. }, .. } => {
+                matches!(verdict, Verdict::Promised | Verdict::Recalled(_))
+            }
+            reply => matches!(reply, Self::WantVotes(_)),
+        }
+    }
+
     /// The request that it answers, if any.
     pub fn request(&self) -> Option<RequestId> {
         match *self {

@@ -110,7 +110,12 @@ impl<M: Machine> EventLoop<'_, '_, M> {
 
     fn act(&mut self, output: Output) -> Result<(), Exit> {
         match output {
-            Output::Reply(session, reply) => self.endpoint.reply(session, &reply),
+            Output::Reply(session, reply) => {
+                if reply.is_awaited_by_others() {
+                    self.endpoint.expedite(session);
+                }
+                self.endpoint.reply(session, &reply)
+            }
             Output::Admit(session, caller) => self.endpoint.admit(session, caller),
             Output::Close(session) => self.endpoint.close(session),
             Output::Connect(peer, node) => self.endpoint.connect(peer, &node),

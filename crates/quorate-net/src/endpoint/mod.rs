@@ -251,6 +251,19 @@ impl Endpoint {
         Ok(())
     }
 
+    /// Lets a session pass the crowd for a moment, since the crowd waits for it.
+    pub fn expedite(&mut self, session: SessionId) {
+        if let Some(connection) = self.connections.get_mut(&session)
+            && !connection.usage.is_regular(self.woke)
+        {
+            (connection.usage, connection.in_dirty) = (Usage::new(self.woke), false);
+            connection.await_flush(session, self.woke, &mut self.dirty);
+            if std::mem::take(&mut connection.in_ready) {
+                connection.line_up(session, self.woke, &mut self.ready);
+            }
+        }
+    }
+
     /// Whether some of the crowd have been left waiting. A driver should then not pause.
     pub fn is_crowded(&self) -> bool {
         !self.ready.crowd.is_empty() || !self.dirty.crowd.is_empty()

@@ -34,6 +34,9 @@ pub struct Lookup {
     /// A replica then gives a key's fingerprint only if it has promised the ballot. For any other key it
     /// sends a verdict or a refusal after the column, as if that key had been prepared alone.
     pub prepare: Option<Prepare>,
+    /// How many of the last prepares are for blind puts. One that is queued also watches for the first
+    /// certified write above the ballot that it is shown.
+    pub blind: u16,
 }
 
 /// A replica's answer to a lookup.

@@ -204,7 +204,6 @@ fn the_owner_saves_a_write_that_does_not_decrypt() {
 }
 
 /// The put is signed, and reaches nobody until the next era is complete.
-/// A key that is still absent under the new horizon may have been written and dropped, so that put is unknown.
 #[test]
 fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
     for (timeout, is_new) in [SECOND, 100 * SECOND].map(|it| [(it, false), (it, true)]).concat() {
@@ -222,7 +221,7 @@ fn a_put_that_a_rotation_has_passed_succeeds_only_if_it_is_stored() {
         wired.is_lost = |_, _| false;
         wired.callers.iter().for_each(|&caller| wired.group.send(caller, stranded.clone()));
         let result = wired.finish(1);
-        assert_eq!(result.is_ok(), timeout > SECOND && !is_new);
+        assert_eq!(result.is_ok(), timeout > SECOND);
         assert!(result.as_ref().err().is_none_or(|failure| failure.outcome_unknown));
         assert_eq!(wired.perform(1, Operation::Get), result.map_or(old, |_| Some("put".into())));
     }

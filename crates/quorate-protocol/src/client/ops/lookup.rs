@@ -140,7 +140,8 @@ impl Lookup {
         let is_large = prepare.is_none() && sources.len() == quorum && ids.len() >= large_lookup;
         let best = if is_large { sources.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
-        let asked = wire::Lookup { reads: ids, patience, prepare };
+        let blind = (ids.len() - valued) as u16;
+        let asked = wire::Lookup { reads: ids, patience, prepare, blind };
         Self {
             open,
             open_count: asked.len(),

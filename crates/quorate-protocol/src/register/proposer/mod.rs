@@ -52,6 +52,8 @@ struct Asked {
     /// How often it has asked for lower bounds, and who has queued it since.
     bounds: usize,
     queued_by: Vec<usize>,
+    /// Whether its prepare stands for its first watch.
+    watch: bool,
 }
 
 /// One call that may write a key.
@@ -161,6 +163,11 @@ impl Proposer {
         assert!(ballot > self.ballot() && ballot.step == 0, "a call's ballots rise");
         (self.promises, self.asked) = (Promises::new(cx.faults(), ballot), Asked::default());
         (self.phase, self.may_release) = (Phase::Preparing, true);
+    }
+
+    /// The members that queue its present prepare begin a watch unasked.
+    pub fn expect_watches(&mut self) {
+        self.asked.watch = true;
     }
 
     /// Takes in what a member says, with its bounds at that time.
@@ -286,7 +293,13 @@ impl Proposer {
             self.prepare_again(is_stuck, out);
         }
         self.lower_bounds(cx, out);
+        let had_watch = self.watching.is_some();
         self.watch(out);
+        // The answer to a watch that was not asked for may have come already.
+        if !had_watch && self.watching.is_some() && !self.is_in_doubt() {
+            self.examine_certified(cx, out);
+            self.watch(out);
+        }
     }
 
     /// The last step has taken too long.
@@ -560,7 +573,8 @@ impl Proposer {
             let unexamined = self.examined.and_then(|rank| rank.ballot.next_step());
             let least = self.recovery.telling_ballot().or(absorbing);
             self.watching = least.map(|least| least.max(unexamined.unwrap_or_default()));
-            out.extend(self.watching.map(|least| WriteStep::Send(To::All, Ask::Watch(least))));
+            let unsent = self.watching.filter(|_| !std::mem::take(&mut self.asked.watch));
+            out.extend(unsent.map(|least| WriteStep::Send(To::All, Ask::Watch(least))));
         }
     }
 

@@ -13,6 +13,13 @@ use crate::time::{Micros, SECOND};
 
 /// A ballot that comes this long after another, and is still lower, shows that their clocks differ.
 const MUCH_LATER: Micros = SECOND / 4;
+/// How much longer a turn lasts for each waiter. Its write shares the replica with all their messages, and a
+/// lapse would have them all ask again.
+const PER_WAITER: Micros = 500;
+/// So many waiters add nothing.
+const FEW: usize = 64;
+/// The most that they add.
+const FOR_A_CROWD: Micros = SECOND;
 
 /// A prepare.
 #[derive(Clone, Copy, Debug)]
@@ -71,8 +78,10 @@ struct Seniority {
 }
 
 impl Seniority {
-    fn note(&mut self, now: Micros, tail: Ballot) {
-        if let Some((_, old)) = self.next.take_if(|(at, _)| *at + MUCH_LATER <= now) {
+    /// Each of the `waiters` can delay the prepares behind it, which then seem late.
+    fn note(&mut self, now: Micros, tail: Ballot, waiters: usize) {
+        let later = MUCH_LATER + 2 * PER_WAITER * waiters.saturating_sub(FEW) as Micros;
+        if let Some((_, old)) = self.next.take_if(|(at, _)| *at + later <= now) {
             self.old_tail = old;
         }
         self.next.get_or_insert((now, tail));
@@ -119,13 +128,17 @@ impl Queue {
 
     /// Whether `ballot` has the turn, and its time is not up.
     pub(super) fn is_held_by(&self, ballot: Ballot, now: Micros) -> bool {
-        self.turn.is_some_and(|turn| turn.ballot == ballot && now < turn.ends)
+        self.turn.is_some_and(|turn| turn.ballot == ballot && now < self.end_of(turn))
+    }
+
+    fn end_of(&self, turn: Turn) -> Micros {
+        turn.ends + FOR_A_CROWD.min(PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros)
     }
 
     /// When the turn lapses. It does so only while somebody waits.
     pub(super) fn lapses_at(&self) -> Option<Micros> {
         let is_awaited = !self.waiters.is_empty() || self.deferred.is_some();
-        self.turn.filter(|_| is_awaited).map(|turn| turn.ends)
+        self.turn.filter(|_| is_awaited).map(|turn| self.end_of(turn))
     }
 
     /// Whether nothing is lost if it is forgotten, since the minimum or the top stands in for it.
@@ -158,7 +171,7 @@ impl Queue {
         scene: &Scene,
         said: &mut Said,
     ) -> Verdict {
-        if self.turn.is_some_and(|turn| turn.ballot != ballot && turn.ends <= scene.now) {
+        if self.turn.is_some_and(|turn| turn.ballot != ballot && self.end_of(turn) <= scene.now) {
             self.lapse(said);
         }
         if self.is_passed(ballot, scene) {
@@ -185,7 +198,7 @@ impl Queue {
     /// Whether a new `ballot` would overtake one that came much earlier. Its writer must then pass the tail.
     fn is_latecomer(&mut self, ballot: Ballot, now: Micros) -> bool {
         let seniority = self.seniority.get_or_insert_default();
-        seniority.note(now, self.tail);
+        seniority.note(now, self.tail, self.waiters.len());
         let senior = seniority.old_tail;
         let is_unserved = |it| self.waiters.contains_key(&it) || self.holder() == Some(it);
         ballot < senior && is_unserved(senior) && !is_unserved(ballot)

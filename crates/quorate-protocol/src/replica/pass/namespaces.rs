@@ -140,7 +140,8 @@ impl Namespaces {
         out: &mut Vec<Output>,
     ) -> Result<Vec<Namespace>, Damaged> {
         self.touched.extend(self.polls.due(cx.now));
-        let (patience, least) = (cx.view.settings.patience, TICK_EACH * self.passes.len() as Micros);
+        let (patience, least) =
+            (cx.view.settings.patience, TICK_EACH * self.passes.len() as Micros);
         let mut changed = Vec::new();
         while let Some(namespace) = self.touched.pop_first() {
             let pass = self.passes.get_mut(&namespace).expect("only open namespaces are touched");

@@ -46,6 +46,8 @@ struct Draft {
     /// The prepares that got no promise, each with its verdict and its key's tail, or else a refusal.
     verdicts: Vec<((SetId, Key), (Verdict, Ballot))>,
     refusals: Vec<(Key, Refusal)>,
+    /// The blind puts that are queued.
+    watches: Vec<(SetId, Key)>,
 }
 
 impl Asked {
@@ -57,11 +59,15 @@ impl Asked {
     /// do: each for its own share, and for the f shares that follow. Every quorum has one of them.
     fn volunteers(&self, number: u16, faults: usize) -> bool {
         let (reads, (start, end)) = (self.lookup.reads.len(), self.values);
-        if reads < MANY_READS || self.wants_value(number) {
-            return true;
+        if reads < MANY_READS || self.is_blind(number.into()) || self.wants_value(number) {
+            return !self.is_blind(number.into());
         }
         let past_start = (usize::from(number) + reads - usize::from(start) % reads) % reads;
         start < end && past_start * (2 * faults + 1) < reads * (faults + 1)
+    }
+
+    fn is_blind(&self, number: usize) -> bool {
+        number + usize::from(self.lookup.blind) >= self.lookup.len()
     }
 
     fn key(&self, number: u16) -> Key {
@@ -91,7 +97,7 @@ impl<S: Storage> Replica<S> {
         let mut draft = Draft { room, ..Draft::default() };
         self.fill_columns(asked, &mut draft)?;
 
-        let Draft { found, bytes, cold, late, verdicts, refusals, .. } = draft;
+        let Draft { found, bytes, cold, late, verdicts, refusals, watches, .. } = draft;
         self.counters.lookups += asked.lookup.len() as u64;
         self.serving.meter.charge(account, bytes);
         self.tell_bounds(account);
@@ -100,6 +106,12 @@ impl<S: Storage> Replica<S> {
         if let Some(ballot) = prepare.map(|prepare| prepare.ballot) {
             for (key, said) in verdicts {
                 self.tell_verdict(session, key, ballot, said);
+            }
+            for (set, key) in watches {
+                let shown =
+                    self.acceptor(set, &key).bound_for_queued(&key.id, self.top(set, &key).rank);
+                let (now, least) = (self.now.steady, shown.ballot.next().unwrap_or(shown.ballot));
+                self.acceptor_mut(set, &key).watch(now, session, key.id, least);
             }
             for (key, why) in refusals {
                 self.decline(session, key.id, Some(ballot), Err(why.into()));
@@ -156,6 +168,9 @@ impl<S: Storage> Replica<S> {
             return Some(set);
         };
         let said = self.acceptor_mut(set, key).prepare(now, asked.session, key.id, prepare);
+        if said.0 == Verdict::Queued && asked.is_blind(draft.found.fingerprints.len()) {
+            draft.watches.push((set, *key));
+        }
         if said.0 != Verdict::Promised {
             draft.verdicts.push(((set, *key), said));
             return None;

@@ -38,6 +38,8 @@ struct Alone {
     /// While it pauses between ballots: until when, and what the next must pass.
     pause: Option<(Micros, (Micros, bool))>,
     alarm: Micros,
+    /// Whether it has just left its column, which the other members have yet to answer.
+    has_just_left: bool,
 }
 
 /// What a call needs of the operations that it serves.
@@ -120,6 +122,9 @@ impl Call {
     pub(super) fn join_column(&mut self, cx: &mut Context<impl Cipher>, prepare: Prepare) {
         self.steps.clear();
         self.prepared(cx, prepare);
+        if self.goal == Goal::Overwrite {
+            self.proposer.expect_watches();
+        }
     }
 
     fn prepared(&mut self, cx: &mut Context<impl Cipher>, prepare: Prepare) {
@@ -152,7 +157,15 @@ impl Call {
         self.alone.get_or_insert_with(|| {
             let round = Round::new(cx, self.job, self.group);
             let (copies, patience) = (Copies::default(), Patience::new(round.members.len()));
-            Box::new(Alone { round, copies, patience, is_refused: false, pause: None, alarm: 0 })
+            Box::new(Alone {
+                round,
+                copies,
+                patience,
+                is_refused: false,
+                pause: None,
+                alarm: 0,
+                has_just_left: false,
+            })
         })
     }
 
@@ -300,7 +313,8 @@ impl Call {
         Leaver { answers, source, .. }: Leaver,
     ) {
         let (id, needs_value) = (self.id, self.is_uncovered && self.goal == Goal::Update);
-        let Alone { round, copies, .. } = self.alone(cx);
+        let Alone { round, copies, has_just_left, .. } = self.alone(cx);
+        *has_just_left = true;
         if needs_value && answers.iter().all(|(.., shown)| shown.body.is_none()) {
             let read = Ask::Read { round: cx.next_round(), wants_value: true };
             copies.send(cx, round, (id, read), To::AnyOf(source.into_iter().collect()));
@@ -493,7 +507,13 @@ impl Call {
         if let Some((_, next)) = self.alone(cx).pause.take_if(|(until, _)| *until <= now) {
             self.prepare_alone(cx, next);
         }
-        let Alone { round, patience, .. } = self.alone(cx);
+        let is_behind_rivals =
+            self.proposer.is_queued() && self.proposer.tail() > self.proposer.ballot();
+        let Alone { round, patience, has_just_left, .. } = self.alone(cx);
+        // The others will most likely queue it too, and say so. A crowd is better off without the reminders.
+        if std::mem::take(has_just_left) && is_behind_rivals {
+            round.members.iter_mut().for_each(|member| member.asked |= member.is_free());
+        }
         patience.check_room(cx, round.group, is_in_doubt)?;
         if round.wake <= now {
             round.time_out(cx, is_in_doubt).map_or(Ok(()), Err)?;

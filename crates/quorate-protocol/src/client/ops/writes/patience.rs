@@ -133,7 +133,7 @@ impl Patience {
                     (grace << doublings.min(8)) + cx.group(group).ranking.signal.vote_trip
                 }
                 // The answers show whether the queue moves, which puts the deadline off.
-                Awaited::Turn => (deadline.saturating_sub(now) / 2).min(3 * SECOND).max(4 * grace),
+                Awaited::Turn => (deadline.saturating_sub(now) / 2).clamp(SECOND / 10, 3 * SECOND),
             };
             self.retry = Some((awaited, now + wait));
         }
