@@ -287,6 +287,7 @@ impl Group {
             Output::Reply(to, reply) => self.pass_on(from, to as usize, reply),
             Output::Send(to, _) | Output::Connect(to, _) | Output::Disconnect(to)
                 if self.member(to) > 3 => {}
+            Output::Send(to, _) if !self.is_connected[from][self.member(to)] => {}
             Output::Send(to, request) => {
                 if let Request::Pass { message, .. } = &request {
                     self.asked.borrow_mut().insert((self.member(to), from), (**message).clone());
