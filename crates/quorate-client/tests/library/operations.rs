@@ -426,3 +426,18 @@ async fn an_async_function_may_use_its_own_key_and_runs_again_if_that_changes() 
     assert_eq!(client.get("k").await?, None);
     Ok(())
 }
+
+#[test]
+fn a_settle_keeps_the_version_of_a_present_a_deleted_and_a_missing_key() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put("present", "v").wait().and(client.delete("deleted").wait())?;
+    for name in ["present", "deleted", "missing"] {
+        let before = client.get_versioned(name).wait()?;
+        client.settle(name).wait()?;
+        assert_eq!(client.get_versioned(name).wait()?, before);
+        assert!(client.swap_if_version(name, before.version, None).wait()?.wrote());
+        assert_ne!(client.get_versioned(name).wait()?.version, before.version);
+    }
+    Ok(())
+}

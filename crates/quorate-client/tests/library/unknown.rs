@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use quorate_client::cut::{Cut, Settings};
+use quorate_client::keys::Role;
 use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
@@ -176,4 +178,20 @@ fn a_put_that_waited_out_its_timeout_for_the_clients_thread_is_not_applied() {
     holder.wait().unwrap();
     assert!(matches!(put.wait(), Err(Error::NotApplied(_))));
     assert_eq!(client.get("key").wait(), Ok(None));
+}
+
+#[test]
+fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
+    let mut cluster = TestCluster::start(1);
+    cluster.client().put("k", "old").wait().unwrap();
+    begin_outage(&mut cluster);
+    assert!(fail(&cluster.client(), |client| client.put("k", "new")).is_outcome_unknown());
+    run_without(&mut cluster, 1);
+
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
+    let values = Vec::from_iter(cut.unwrap().unwrap().map(|entry| entry.unwrap().value));
+    assert_eq!(values, [b"new"]);
+    let hasty = reader.with_timeout(Duration::from_millis(200));
+    assert!(hasty.get("k").wait().is_err(), "the put is still undecided");
 }
