@@ -70,6 +70,7 @@ struct Offer {
     horizon: Horizon,
     watermark: Ballot,
     is_decided: bool,
+    /// When its function was first called.
     since: Micros,
     /// The earlier time from before the prepare.
     earlier: Micros,
@@ -343,7 +344,8 @@ impl Registers {
                 }
             }
             Stage::Offered(offer, woken) => {
-                let (offer, woken) = (offer.clone(), *woken);
+                let since = if woken.is_some() { offer.since } else { since };
+                let (offer, woken) = (Offer { since, ..offer.clone() }, *woken);
                 return self.decide(running, (offer, woken), now, times);
             }
             Stage::Sent(offer, top, purpose) => {
