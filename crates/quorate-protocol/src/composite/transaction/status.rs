@@ -287,7 +287,9 @@ impl Batch<'_> {
         for request in &mut self.requests {
             match &request.edit {
                 Edit::Open { patience, leeway, keys } if !request.caller.is_canceled() => {
-                    let terms = (latest.saturating_add(*leeway), *patience);
+                    // A new client has only now timed a round.
+                    let patience = self.handle.with(|it| it.pace.patience(0)).max(*patience);
+                    let terms = (latest.saturating_add(*leeway), patience);
                     request.opened =
                         status.open(ballot, terms, keys.clone()).ok().map(|it| it.serial);
                     is_crowded |= request.opened.is_none();
