@@ -77,7 +77,7 @@ impl Job<'_> {
     /// Takes the checkpoint at `path`, and finishes the batch at which an earlier run stopped.
     fn keep_progress(&mut self, file: &Path, path: PathBuf) -> Result<()> {
         let checkpoint = Checkpoint::new(path.clone(), "import-checkpoint", self.client);
-        let resumed = match self.checkpoint.insert(checkpoint).read()? {
+        let resumed = match State::read(self.checkpoint.insert(checkpoint))? {
             Left::Nothing => return Ok(()),
             Left::Damaged => Err(anyhow!("its checkpoint is damaged, or from an earlier release")),
             Left::State(state) => resume(self.client, file, state, &mut self.writer),

@@ -76,9 +76,9 @@ fn a_resumed_import_puts_only_the_begun_keys_that_nobody_has_written_since() {
     assert_eq!(values(&dev, keys), ["100", "100", "100", "25", "", "1"]);
 }
 
-/// None of these is a put, but the key's new version could hide one.
 #[test]
-fn a_resumed_import_stops_at_a_begun_key_that_expired_or_was_settled_or_rotated() {
+fn a_resumed_import_stops_at_a_begun_key_that_was_made_to_expire_but_not_if_it_was_settled_or_rotated()
+ {
     let rotate =
         "namespace rotate --owner cluster/client/dev.owner --keep cluster/client/dev.credential";
     for meanwhile in [&["expire k 1ms"][..], &["settle k"], &[rotate], &[rotate, rotate]] {
@@ -87,11 +87,33 @@ fn a_resumed_import_stops_at_a_begun_key_that_expired_or_was_settled_or_rotated(
         dev.run("put k old").ok();
         dev.run(&format!("{} import in --overwrite", reader(&dev))).fails(2, "a write failed");
         meanwhile.iter().for_each(|line| _ = dev.run(line).ok());
-        dev.run("import in --overwrite").fails(2, "(line 1) that an earlier run came to");
-        fs::remove_file(dev.path("in.checkpoint")).unwrap();
+        if meanwhile == ["expire k 1ms"] {
+            dev.run("import in --overwrite").fails(2, "(line 1) that an earlier run came to");
+            fs::remove_file(dev.path("in.checkpoint")).unwrap();
+        }
         dev.run("import in --overwrite").ok();
         assert_eq!(values(&dev, ["k"]), ["new"]);
     }
+}
+
+#[test]
+fn an_import_resumes_from_a_checkpoint_in_the_format_of_0_3_0() {
+    use quorate_protocol::crypto::Cluster;
+    use quorate_protocol::record::{Id, Namespace, Version};
+
+    let dev = Dev::start("--gateways 0");
+    write_lines(&dev, &[("absent", "100"), ("written", "100")], "");
+    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+    let (path, kind) = (dev.path("in.checkpoint"), "import-checkpoint");
+    type Start = (Cluster, Namespace, [u64; 3], Id);
+    let (start, _): (Start, Vec<Option<Version>>) =
+        quorate_files::read_public(&path, kind).unwrap();
+    let absent = (Some(Version { generation: 1, ..Version::ABSENT }), None::<Id>);
+    quorate_files::write_unshared(&path, kind, &(start, vec![absent; 2])).unwrap();
+
+    dev.run("put written 25").ok();
+    assert_eq!(dev.run("import in --overwrite --keep-changes --json").json()["changed_since"], 1);
+    assert_eq!(values(&dev, ["absent", "written"]), ["100", "25"]);
 }
 
 /// Starts a backup to `b`, and pauses it before it has read a key.

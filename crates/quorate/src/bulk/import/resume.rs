@@ -17,6 +17,7 @@ use super::batch::Batch;
 use super::input::{Input, Prefix};
 use super::reads::{Held, read_all};
 use super::writer::{Step, Writer, show_keys};
+use crate::bulk::checkpoint::{Checkpoint, Left};
 use crate::bulk::digest;
 use crate::output::note;
 
@@ -32,6 +33,23 @@ pub(super) struct State {
     pub(super) begun: Prefix,
     /// The versions that the keys of that batch had before. An unreadable record has none.
     pub(super) before: Vec<Option<Version>>,
+}
+
+/// The checkpoint of 0.3.0, which also has a fingerprint of each key's value.
+type ReleasedState = (u64, Prefix, Vec<(Option<Version>, Option<Id>)>);
+
+impl State {
+    /// Those of releases before 0.3.0 have no versions, and count as damaged.
+    pub(super) fn read(checkpoint: &Checkpoint) -> Result<Left<Self>> {
+        let left = checkpoint.read()?;
+        if let Left::Damaged = left
+            && let Left::<ReleasedState>::State((saved, begun, before)) = checkpoint.read()?
+        {
+            let before = before.into_iter().map(|(version, _)| version).collect();
+            return Ok(Left::State(Self { saved, begun, before }));
+        }
+        Ok(left)
+    }
 }
 
 /// The keys that differ from their lines, and may have been written since the import came to them,
