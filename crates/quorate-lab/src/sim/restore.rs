@@ -163,6 +163,7 @@ impl World {
 
     /// The certificate that begins a salvage's era.
     pub fn sign_salvage(&mut self, group: GroupId) -> EraCertificate {
+        self.bank.may_lose_track = true;
         let (namespace, era) = (self.keys[0].namespace, self.next_era());
         self.sign_recovery(Recovery { namespace, era, group, remedy: Remedy::Salvage })
     }
