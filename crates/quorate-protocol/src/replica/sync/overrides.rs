@@ -9,7 +9,7 @@ use super::peers::Follower;
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Override, Remedy};
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, NodeId, Phase};
 use crate::replica::{Outcome, Replica};
 use crate::storage::Storage;
 use crate::wire::Refusal;
@@ -46,8 +46,10 @@ impl<S: Storage> Replica<S> {
     pub(super) fn may_vouch(&self) -> bool {
         let (identity, established) = (&self.state.identity, self.state.established());
         // One that was swapped in has still to merge what its group has saved since the switch.
-        let is_newcomer =
-            established.count() == 0 && (self.state.is_adopting() || !self.state.may_have_voted());
+        let map = &self.state.map;
+        let has_swap = matches!(map.phase, Phase::Switching { since, .. } if since != map.epoch());
+        let is_newcomer = established.count() == 0
+            && (has_swap || self.state.is_adopting() || !self.state.may_have_voted());
         identity.condition == Condition::Unproven
             && identity.merged.covers(&established)
             && !is_newcomer
