@@ -148,7 +148,9 @@ impl<S: Storage> Replica<S> {
     /// Brings the standing up to date.
     pub(crate) fn announce(&mut self) {
         let (state, report) = (&self.state, &self.peers.report);
-        let mates = self.peers.mates().filter_map(|peer| self.incarnation_of(peer));
+        // Its peers may still be the last map's, and nobody can check the incarnation of one that has left.
+        let mates = self.peers.mates().filter(|peer| state.map.nodes.contains_key(peer));
+        let mates = mates.filter_map(|peer| self.incarnation_of(peer));
         let group = state.me.and_then(|me| state.map.layout.group_with(me));
         let standing = Standing {
             adopting: report.is_adopting,
