@@ -318,6 +318,8 @@ impl Call {
         if needs_value && answers.iter().all(|(.., shown)| shown.body.is_none()) {
             let read = Ask::Read { round: cx.next_round(), wants_value: true };
             copies.send(cx, round, (id, read), To::AnyOf(source.into_iter().collect()));
+            // If the column has not counted its promise, it must still be sent the prepare.
+            source.into_iter().for_each(|place| round.members[place].asked = false);
         } else {
             source.into_iter().for_each(|place| copies.was_source(place));
         }
