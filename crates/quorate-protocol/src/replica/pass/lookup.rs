@@ -442,6 +442,7 @@ impl Evidence {
         let Rank { ballot, fingerprint } = write.rank();
         cx.host.may_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
+            || cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, write.rank())
     }
 
     /// An *orphan* is a top that nobody can copy, since its holders give no authentic write. They have lost a
