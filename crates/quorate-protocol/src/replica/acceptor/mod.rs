@@ -40,6 +40,7 @@ use crate::replica::SessionId;
 use crate::rules::quorum::Faults;
 use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
@@ -110,6 +111,8 @@ pub struct Acceptor {
     lapses: BTreeSet<(Micros, Id)>,
     /// The keys with a prepare that waits for a ceiling to land.
     under_staged_ceiling: Vec<Id>,
+    /// The lowest keys that the replica has offered to writers since its watermark last rose.
+    offered: BTreeSet<Id>,
     last_recall: Recall,
     recent: Recent,
     changes: Changes,
@@ -149,6 +152,7 @@ impl Acceptor {
             by_ballot: BTreeMap::new(),
             lapses: BTreeSet::new(),
             under_staged_ceiling: Vec::new(),
+            offered: BTreeSet::new(),
             last_recall: Recall(0),
             recent: Recent::new(seed),
             changes: Changes::default(),
@@ -536,6 +540,21 @@ impl Acceptor {
     fn has_room(&self, id: &Id, is_urgent: bool) -> bool {
         self.tops.open() < self.settings.open_writes << usize::from(is_urgent)
             || self.tops.get(id).is_some_and(|top| top.state != State::Final)
+            || is_urgent && self.offered.contains(id)
+    }
+
+    /// Keeps room for the write that decides a key. Without it, members that are each full of other open
+    /// writes could decide none.
+    pub fn note_offer(&mut self, id: Id) {
+        self.offered.insert(id);
+        if self.offered.len() > MAX_OFFER {
+            self.offered.pop_last();
+        }
+    }
+
+    /// Ends what [`Self::note_offer`] allowed. A key that still needs a writer is offered again.
+    pub fn forget_offers(&mut self) {
+        self.offered.clear();
     }
 
     fn tail(&self, id: &Id) -> Ballot {

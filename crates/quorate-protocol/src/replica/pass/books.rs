@@ -189,6 +189,7 @@ impl Books {
         let rises = watermark > self.latest.watermark;
         if rises {
             self.edit(deadline).watermark = watermark;
+            self.acceptor.forget_offers();
         }
         rises
     }

@@ -117,6 +117,11 @@ impl<C: Cipher> Client<C> {
 
     /// Queues an identity write that may use the replicas' room for deciding open writes.
     pub(crate) fn decide(&mut self, job: JobId, id: Id) {
+        let is_due = |it: &Writes| it.queue.iter().chain(&it.merged).any(|entry| entry.must_write);
+        if self.writes.get(&id).is_some_and(|writes| is_due(writes)) {
+            self.cx.jobs.cancel(job);
+            return;
+        }
         self.admit_write(job, id, None, Growth::Create);
         let queued = self.writes.get_mut(&id).and_then(|writes| writes.queue.last_mut());
         queued.expect("it was just queued").must_write = true;

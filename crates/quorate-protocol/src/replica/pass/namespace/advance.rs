@@ -346,5 +346,6 @@ impl Pass {
 
     pub(in crate::replica::pass) fn note_offer(&mut self, id: Id) {
         self.agenda.note_offer(id);
+        self.books.acceptor.note_offer(id);
     }
 }
