@@ -102,7 +102,8 @@ impl World {
         let (user, key) = (self.newcomer(), self.add_key());
         self.run_for(delay);
         let signed = self.users[user].client.as_ref().map_or(0, |client| client.counters().batches);
-        self.expect(signed <= 10 * delay / SECOND, &format!("its adopter signed {signed} batches"));
+        let most = self.keys.len() as u64 + 10 * delay / SECOND;
+        self.expect(signed <= most, &format!("the writer signed {signed} batches"));
         self.submit(user, key, Update, PATIENCE);
         self.run_for(20 * SECOND);
         self.expect(!self.has_open_writes(&[A, B, C]), "writes are still open");

@@ -48,7 +48,10 @@ impl Oracle {
 
     /// The disks are about to be replaced. `running` are the calls that have yet to end.
     pub fn begin_restore(&mut self, running: impl IntoIterator<Item = Entry>) {
+        // A running call may not have signed its value yet.
+        let signed = self.restores.values.clone();
         running.into_iter().for_each(|entry| self.record(entry));
+        self.restores.values = signed;
         self.judge_history();
         self.restores.values.extend(self.writes.all_decided().flat_map(|signed| &signed.values));
         (self.history, self.unknowns) = Default::default();
