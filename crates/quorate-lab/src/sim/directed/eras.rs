@@ -280,6 +280,8 @@ pub fn saved_then_revoked(world: &mut World) {
     world.perform(writer, Put, 0, &[A, B, L]);
     world.expect(world.users[writer].is_idle(), "the put was not saved");
     world.stop_user(writer);
+    world.talk(writer, &[A, B, L]);
+    world.pause();
     (world.users[writer].key, world.users[writer].credential) =
         (world.users[reader].key.clone(), world.users[reader].credential.clone());
 
