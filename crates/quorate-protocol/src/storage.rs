@@ -156,9 +156,6 @@ pub trait Storage: WriteStore {
         Ok(self.try_write(key)?.map(|found| found.map(|signed| signed.write)))
     }
 
-    /// A hint that these keys are about to be looked up.
-    fn prefetch(&self, _keys: &[Key]) {}
-
     /// Lists one namespace's tops from `from` on. It looks at about `limit`, and always makes progress.
     fn try_list(
         &self,

@@ -219,10 +219,6 @@ impl Storage for Reader {
         self.watch(self.source.try_value(key))
     }
 
-    fn prefetch(&self, keys: &[Key]) {
-        self.source.prefetch(keys);
-    }
-
     fn try_list(
         &self,
         namespace: &Namespace,
@@ -264,6 +260,10 @@ impl Storage for Reader {
 impl WriteStore for Reader {
     fn entry(&self, key: &Key) -> Option<Entry> {
         self.source.entry(key)
+    }
+
+    fn prefetch(&self, keys: &[Key]) {
+        self.source.prefetch(keys);
     }
 
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {

@@ -48,6 +48,9 @@ pub trait WriteStore {
     /// The key's top. It needs no read.
     fn entry(&self, key: &Key) -> Option<Entry>;
 
+    /// A hint that these keys are about to be looked up.
+    fn prefetch(&self, _keys: &[Key]) {}
+
     /// The key's top with its proof. It fails with [`Damaged::Record`] if that is unreadable.
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged>;
 

@@ -65,13 +65,16 @@ impl Change {
         self.words.is_empty() && self.bitmap.is_none() && self.erasures.is_empty()
     }
 
-    /// Gives `position` a state, in a frame that will follow these `marks`.
-    pub fn set(&mut self, marks: &Marks, position: Position, state: State) {
-        let number = position / WORD;
-        let mut word = *self.words.get(&number).unwrap_or(&marks.word(number));
-        if word.get(position) != state {
-            word.set(position, state);
-            self.words.insert(number, word);
+    /// Gives positions their states, in order, in a frame that will follow these `marks`.
+    pub fn set(&mut self, marks: &Marks, states: &[(Position, State)]) {
+        for run in states.chunk_by(|a, b| a.0 / WORD == b.0 / WORD) {
+            let number = run[0].0 / WORD;
+            let old = self.words.get(&number).copied().unwrap_or_else(|| marks.word(number));
+            let mut word = old;
+            run.iter().for_each(|&(position, state)| word.set(position, state));
+            if word != old {
+                self.words.insert(number, word);
+            }
         }
     }
 }
@@ -128,9 +131,8 @@ impl Marks {
     pub fn moved(&self, from: impl Iterator<Item = Position>, first: Position) -> Change {
         let mut change = Change::default();
         if !self.words.is_empty() {
-            for (new, old) in (first..).zip(from) {
-                change.set(self, new, self.word(old / WORD).get(old));
-            }
+            let states = from.map(|old| self.word(old / WORD).get(old));
+            change.set(self, &Vec::from_iter((first..).zip(states)));
         }
         change
     }

@@ -355,12 +355,6 @@ impl Storage for State {
         self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
     }
 
-    fn prefetch(&self, keys: &[Key]) {
-        if keys.len() > 1 {
-            self.index.prefetch(keys);
-        }
-    }
-
     fn try_list(
         &self,
         namespace: &Namespace,

@@ -13,6 +13,7 @@ use quorate_protocol::storage::{Damaged, Position};
 use super::segment::{self, Segment};
 use super::state::{State, transpose};
 use super::summary::{self, Totals};
+use super::table::OVERLAP;
 
 type OpenTop = (Key, Rank, bounds::State);
 
@@ -28,6 +29,25 @@ fn bound(totals: &Totals, entry: &summary::Entry) -> Ballot {
 }
 
 impl State {
+    /// The fingerprint and position of each key's top. It costs less than an entry for each.
+    pub fn places(&self, keys: &[Key]) -> Vec<Option<(Fingerprint, Position)>> {
+        let mut places = Vec::with_capacity(keys.len());
+        for keys in keys.chunks(OVERLAP) {
+            self.prefetch(keys);
+            let segments = self.segments.read();
+            let found = keys.iter().map(|key| self.find_in(&segments, key));
+            places.extend(
+                found.map(|it| it.map(|(name, location)| (name, segments.position(location)))),
+            );
+        }
+        for (key, place) in keys.iter().zip(&mut places) {
+            if place.is_some_and(|(fingerprint, _)| fingerprint == Fingerprint::NO_ANSWER) {
+                *place = self.entry(key).map(|it| (it.fingerprint, it.position));
+            }
+        }
+        places
+    }
+
     /// Reads the ballots of a segment's `open` tops, which are given by their ordinals, in order.
     fn read_open(
         &self,
@@ -76,6 +96,12 @@ impl WriteStore for State {
             if let Some(fingerprint) = fingerprint {
                 return Some(Entry { key: *key, fingerprint, bound, position });
             }
+        }
+    }
+
+    fn prefetch(&self, keys: &[Key]) {
+        if keys.len() > 1 {
+            self.index.prefetch(keys);
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use ahash::RandomState;
+
 use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::record::{Fingerprint, Key};
@@ -30,25 +32,34 @@ impl<'a> Plan<'a> {
             update.keys.iter().map(move |(id, change)| (Key { namespace, id: *id }, change))
         });
         let restated = changes.clone().filter(|(_, change)| matches!(change, Change::State(..)));
-        state.prefetch(&Vec::from_iter(restated.map(|(key, _)| key)));
+        let mut restated = state.places(&Vec::from_iter(restated.map(|(key, _)| key))).into_iter();
 
         // The tops that this commit has changed so far.
-        let mut changed = HashMap::<Key, Option<(Fingerprint, Position)>>::with_capacity(count);
+        let mut changed =
+            HashMap::<Key, Option<(Fingerprint, Position)>, _>::with_capacity_and_hasher(
+                count,
+                RandomState::with_seed(rand::random::<u64>() as usize),
+            );
         let (first, mut states) = (state.feed_end(), Vec::new());
         for (key, change) in changes {
-            let stored = || state.entry(&key).map(|it| (it.fingerprint, it.position));
-            let top = || changed.get(&key).copied().unwrap_or_else(stored);
             let next = first + plan.writes.len() as u64;
             match change {
                 Change::State(fingerprint, new) => {
-                    let top = top().filter(|(found, _)| found == fingerprint);
+                    let stored = restated.next().expect("each has been looked up");
+                    let top = changed.get(&key).copied().unwrap_or(stored);
+                    let top = top.filter(|(found, _)| found == fingerprint);
                     states.extend(top.map(|(_, position)| (position, *new)));
                 }
                 Change::Top(write, new) => {
                     // A rule for generations can drop a record, and spare the higher write that it replaced.
                     let may_vanish =
                         write.as_ref().is_none_or(|it| it.header().ballot.form == Form::Record);
-                    if may_vanish && top().is_some() {
+                    let has_top = || {
+                        changed
+                            .get(&key)
+                            .map_or_else(|| state.entry(&key).is_some(), Option::is_some)
+                    };
+                    if may_vanish && has_top() {
                         plan.marks.erasures.push(Erasure { key, before: next });
                     }
                     changed.insert(key, write.as_ref().map(|it| (it.rank().fingerprint, next)));
@@ -61,7 +72,7 @@ impl<'a> Plan<'a> {
             }
         }
         let marks = state.marks.lock();
-        states.into_iter().for_each(|(position, new)| plan.marks.set(&marks, position, new));
+        plan.marks.set(&marks, &states);
         plan
     }
 }

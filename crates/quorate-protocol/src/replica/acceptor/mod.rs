@@ -17,6 +17,7 @@ mod queue;
 mod recent;
 mod tops;
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
@@ -38,12 +39,14 @@ use crate::formats::write::Link;
 use crate::record::{Fingerprint, Id};
 use crate::replica::SessionId;
 use crate::rules::quorum::Faults;
-use crate::table::{Table, table};
+use crate::table::{Table, shrink, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
+/// How many keys are worth [prefetching](Acceptor::prefetch) together.
+pub const PREFETCHED: usize = 64;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
@@ -57,6 +60,18 @@ struct Active {
     /// Meanwhile, the top that the store shows, if the table had it.
     durable: Option<Top>,
     watches: Option<Box<Watches>>,
+}
+
+impl Active {
+    /// It reads every part without a branch, so it serves to bring them all into the processor's cache.
+    fn is_busy(&self) -> bool {
+        let Self { queue, staged, durable, watches } = self;
+        queue.holder().is_some()
+            | queue.is_awaited()
+            | (*staged > 0)
+            | durable.is_some()
+            | watches.is_some()
+    }
 }
 
 /// How much of each bounded thing the active keys hold.
@@ -194,6 +209,13 @@ impl Acceptor {
         }
     }
 
+    /// A hint that these keys are about to be used. Lookups that depend on nothing wait for memory together.
+    pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
+        let is_open = |id: &Id| self.tops.get(id).is_some_and(|top| top.state != State::Final);
+        let is_busy = |id: &Id| self.active.get(id).is_some_and(Active::is_busy);
+        std::hint::black_box((ids.clone().filter(is_open).count(), ids.filter(is_busy).count()));
+    }
+
     /// How many of the key's tops have yet to land. The store may already show one of them.
     pub fn staged_tops(&self, id: &Id) -> usize {
         self.active.get(id).map_or(0, |active| active.staged)
@@ -303,7 +325,10 @@ impl Acceptor {
         self.ceilings.forget_up_to(self.minimum);
         while let Some(passed) = self.by_ballot.first_entry().filter(|it| *it.key() < self.minimum)
         {
-            passed.remove().into_iter().for_each(|id| self.review(id));
+            for ids in passed.remove().chunks(PREFETCHED) {
+                self.prefetch(ids.iter().copied());
+                ids.iter().for_each(|id| self.review(*id));
+            }
         }
     }
 
@@ -338,7 +363,7 @@ impl Acceptor {
         let verdict = self
             .change(id, |active, scene, said| active.queue.prepare(ballot, waiter, scene, said));
         if verdict != Verdict::Preempted {
-            self.by_ballot.entry(ballot).or_default().push(id);
+            self.review_after(ballot, id);
         }
         if verdict == Verdict::Queued && ballot >= self.ceilings.durable() {
             self.under_staged_ceiling.push(id);
@@ -372,7 +397,12 @@ impl Acceptor {
         self.recent.keep_batch(now, batch, session);
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
-        let accepted = wanted.iter().filter(|&index| self.admit(session, batch, index)).collect();
+        let mut accepted = Bitmap::EMPTY;
+        for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
+            self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
+            let admitted = indexes.iter().filter(|index| self.admit(session, batch, **index));
+            admitted.for_each(|index| accepted.insert(*index));
+        }
         self.vote(session, batch, accepted);
         accepted
     }
@@ -429,7 +459,7 @@ impl Acceptor {
         if is_covered {
             self.stage_top(id, write, state);
             if rank.ballot >= self.minimum {
-                self.by_ballot.entry(rank.ballot).or_default().push(id);
+                self.review_after(rank.ballot, id);
             }
             self.review(id);
         }
@@ -485,10 +515,13 @@ impl Acceptor {
         for acceptance in &mut acceptances {
             self.note_rivals(acceptance);
         }
-        for (id, top) in tops {
-            self.change(id, |active, _, _| {
-                (active.staged, active.durable) = (active.staged - 1, Some(top))
-            });
+        for tops in tops.chunks(PREFETCHED) {
+            self.prefetch(tops.iter().map(|(id, _)| *id));
+            for &(id, top) in tops {
+                self.change(id, |active, _, _| {
+                    (active.staged, active.durable) = (active.staged - 1, Some(top))
+                });
+            }
         }
         acceptances
     }
@@ -534,6 +567,10 @@ impl Acceptor {
         let mut passed = self.by_ballot.range(forced..due);
         let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
         self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
+        self.tops.shrink();
+        if self.by_ballot.is_empty() {
+            shrink(&mut self.active);
+        }
     }
 
     /// Whether a write of the key may become an open one. One that replaces an open top adds none.
@@ -555,6 +592,14 @@ impl Acceptor {
     /// Ends what [`Self::note_offer`] allowed. A key that still needs a writer is offered again.
     pub fn forget_offers(&mut self) {
         self.offered.clear();
+    }
+
+    /// Has the key looked at again once the minimum passes `ballot`.
+    fn review_after(&mut self, ballot: Ballot, id: Id) {
+        match self.by_ballot.last_entry().filter(|last| *last.key() == ballot) {
+            Some(last) => last.into_mut().push(id),
+            None => self.by_ballot.entry(ballot).or_default().push(id),
+        }
     }
 
     fn tail(&self, id: &Id) -> Ballot {
@@ -598,7 +643,7 @@ impl Acceptor {
     fn hold(&mut self, write: Held, top: Option<Top>, holder: Option<Ballot>) {
         let (id, rank) = (write.key().id, write.rank());
         if holder != Some(rank.ballot) {
-            self.by_ballot.entry(rank.ballot).or_default().push(id);
+            self.review_after(rank.ballot, id);
         }
         self.staged.lowest = Some(self.staged.lowest.map_or(rank.ballot, |it| it.min(rank.ballot)));
         if !top.is_some_and(|top| top.rank == rank && top.state >= State::Accepted) {
@@ -654,16 +699,6 @@ impl Acceptor {
         self.tops.review(id, self.minimum, is_durable);
     }
 
-    fn scene(&self, id: &Id, active: &Active) -> Scene {
-        Scene {
-            now: self.now,
-            minimum: self.minimum,
-            ceiling: self.ceilings.durable(),
-            top: self.tops.get(id).map_or(Ballot::ZERO, |top| top.rank.ballot),
-            is_durable: active.staged == 0,
-        }
-    }
-
     fn review(&mut self, id: Id) {
         match self.active.contains_key(&id) {
             true => self.change(id, |_, _, _| ()),
@@ -673,22 +708,31 @@ impl Acceptor {
 
     /// Edits a key, serves its queue, and forgets what the minimum or its top now stands in for.
     fn change<T>(&mut self, id: Id, edit: impl FnOnce(&mut Active, &Scene, &mut Said) -> T) -> T {
-        let (mut active, mut said) = (self.active.remove(&id).unwrap_or_default(), Said::new());
-        let (before, mut scene) = (Load::of(&active), self.scene(&id, &active));
-        let result = edit(&mut active, &scene, &mut said);
+        let top = self.tops.get(&id).map_or(Ballot::ZERO, |top| top.rank.ballot);
+        let mut entry = match self.active.entry(id) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(Active::default()),
+        };
+        let (active, mut said) = (entry.get_mut(), Said::new());
+        let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
+        let mut scene = Scene { now, minimum, ceiling, top, is_durable: active.staged == 0 };
+        let before = Load::of(active);
+        let result = edit(active, &scene, &mut said);
         scene.is_durable = active.staged == 0;
         let freed = active.queue.end_turn(&scene, &mut said);
         if freed.is_none() {
             active.queue.serve(&scene, &mut self.last_recall, &mut said);
         }
         self.lapses.extend(active.queue.lapses_at().map(|at| (at, id)));
-        self.tops.review(id, self.minimum, scene.is_durable);
+        if top < minimum {
+            self.tops.review(id, minimum, scene.is_durable);
+        }
         let is_watched = active.watches.is_some() && scene.top >= scene.minimum;
         if scene.is_durable && active.queue.is_idle(&scene) && !is_watched {
             self.load.exchange(before, Load::default());
+            entry.remove();
         } else {
-            self.load.exchange(before, Load::of(&active));
-            self.active.insert(id, active);
+            self.load.exchange(before, Load::of(active));
         }
         self.say(id, said);
         if let Some(Deferred { session, batch, index }) = freed {

@@ -135,10 +135,14 @@ impl Queue {
         turn.ends + FOR_A_CROWD.min(PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros)
     }
 
+    /// Whether a prepare or a write waits.
+    pub(super) fn is_awaited(&self) -> bool {
+        !self.waiters.is_empty() || self.deferred.is_some()
+    }
+
     /// When the turn lapses. It does so only while somebody waits.
     pub(super) fn lapses_at(&self) -> Option<Micros> {
-        let is_awaited = !self.waiters.is_empty() || self.deferred.is_some();
-        self.turn.filter(|_| is_awaited).map(|turn| self.end_of(turn))
+        self.turn.filter(|_| self.is_awaited()).map(|turn| self.end_of(turn))
     }
 
     /// Whether nothing is lost if it is forgotten, since the minimum or the top stands in for it.

@@ -11,7 +11,7 @@ use crate::formats::ballot::Ballot;
 use crate::formats::batch::{HashedBatch, Held};
 use crate::formats::bounds::State;
 use crate::record::Id;
-use crate::table::{Table, table};
+use crate::table::{Table, shrink, table};
 
 /// A write that stays in reach only while something else keeps its batch in memory.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +25,7 @@ impl WeakWrite {
         }
     }
 
+    #[inline]
     pub(super) fn get(&self) -> Option<Held> {
         Some(Held::Batched(self.0.upgrade()?, self.1.into()))
     }
@@ -54,6 +55,10 @@ impl Tops {
 
     pub(super) fn len(&self) -> usize {
         self.entries.len()
+    }
+
+    pub(super) fn shrink(&mut self) {
+        shrink(&mut self.entries);
     }
 
     pub(super) fn open(&self) -> usize {

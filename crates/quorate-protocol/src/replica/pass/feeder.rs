@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 use super::api::Output;
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
-use super::pace::{self, DISK_WAIT, Pace};
+use super::pace::{self, DISK_WAIT, MOSTLY_HELD, Pace};
 use super::view::Context;
 use crate::crypto::{Digest, HashDomain};
 use crate::formats::ballot::{Ballot, Rank};
@@ -33,6 +33,8 @@ struct Listing {
     position: Position,
     /// A bit for each later top that a lookup has shown, 64 to a word.
     shown: BTreeMap<u64, u64>,
+    /// How many tops its last page had, and how many keys the follower has looked up since.
+    last_page: (usize, usize),
 }
 
 impl Listing {
@@ -40,6 +42,14 @@ impl Listing {
         if position >= self.position && self.shown.len() < MOST_SHOWN {
             *self.shown.entry(position / 64).or_default() |= 1 << (position % 64);
         }
+    }
+
+    /// How many tops the next page should have at least. Pages grow while the follower has nearly all that
+    /// they name, or the listing would never gain on live writes.
+    fn next_page(&self, usual: usize) -> usize {
+        let (listed, looked_up) = self.last_page;
+        let grown = if looked_up * MOSTLY_HELD < listed { 2 * listed } else { 0 };
+        grown.min(MAX_PAGE - usual).min(8 * usual).max(usual.div_ceil(2))
     }
 
     fn has_shown(&self, position: Position) -> bool {
@@ -230,7 +240,8 @@ impl Feed {
         }
         if !list.is_empty() {
             let wanted = list.into_iter().collect();
-            self.listing = Some(Listing { wanted, position: 0, shown: BTreeMap::new() });
+            self.listing =
+                Some(Listing { wanted, position: 0, shown: BTreeMap::new(), last_page: (0, 0) });
         }
     }
 
@@ -292,7 +303,8 @@ impl Feed {
         let mut groups = BTreeMap::<Namespace, Entries>::new();
         let (limit, mut count) = (cx.view.settings.page.min(MAX_PAGE / 4), 0);
         // Most of a long stretch may have been shown, and a round trip for each page of it would be slow.
-        for stretch in 0..8 {
+        let enough = listing.next_page(limit);
+        for stretch in 0..8 + 2 * enough / limit {
             let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
             let found = match found {
                 Poll::Ready(found) => found,
@@ -312,10 +324,11 @@ impl Feed {
                 }
             }
             (listing.position, page.ends_listing) = (found.next, found.is_last);
-            if found.is_last || 2 * count >= limit {
+            if found.is_last || count >= enough {
                 break;
             }
         }
+        listing.last_page = (count, 0);
         listing.shown = listing.shown.split_off(&(listing.position / 64));
         page.remaining = cx.host.feed_end().saturating_sub(listing.position);
         self.listing.take_if(|_| page.ends_listing);
@@ -352,6 +365,7 @@ impl Feed {
         let mut answer = |(index, id): (usize, &Id)| {
             let top = books.top(store, *id);
             if let Some(listing) = &mut listing {
+                listing.last_page.1 += 1;
                 let entry = store.entry(&books.key(*id));
                 let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
                 shown.into_iter().for_each(|it| listing.note_shown(it.position));

@@ -11,6 +11,8 @@ const LIVE_FOR: Micros = 100 * MILLISECOND;
 const SAVED: Micros = 2 * MILLISECOND;
 /// How long it waits before it asks the store again for what is being read.
 pub(super) const DISK_WAIT: Micros = 200;
+/// A listing speeds up while its follower lacks less than one in this many of its tops.
+pub(super) const MOSTLY_HELD: usize = 8;
 
 /// The microseconds that it takes to list or probe so many keys.
 pub(super) fn of_probes(count: usize) -> Micros {

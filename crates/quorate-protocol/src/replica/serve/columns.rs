@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use super::UNASKED_BYTES;
 use super::reads::{Load, Query, Wanted};
-use super::{CHUNK, UNASKED_BYTES};
 use crate::credential::Holder;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::State;
 use crate::formats::messages::Verdict;
 use crate::formats::write::Write;
 use crate::record::{Fingerprint, Key};
-use crate::replica::acceptor::Top;
+use crate::replica::acceptor::{PREFETCHED, Top};
 use crate::replica::session::budget::Account;
 use crate::replica::sync::sets::SetId;
 use crate::replica::{Outcome, Replica, SessionId};
@@ -130,13 +130,15 @@ impl<S: Storage> Replica<S> {
     fn fill_columns(&mut self, asked: &Asked, draft: &mut Draft) -> Result<(), Damaged> {
         let (reads, namespace) = (&asked.lookup.reads, asked.holder.namespace);
         draft.found.fingerprints.reserve_exact(reads.len());
-        let mut keys = Vec::with_capacity(CHUNK.min(reads.len()));
+        let mut keys = Vec::with_capacity(PREFETCHED.min(reads.len()));
         let mut stored = Vec::with_capacity(keys.capacity());
-        for chunk in reads.chunks(CHUNK) {
+        for chunk in reads.chunks(PREFETCHED) {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
             stored.clear();
             self.store.fingerprints(&keys, &mut stored);
+            let acceptors = self.sets.ids().filter_map(|set| self.sets[set].acceptor(&namespace));
+            acceptors.for_each(|acceptor| acceptor.prefetch(chunk.iter().copied()));
             let first = draft.found.fingerprints.len() as u16;
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
             self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));

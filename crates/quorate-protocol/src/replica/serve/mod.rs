@@ -32,8 +32,6 @@ use super::{Replica, Tuning};
 use crate::storage::Storage;
 use crate::time::Micros;
 
-/// How many keys are prefetched together.
-const CHUNK: usize = 64;
 /// Longer ciphertexts are not worth sending unasked.
 const UNASKED_BYTES: usize = 4096;
 

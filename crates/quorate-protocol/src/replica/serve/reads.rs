@@ -2,13 +2,12 @@
 
 use std::task::Poll;
 
-use super::CHUNK;
 use crate::credential::Holder;
 use crate::formats::batch::SignedWrite;
 use crate::formats::messages::{Body, Round, Shown, Tell};
 use crate::formats::write::HashedWrite;
 use crate::record::{Key, Proof};
-use crate::replica::acceptor::{Acceptor, Top};
+use crate::replica::acceptor::{Acceptor, PREFETCHED, Top};
 use crate::replica::session::budget::Account;
 use crate::replica::sync::sets::SetId;
 use crate::replica::{Outcome, Replica, SessionId};
@@ -172,7 +171,7 @@ impl<S: Storage> Replica<S> {
 
     /// Answers this burst's reads, and then those whose tops have come from the disk.
     pub(super) fn answer_queries(&mut self) {
-        for chunk in std::mem::take(&mut self.serving.queries).chunks(CHUNK) {
+        for chunk in std::mem::take(&mut self.serving.queries).chunks(PREFETCHED) {
             self.store.prefetch(&Vec::from_iter(chunk.iter().map(|query| query.key)));
             for &query in chunk {
                 match self.try_answer(query, self.serving.cold.load_after(0), 1) {

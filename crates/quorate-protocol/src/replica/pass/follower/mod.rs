@@ -452,6 +452,7 @@ impl Follower {
     }
 
     /// One peer lists at a time, once all have been asked about the last page. So each key is listed about once.
+    /// That saves nothing if the replica has the keys, so such listings go on side by side.
     fn may_list(&self, cx: Context, namespaces: &Namespaces, peer: &Peer) -> bool {
         let is_listing = |other: &Peer| {
             let asked = match &other.stage {
@@ -459,11 +460,12 @@ impl Follower {
                 Stage::Asked(asked) | Stage::Parked(asked, _) | Stage::Checking(asked, _) => asked,
             };
             matches!(asked, Asked::Page { has_entries: true })
+                && !other.lists_little_news
                 && cx.now < other.listed_at.0 + cx.view.settings.patience
         };
         peer.listed_at.1.max(self.pace.ready()) <= cx.now
-            && !namespaces.has_fresh_keys()
-            && !self.peers.values().any(is_listing)
+            && (peer.lists_little_news
+                || !namespaces.has_fresh_keys() && !self.peers.values().any(is_listing))
     }
 
     pub(super) fn next_wake(&self, namespaces: &Namespaces) -> Micros {

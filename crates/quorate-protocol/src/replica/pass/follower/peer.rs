@@ -9,10 +9,11 @@ use crate::formats::ballot::Rank;
 use crate::formats::batch::MAX_ITEMS;
 use crate::formats::pass::{Entries, MAX_NAMESPACES, Page, Receipt, Reply, Report, Request};
 use crate::formats::votes::Bitmap;
-use crate::record::{Id, Namespace};
-use crate::replica::acceptor::CheckedBatch;
+use crate::record::{Id, Key, Namespace};
+use crate::replica::acceptor::{CheckedBatch, PREFETCHED};
 use crate::replica::pass::lookup::Question;
 use crate::replica::pass::namespaces::Namespaces;
+use crate::replica::pass::pace::MOSTLY_HELD;
 use crate::replica::pass::view::Context;
 use crate::time::Micros;
 
@@ -65,6 +66,8 @@ pub(super) struct Peer {
     pub(super) listing: Vec<Namespace>,
     /// How many tops that has yet to pass, by the peer's word.
     pub(super) remaining: u64,
+    /// Whether the replica had nearly all that the last page of that named.
+    pub(super) lists_little_news: bool,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
     /// Its last page's receipts for batches that the replica lacks, and when they came.
@@ -143,10 +146,18 @@ impl Peer {
         self.count_receipts(cx, namespaces, member);
         let most_hints =
             if entries.is_empty() { 0 } else { namespaces.most_hints(cx.view, member) };
+        let (mut listed, mut lacked) = (0, 0);
         for Entries { namespace, bound, tops } in entries {
             let Some(pass) = namespaces.get_mut(&namespace) else { continue };
-            for (id, fingerprint) in tops {
-                pass.listed(cx, member, (id, Rank { ballot: bound, fingerprint }), most_hints);
+            listed += tops.len();
+            for tops in tops.chunks(PREFETCHED) {
+                let keys = Vec::from_iter(tops.iter().map(|&(id, _)| Key { namespace, id }));
+                cx.host.store().prefetch(&keys);
+                pass.books().acceptor.prefetch(keys.iter().map(|key| key.id));
+                for &(id, fingerprint) in tops {
+                    let top = (id, Rank { ballot: bound, fingerprint });
+                    lacked += usize::from(pass.listed(cx, member, top, most_hints));
+                }
             }
             // A liar can list for ever, and each key costs every member a lookup.
             let in_vain = pass.session_mut(member).take_vain_hints();
@@ -154,6 +165,9 @@ impl Peer {
             let in_vain = if pass.books().is_merging() { in_vain / MERGE_HASTE } else { in_vain };
             self.listed_at.1 =
                 self.listed_at.1.max(cx.now) + REST_PER_VAIN_HINT * in_vain as Micros;
+        }
+        if listed > 0 || ends_listing {
+            self.lists_little_news = lacked * MOSTLY_HELD < listed && !ends_listing;
         }
         for namespace in if ends_listing { take(&mut self.listing) } else { Vec::new() } {
             if let Some(pass) = namespaces.get_mut(&namespace) {

@@ -126,6 +126,7 @@ impl Pass {
     fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
+        self.books.acceptor.prefetch(chosen.iter().map(|(_, id, _)| *id));
         for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
             if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
                 self.catch_up(cx, root, chosen);
@@ -151,18 +152,22 @@ impl Pass {
         }
     }
 
-    /// Takes in a top that a listing names, or that a lookup shows while the listing lasts.
+    /// Takes in a top that a listing names, or that a lookup shows while the listing lasts. Returns whether
+    /// that is news.
     pub(in crate::replica::pass) fn listed(
         &mut self,
         cx: Context,
         member: usize,
         top: (Id, Rank),
         most_hints: usize,
-    ) {
+    ) -> bool {
         let (id, hint) = (top.0, Hint::of_listing(top.1));
-        if self.session(member).is_listing() && !top.1.is_absent() && self.lacks(cx, id, &hint) {
+        let is_news =
+            self.session(member).is_listing() && !top.1.is_absent() && self.lacks(cx, id, &hint);
+        if is_news {
             self.hint(cx, member, (id, hint), None, most_hints);
         }
+        is_news
     }
 
     fn hint(
