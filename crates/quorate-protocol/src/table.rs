@@ -17,13 +17,6 @@ pub(crate) fn table<K, V>(seed: u64) -> Table<K, V> {
     HashMap::with_hasher(hasher(seed))
 }
 
-/// Gives back the memory that a burst has left unused.
-pub(crate) fn shrink<K: Hash + Eq, V>(table: &mut Table<K, V>) {
-    if table.len() < table.capacity() / 16 {
-        table.shrink_to(4 * table.len());
-    }
-}
-
 /// A table whose keys its owner counts up. Those made together lie together, so a burst of replies
 /// walks memory in order. No peer may choose a key that is inserted.
 pub(crate) type SerialTable<V> = HashMap<u64, V, BuildHasherDefault<Serial>>;

@@ -55,18 +55,23 @@ impl BorshDeserialize for Batch {
         if usize::from(count) > MAX_ITEMS {
             return Err(Error::new(ErrorKind::InvalidData, "a batch has too many writes"));
         }
-        let column = (0..count).map(|_| BorshDeserialize::deserialize_reader(reader));
-        let column: Vec<(Id, Header, u32)> = column.collect::<Result<_, _>>()?;
-        let total: u64 = column.iter().map(|(.., length)| u64::from(*length)).sum();
+        let (mut writes, mut lengths) = (Vec::with_capacity(count.into()), [0_u32; MAX_ITEMS]);
+        for length in &mut lengths[..count.into()] {
+            let (id, header) =
+                (Id::deserialize_reader(reader)?, Header::deserialize_reader(reader)?);
+            writes.push((id, Write { header, ciphertext: Bytes::new() }));
+            *length = u32::deserialize_reader(reader)?;
+        }
+        let total: u64 = lengths.into_iter().map(u64::from).sum();
         let mut blob = Vec::with_capacity(total.min(MAX_FRAME as u64) as usize);
         if (reader.take(total).read_to_end(&mut blob)? as u64) < total {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let mut blob = Bytes::from(blob);
-        let writes = column.into_iter().map(|(id, header, length)| {
-            (id, Write { header, ciphertext: blob.split_to(length as usize) })
-        });
-        Ok(Self { writes: writes.collect(), signature })
+        for ((_, write), length) in writes.iter_mut().zip(lengths) {
+            write.ciphertext = blob.split_to(length as usize);
+        }
+        Ok(Self { writes, signature })
     }
 }
 
@@ -77,10 +82,16 @@ pub struct HashedBatch {
     writes: Vec<HashedWrite>,
     tree: Tree,
     signature: Signature,
+    weight: usize,
 }
 
 fn tree_of(writes: &[HashedWrite]) -> Tree {
     Tree::new(writes.iter().map(HashedWrite::leaf).collect())
+}
+
+fn weight_of(writes: &[HashedWrite]) -> usize {
+    let each = size_of::<(HashedWrite, [Digest; 2])>();
+    writes.iter().map(|write| write.ciphertext().len() + each).sum()
 }
 
 impl HashedBatch {
@@ -90,7 +101,7 @@ impl HashedBatch {
         let writer = Holder { namespace: writes[0].key().namespace, key: key.public() };
         let tree = tree_of(&writes);
         let signature = key.sign(cluster, &BatchRoot(tree.root()));
-        Verified(Self { writer, writes, tree, signature })
+        Verified(Self { writer, weight: weight_of(&writes), writes, tree, signature })
     }
 
     /// Hashes a batch that `writer` sent, unless it is malformed.
@@ -105,7 +116,7 @@ impl HashedBatch {
             let hash =
                 |(id, write)| HashedWrite::new(Key { namespace: writer.namespace, id }, write);
             let writes: Vec<_> = writes.into_iter().map(hash).collect();
-            Self { writer, tree: tree_of(&writes), writes, signature }
+            Self { writer, tree: tree_of(&writes), weight: weight_of(&writes), writes, signature }
         })
     }
 
@@ -147,8 +158,7 @@ impl HashedBatch {
 
     /// About how much memory it takes.
     pub fn weight(&self) -> usize {
-        let each = size_of::<(HashedWrite, [Digest; 2])>();
-        self.writes.iter().map(|write| write.ciphertext().len() + each).sum()
+        self.weight
     }
 }
 

@@ -8,25 +8,27 @@
 //! |---|---|
 //! | `minimum` | The ceilings that the minimum ballot follows |
 //! | `tops` | The tops that are open or recent |
+//! | `id_map` | The hash table under `tops` and the active keys |
 //! | `queue` | One key's promises and waiting prepares |
 //! | `recent` | Batches, replaced headers and certificates, for callers that race with writes |
 
 mod api;
+mod id_map;
 mod minimum;
 mod queue;
 mod recent;
 mod tops;
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 
 pub use api::*;
+use id_map::IdMap;
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
 use recent::{Recent, Watches};
-use tops::{Tops, WeakWrite};
+use tops::Tops;
 
 use crate::crypto::Digest;
 use crate::formats::ballot::{Ballot, Era, Rank};
@@ -39,7 +41,6 @@ use crate::formats::write::Link;
 use crate::record::{Fingerprint, Id};
 use crate::replica::SessionId;
 use crate::rules::quorum::Faults;
-use crate::table::{Table, shrink, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::MAX_OFFER;
 
@@ -60,18 +61,6 @@ struct Active {
     /// Meanwhile, the top that the store shows, if the table had it.
     durable: Option<Top>,
     watches: Option<Box<Watches>>,
-}
-
-impl Active {
-    /// It reads every part without a branch, so it serves to bring them all into the processor's cache.
-    fn is_busy(&self) -> bool {
-        let Self { queue, staged, durable, watches } = self;
-        queue.holder().is_some()
-            | queue.is_awaited()
-            | (*staged > 0)
-            | durable.is_some()
-            | watches.is_some()
-    }
 }
 
 /// How much of each bounded thing the active keys hold.
@@ -118,7 +107,7 @@ pub struct Acceptor {
     /// The minimum with which the latest era began. It applies as far as the ceiling allows.
     opening: Ballot,
     tops: Tops,
-    active: Table<Id, Active>,
+    active: IdMap<Active>,
     load: Load,
     /// The keys to look at again once the minimum passes each ballot.
     by_ballot: BTreeMap<Ballot, Vec<Id>>,
@@ -151,7 +140,7 @@ impl Acceptor {
         let mut tops = Tops::new(seed);
         for (id, top) in open {
             assert!(top.rank.ballot < ceiling, "every top is below the ceiling");
-            tops.replace(id, top, WeakWrite::default());
+            tops.replace(id, top, None);
             tops.review(id, ceiling, true);
         }
         Self {
@@ -162,7 +151,7 @@ impl Acceptor {
             minimum: ceiling,
             opening: Ballot::ZERO,
             tops,
-            active: table(seed),
+            active: IdMap::new(seed),
             load: Load::default(),
             by_ballot: BTreeMap::new(),
             lapses: BTreeSet::new(),
@@ -209,11 +198,19 @@ impl Acceptor {
         }
     }
 
-    /// A hint that these keys are about to be used. Lookups that depend on nothing wait for memory together.
+    /// A hint that these keys are about to be used.
     pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
-        let is_open = |id: &Id| self.tops.get(id).is_some_and(|top| top.state != State::Final);
-        let is_busy = |id: &Id| self.active.get(id).is_some_and(Active::is_busy);
-        std::hint::black_box((ids.clone().filter(is_open).count(), ids.filter(is_busy).count()));
+        if self.tops.len() + self.active.len() == 0 {
+            return;
+        }
+        for id in ids.clone() {
+            self.tops.entries.prefetch_bucket(&id);
+            self.active.prefetch_bucket(&id);
+        }
+        for id in ids {
+            self.tops.entries.prefetch_entry(&id);
+            self.active.prefetch_entry(&id);
+        }
     }
 
     /// How many of the key's tops have yet to land. The store may already show one of them.
@@ -229,15 +226,13 @@ impl Acceptor {
     /// The top that the store shows, if it was accepted so lately that it is still in memory. Sending
     /// it with a promise saves the next writer in a queue a round.
     pub fn durable_write(&self, id: &Id) -> Option<Held> {
-        self.tops.write(id).filter(|_| self.active.get(id).is_none_or(|it| it.staged == 0))
+        self.fresh_write(id, 0)
     }
 
     /// The same, if its batch came at `since` or later.
     pub fn fresh_write(&self, id: &Id, since: Micros) -> Option<Held> {
-        self.durable_write(id).filter(|write| match write {
-            Held::Batched(batch, _) => self.recent.arrival(&batch.root()) >= Some(since),
-            Held::Loose(_) => false,
-        })
+        let write = self.recent.write(self.tops.place(id)?, since)?;
+        (self.staged_tops(id) == 0).then_some(write)
     }
 
     /// What a prepare that must wait is shown of `top`. Any higher ballot is at least every promise given.
@@ -267,7 +262,7 @@ impl Acceptor {
 
     /// The key's highest write for which a writer has forwarded votes lately.
     pub fn certified(&self, id: &Id) -> Option<Arc<Certified>> {
-        self.active.get(id)?.watches.as_ref()?.certified()
+        self.active.get(id)?.watches.as_ref()?.certified(&self.recent)
     }
 
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
@@ -413,12 +408,13 @@ impl Acceptor {
         if self.load.watches >= self.settings.waiters {
             return;
         }
-        let answer = self.change(id, |active, scene, _| {
+        let answer = self.change_with_recent(id, |active, scene, _, recent| {
             let watches = active.watches.get_or_insert_default();
             watches.wanted_until = scene.now + SECOND;
-            watches.watch(session, least)
+            watches.watch(recent, session, least)
         });
-        let top = || match self.tops.write(&id).filter(|top| top.header().ballot >= least)? {
+        let top = self.tops.place(&id).and_then(|place| self.recent.write(place, 0));
+        let top = || match top.filter(|top| top.header().ballot >= least)? {
             Held::Batched(batch, _) => self.recent.want_votes(batch.root()),
             Held::Loose(_) => None,
         };
@@ -442,8 +438,13 @@ impl Acceptor {
             let (key, chosen) = (*write.key(), write.link().clone());
             let certificate = Certificate::new(votes.epoch, key, chosen, sets);
             let mut served = Vec::new();
-            self.change(key.id, |active, _, _| {
-                active.watches.get_or_insert_default().certify(certificate, &write, &mut served);
+            let place = self.recent.place(&write).expect("its batch is kept");
+            self.change_with_recent(key.id, |active, _, _, recent| {
+                active.watches.get_or_insert_default().certify(
+                    certificate,
+                    (recent, place),
+                    &mut served,
+                );
             });
             self.notices.append(&mut served);
         }
@@ -567,9 +568,9 @@ impl Acceptor {
         let mut passed = self.by_ballot.range(forced..due);
         let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
         self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
-        self.tops.shrink();
+        self.tops.entries.shrink();
         if self.by_ballot.is_empty() {
-            shrink(&mut self.active);
+            self.active.shrink();
         }
     }
 
@@ -677,16 +678,17 @@ impl Acceptor {
 
     fn stage_top(&mut self, id: Id, write: Option<Held>, state: State) {
         let top = Top { rank: write.as_ref().map_or(Rank::ABSENT, |write| write.rank()), state };
-        let (old, active) = (self.tops.get(&id), self.active.entry(id).or_default());
+        let place = write.as_ref().and_then(|write| self.recent.place(write));
+        let (old, replaced) = self.tops.replace(id, top, place).unzip();
+        let active = self.active.get_or_insert_with(id, Active::default);
         if active.staged == 0 {
             active.durable = old;
         }
         active.staged += 1;
         // The old top stood in for the promises up to its ballot, and the new one may be lower.
         active.queue.bind(old.map_or(Ballot::ZERO, |old| old.rank.ballot));
-        let weak = write.as_ref().map(WeakWrite::of).unwrap_or_default();
-        if let Some(replaced) = self.tops.replace(id, top, weak) {
-            self.recent.keep_header(self.now, &replaced);
+        if let Some(replaced) = replaced.flatten() {
+            self.recent.keep_header(self.now, replaced);
         }
         self.staged.tops.push((id, top));
         self.changes.keys.push((id, Change::Top(write, state)));
@@ -700,7 +702,7 @@ impl Acceptor {
     }
 
     fn review(&mut self, id: Id) {
-        match self.active.contains_key(&id) {
+        match self.active.get(&id).is_some() {
             true => self.change(id, |_, _, _| ()),
             false => self.tops.review(id, self.minimum, true),
         }
@@ -708,16 +710,20 @@ impl Acceptor {
 
     /// Edits a key, serves its queue, and forgets what the minimum or its top now stands in for.
     fn change<T>(&mut self, id: Id, edit: impl FnOnce(&mut Active, &Scene, &mut Said) -> T) -> T {
+        self.change_with_recent(id, |active, scene, said, _| edit(active, scene, said))
+    }
+
+    fn change_with_recent<T>(
+        &mut self,
+        id: Id,
+        edit: impl FnOnce(&mut Active, &Scene, &mut Said, &Recent) -> T,
+    ) -> T {
         let top = self.tops.get(&id).map_or(Ballot::ZERO, |top| top.rank.ballot);
-        let mut entry = match self.active.entry(id) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert_entry(Active::default()),
-        };
-        let (active, mut said) = (entry.get_mut(), Said::new());
+        let (active, mut said) = (self.active.get_or_insert_with(id, Active::default), Said::new());
         let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
         let mut scene = Scene { now, minimum, ceiling, top, is_durable: active.staged == 0 };
         let before = Load::of(active);
-        let result = edit(active, &scene, &mut said);
+        let result = edit(active, &scene, &mut said, &self.recent);
         scene.is_durable = active.staged == 0;
         let freed = active.queue.end_turn(&scene, &mut said);
         if freed.is_none() {
@@ -730,7 +736,7 @@ impl Acceptor {
         let is_watched = active.watches.is_some() && scene.top >= scene.minimum;
         if scene.is_durable && active.queue.is_idle(&scene) && !is_watched {
             self.load.exchange(before, Load::default());
-            entry.remove();
+            self.active.remove(&id);
         } else {
             self.load.exchange(before, Load::of(active));
         }

@@ -2,20 +2,27 @@
 //! costs them time, or at worst leaves an outcome unknown.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use super::api::{CheckedBatch, Notice, Settings};
-use super::tops::WeakWrite;
 use crate::crypto::Digest;
 use crate::formats::ballot::Ballot;
 use crate::formats::batch::Held;
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::{Certified, MAX_LINKS};
-use crate::formats::write::{HashedWrite, Link};
+use crate::formats::write::Link;
 use crate::record::Fingerprint;
 use crate::replica::SessionId;
 use crate::table::{Table, table};
 use crate::time::Micros;
+
+/// Names a write of a recent batch, and does not keep that in memory.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    batch: NonZeroU64,
+    index: u8,
+}
 
 struct RecentBatch {
     batch: CheckedBatch,
@@ -26,8 +33,11 @@ struct RecentBatch {
 
 /// The latest batches, and the headers of the tops that they replaced.
 pub(super) struct Recent {
-    batches: Table<Digest, RecentBatch>,
-    batch_order: VecDeque<(Micros, Digest)>,
+    /// Oldest first. They are numbered from one, and so many have expired.
+    batches: VecDeque<RecentBatch>,
+    expired: u64,
+    /// Each one's number, by its root.
+    numbers: Table<Digest, NonZeroU64>,
     batch_bytes: usize,
     replaced: Table<Fingerprint, Link>,
     replaced_order: VecDeque<(Micros, Fingerprint)>,
@@ -36,8 +46,9 @@ pub(super) struct Recent {
 impl Recent {
     pub(super) fn new(seed: u64) -> Self {
         Self {
-            batches: table(seed),
-            batch_order: VecDeque::new(),
+            batches: VecDeque::new(),
+            expired: 0,
+            numbers: table(seed),
             batch_bytes: 0,
             replaced: table(seed),
             replaced_order: VecDeque::new(),
@@ -64,30 +75,52 @@ impl Recent {
         batch: &CheckedBatch,
         from: Option<SessionId>,
     ) {
-        let kept = self.batches.entry(batch.root()).or_insert_with(|| {
-            self.batch_order.push_back((now, batch.root()));
+        let number = *self.numbers.entry(batch.root()).or_insert_with(|| {
             self.batch_bytes += batch.weight();
-            RecentBatch { batch: batch.clone(), arrival: now, unasked: None }
+            self.batches.push_back(RecentBatch {
+                batch: batch.clone(),
+                arrival: now,
+                unasked: None,
+            });
+            NonZeroU64::MIN.saturating_add(self.expired + self.batches.len() as u64 - 1)
         });
+        let kept = self.kept_mut(number).expect("a batch has a number while it is kept");
         kept.unasked = from.or(kept.unasked);
     }
 
-    pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
-        self.batches.get(root).map(|kept| &kept.batch)
+    fn kept(&self, number: NonZeroU64) -> Option<&RecentBatch> {
+        self.batches.get(number.get().checked_sub(self.expired + 1)? as usize)
     }
 
-    pub(super) fn arrival(&self, root: &Digest) -> Option<Micros> {
-        self.batches.get(root).map(|kept| kept.arrival)
+    fn kept_mut(&mut self, number: NonZeroU64) -> Option<&mut RecentBatch> {
+        self.batches.get_mut(number.get().checked_sub(self.expired + 1)? as usize)
+    }
+
+    pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
+        Some(&self.kept(*self.numbers.get(root)?)?.batch)
+    }
+
+    pub(super) fn place(&self, write: &Held) -> Option<Place> {
+        let Held::Batched(batch, index) = write else { return None };
+        Some(Place { batch: *self.numbers.get(&batch.root())?, index: *index as u8 })
+    }
+
+    /// The write at `place`, if its batch came at `since` or later.
+    pub(super) fn write(&self, place: Place, since: Micros) -> Option<Held> {
+        let kept = self.kept(place.batch).filter(|kept| kept.arrival >= since)?;
+        Some(Held::Batched(kept.batch.clone(), place.index.into()))
     }
 
     /// Asks the batch's writer for its votes, unless it has been asked.
     pub(super) fn want_votes(&mut self, root: Digest) -> Option<Notice> {
-        Some(Notice::WantVotes(self.batches.get_mut(&root)?.unasked.take()?, root))
+        Some(Notice::WantVotes(self.kept_mut(*self.numbers.get(&root)?)?.unasked.take()?, root))
     }
 
-    pub(super) fn keep_header(&mut self, now: Micros, write: &HashedWrite) {
-        let fingerprint = write.rank().fingerprint;
-        if self.replaced.insert(fingerprint, write.link().clone()).is_none() {
+    pub(super) fn keep_header(&mut self, now: Micros, place: Place) {
+        let Some(kept) = self.kept(place.batch) else { return };
+        let write = &kept.batch.writes()[usize::from(place.index)];
+        let (fingerprint, link) = (write.rank().fingerprint, write.link().clone());
+        if self.replaced.insert(fingerprint, link).is_none() {
             self.replaced_order.push_back((now, fingerprint));
         }
     }
@@ -103,11 +136,13 @@ impl Recent {
 
     pub(super) fn expire(&mut self, now: Micros, settings: &Settings) {
         let is_old = |at: Micros| at + settings.memory <= now;
-        while let Some((_, root)) = self
-            .batch_order
-            .pop_front_if(|(at, _)| is_old(*at) || self.batch_bytes > settings.batch_bytes)
+        while let Some(RecentBatch { batch, .. }) = self
+            .batches
+            .pop_front_if(|it| is_old(it.arrival) || self.batch_bytes > settings.batch_bytes)
         {
-            self.batch_bytes -= self.batches.remove(&root).map_or(0, |kept| kept.batch.weight());
+            self.numbers.remove(&batch.root());
+            (self.expired, self.batch_bytes) =
+                (self.expired + 1, self.batch_bytes - batch.weight());
         }
         while let Some((_, fingerprint)) = self
             .replaced_order
@@ -119,7 +154,7 @@ impl Recent {
 
     /// When something was last kept that has not yet expired.
     pub(super) fn oldest(&self) -> Option<Micros> {
-        let batch = self.batch_order.front().map(|(at, _)| *at);
+        let batch = self.batches.front().map(|kept| kept.arrival);
         batch.into_iter().chain(self.replaced_order.front().map(|(at, _)| *at)).min()
     }
 }
@@ -130,7 +165,7 @@ pub(super) struct Watches {
     /// Each with the lowest ballot that is of use to it.
     sessions: BTreeMap<SessionId, Ballot>,
     /// Nobody has verified it. Only a writer of the namespace can have sent a false one.
-    certified: Option<(Certificate, WeakWrite)>,
+    certified: Option<(Certificate, Place)>,
     /// Until then, writers are asked for their votes even if nobody waits yet.
     pub(super) wanted_until: Micros,
 }
@@ -144,16 +179,21 @@ impl Watches {
         self.certified.as_ref().map(|(certificate, _)| certificate.chosen.header.ballot)
     }
 
-    pub(super) fn certified(&self) -> Option<Arc<Certified>> {
-        let (certificate, write) = self.certified.as_ref()?;
-        let ciphertext = write.get().map(|write| write.ciphertext().clone());
+    pub(super) fn certified(&self, recent: &Recent) -> Option<Arc<Certified>> {
+        let (certificate, place) = self.certified.as_ref()?;
+        let ciphertext = recent.write(*place, 0).map(|write| write.ciphertext().clone());
         Some(Arc::new(Certified { certificate: certificate.clone(), ciphertext }))
     }
 
     /// Returns the answer if there is one already.
-    pub(super) fn watch(&mut self, session: SessionId, least: Ballot) -> Option<Notice> {
+    pub(super) fn watch(
+        &mut self,
+        recent: &Recent,
+        session: SessionId,
+        least: Ballot,
+    ) -> Option<Notice> {
         if self.ballot() >= Some(least) {
-            return Some(Notice::Certified(session, self.certified()?));
+            return Some(Notice::Certified(session, self.certified(recent)?));
         }
         self.sessions.entry(session).and_modify(|own| *own = least.min(*own)).or_insert(least);
         None
@@ -162,13 +202,13 @@ impl Watches {
     pub(super) fn certify(
         &mut self,
         certificate: Certificate,
-        write: &Held,
+        (recent, place): (&Recent, Place),
         out: &mut Vec<Notice>,
     ) {
-        let ballot = write.header().ballot;
+        let ballot = certificate.chosen.header.ballot;
         if self.ballot() < Some(ballot) {
-            self.certified = Some((certificate, WeakWrite::of(write)));
-            let shown = self.certified().expect("it was just set");
+            self.certified = Some((certificate, place));
+            let shown = self.certified(recent).expect("it was just set");
             let served = self.sessions.extract_if(.., |_, least| *least <= ballot);
             out.extend(served.map(|(session, _)| Notice::Certified(session, shown.clone())));
         }

@@ -3,37 +3,17 @@
 //! Every other top is final and below the minimum. So prepares and accepts never read the store.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
 
 use super::api::Top;
-use crate::crypto::Verified;
+use super::id_map::IdMap;
+use super::recent::Place;
 use crate::formats::ballot::Ballot;
-use crate::formats::batch::{HashedBatch, Held};
 use crate::formats::bounds::State;
 use crate::record::Id;
-use crate::table::{Table, shrink, table};
-
-/// A write that stays in reach only while something else keeps its batch in memory.
-#[derive(Clone, Debug, Default)]
-pub(super) struct WeakWrite(Weak<Verified<HashedBatch>>, u8);
-
-impl WeakWrite {
-    pub(super) fn of(write: &Held) -> Self {
-        match write {
-            Held::Batched(batch, index) => Self(Arc::downgrade(batch), *index as u8),
-            Held::Loose(_) => Self::default(),
-        }
-    }
-
-    #[inline]
-    pub(super) fn get(&self) -> Option<Held> {
-        Some(Held::Batched(self.0.upgrade()?, self.1.into()))
-    }
-}
 
 /// It holds each key's latest top, which may still be on its way to the disk.
 pub(super) struct Tops {
-    entries: Table<Id, (Top, WeakWrite)>,
+    pub(super) entries: IdMap<(Top, Option<Place>)>,
     open: usize,
     /// The open tops below the minimum. They hold the watermark back.
     overdue: BTreeSet<(Ballot, Id)>,
@@ -41,24 +21,20 @@ pub(super) struct Tops {
 
 impl Tops {
     pub(super) fn new(seed: u64) -> Self {
-        Self { entries: table(seed), open: 0, overdue: BTreeSet::new() }
+        Self { entries: IdMap::new(seed), open: 0, overdue: BTreeSet::new() }
     }
 
     pub(super) fn get(&self, id: &Id) -> Option<Top> {
         self.entries.get(id).map(|(top, _)| *top)
     }
 
-    /// The top itself, if it was accepted lately.
-    pub(super) fn write(&self, id: &Id) -> Option<Held> {
-        self.entries.get(id)?.1.get()
+    /// Where the top itself is, if it was accepted lately.
+    pub(super) fn place(&self, id: &Id) -> Option<Place> {
+        self.entries.get(id)?.1
     }
 
     pub(super) fn len(&self) -> usize {
         self.entries.len()
-    }
-
-    pub(super) fn shrink(&mut self) {
-        shrink(&mut self.entries);
     }
 
     pub(super) fn open(&self) -> usize {
@@ -72,17 +48,24 @@ impl Tops {
     /// The keys whose tops are in this state, in order.
     pub(super) fn in_state(&self, state: State) -> Vec<Id> {
         let chosen = self.entries.iter().filter(|(_, (top, _))| top.state == state);
-        let mut ids: Vec<Id> = chosen.map(|(id, _)| *id).collect();
+        let mut ids: Vec<Id> = chosen.map(|(id, _)| id).collect();
         ids.sort_unstable();
         ids
     }
 
-    /// Returns the write that it replaces, if that is still in reach.
-    pub(super) fn replace(&mut self, id: Id, top: Top, write: WeakWrite) -> Option<Held> {
+    /// Returns the top that it replaces, and where that is.
+    pub(super) fn replace(
+        &mut self,
+        id: Id,
+        top: Top,
+        place: Option<Place>,
+    ) -> Option<(Top, Option<Place>)> {
         self.open += usize::from(top.state != State::Final);
-        let (old, write) = self.entries.insert(id, (top, write))?;
-        self.close(id, old);
-        write.get()
+        let mut new = Some((top, place));
+        let entry = self.entries.get_or_insert_with(id, || new.take().expect("it is called once"));
+        let old = std::mem::replace(entry, new?);
+        self.close(id, old.0);
+        Some(old)
     }
 
     pub(super) fn set_state(&mut self, id: Id, state: State) {

@@ -6,7 +6,7 @@ use std::task::{Poll, ready};
 use super::api::Output;
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
-use super::pace::{self, DISK_WAIT, MOSTLY_HELD, Pace};
+use super::pace::{self, DISK_WAIT, Novelty, Pace};
 use super::view::Context;
 use crate::crypto::{Digest, HashDomain};
 use crate::formats::ballot::{Ballot, Rank};
@@ -33,8 +33,9 @@ struct Listing {
     position: Position,
     /// A bit for each later top that a lookup has shown, 64 to a word.
     shown: BTreeMap<u64, u64>,
-    /// How many tops its last page had, and how many keys the follower has looked up since.
-    last_page: (usize, usize),
+    novelty: Novelty,
+    /// How many tops its last page had.
+    last_page: usize,
 }
 
 impl Listing {
@@ -45,10 +46,9 @@ impl Listing {
     }
 
     /// How many tops the next page should have at least. Pages grow while the follower has nearly all that
-    /// they name, or the listing would never gain on live writes.
+    /// they name.
     fn next_page(&self, usual: usize) -> usize {
-        let (listed, looked_up) = self.last_page;
-        let grown = if looked_up * MOSTLY_HELD < listed { 2 * listed } else { 0 };
+        let grown = if self.novelty.is_low() { 2 * self.last_page } else { 0 };
         grown.min(MAX_PAGE - usual).min(8 * usual).max(usual.div_ceil(2))
     }
 
@@ -240,8 +240,13 @@ impl Feed {
         }
         if !list.is_empty() {
             let wanted = list.into_iter().collect();
-            self.listing =
-                Some(Listing { wanted, position: 0, shown: BTreeMap::new(), last_page: (0, 0) });
+            self.listing = Some(Listing {
+                wanted,
+                position: 0,
+                shown: BTreeMap::new(),
+                novelty: Novelty::default(),
+                last_page: 0,
+            });
         }
     }
 
@@ -328,7 +333,8 @@ impl Feed {
                 break;
             }
         }
-        listing.last_page = (count, 0);
+        listing.last_page = count;
+        listing.novelty.note_page(count);
         listing.shown = listing.shown.split_off(&(listing.position / 64));
         page.remaining = cx.host.feed_end().saturating_sub(listing.position);
         self.listing.take_if(|_| page.ends_listing);
@@ -365,7 +371,7 @@ impl Feed {
         let mut answer = |(index, id): (usize, &Id)| {
             let top = books.top(store, *id);
             if let Some(listing) = &mut listing {
-                listing.last_page.1 += 1;
+                listing.novelty.note_lacked(1);
                 let entry = store.entry(&books.key(*id));
                 let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
                 shown.into_iter().for_each(|it| listing.note_shown(it.position));

@@ -11,9 +11,6 @@ const LIVE_FOR: Micros = 100 * MILLISECOND;
 const SAVED: Micros = 2 * MILLISECOND;
 /// How long it waits before it asks the store again for what is being read.
 pub(super) const DISK_WAIT: Micros = 200;
-/// A listing speeds up while its follower lacks less than one in this many of its tops.
-pub(super) const MOSTLY_HELD: usize = 8;
-
 /// The microseconds that it takes to list or probe so many keys.
 pub(super) fn of_probes(count: usize) -> Micros {
     count.div_ceil(4) as Micros
@@ -57,5 +54,28 @@ impl Pace {
         if now < self.live_until {
             self.spent = self.spent.max(now.saturating_sub(SAVED)) + effort * self.parts;
         }
+    }
+}
+
+/// How many of the tops that listings have lately named were news to their follower.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Novelty {
+    listed: usize,
+    lacked: usize,
+}
+
+impl Novelty {
+    /// Each page makes the earlier ones count for less.
+    pub(super) fn note_page(&mut self, listed: usize) {
+        (self.listed, self.lacked) = (self.listed / 4 * 3 + listed, self.lacked / 4 * 3);
+    }
+
+    pub(super) fn note_lacked(&mut self, count: usize) {
+        self.lacked += count;
+    }
+
+    /// Such listings must hurry, or they would never gain on live writes. Others must not outrun their lookups.
+    pub(super) fn is_low(self) -> bool {
+        16 * self.lacked < self.listed
     }
 }

@@ -14,7 +14,7 @@ use super::api::Output;
 use super::check::{CheckedReply, Unchecked, signatures_in};
 use super::lookup::{Heard, Lookup};
 use super::namespaces::Namespaces;
-use super::pace::{self, Pace};
+use super::pace::{self, Novelty, Pace};
 use super::source::Session;
 use super::view::{Context, View};
 use crate::crypto::Digest;
@@ -44,13 +44,22 @@ pub(super) struct Follower {
     unlanded: (usize, usize),
     /// When a peer that was idle at the last poll may have something to be asked.
     wake: Micros,
+    novelty: Novelty,
     pub(super) pace: Pace,
 }
 
 impl Follower {
     pub(super) fn new() -> Self {
         let (peers, lookups) = Default::default();
-        Self { peers, lookups, serial: 0, unlanded: (0, 0), wake: 0, pace: Pace::new(SHARE) }
+        Self {
+            peers,
+            lookups,
+            serial: 0,
+            unlanded: (0, 0),
+            wake: 0,
+            novelty: Novelty::default(),
+            pace: Pace::new(SHARE),
+        }
     }
 
     pub(super) fn connected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
@@ -246,7 +255,14 @@ impl Follower {
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
                 self.pace.spend(cx.now, pace::of_probes(entries));
-                peer.read_page(cx, namespaces, member, (reports, page), is_fenced);
+                peer.read_page(
+                    cx,
+                    namespaces,
+                    member,
+                    (reports, page),
+                    is_fenced,
+                    &mut self.novelty,
+                );
             }
             (Asked::Lookup(serial, question), Body::Answers(runs)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
@@ -460,11 +476,10 @@ impl Follower {
                 Stage::Asked(asked) | Stage::Parked(asked, _) | Stage::Checking(asked, _) => asked,
             };
             matches!(asked, Asked::Page { has_entries: true })
-                && !other.lists_little_news
                 && cx.now < other.listed_at.0 + cx.view.settings.patience
         };
         peer.listed_at.1.max(self.pace.ready()) <= cx.now
-            && (peer.lists_little_news
+            && (self.novelty.is_low()
                 || !namespaces.has_fresh_keys() && !self.peers.values().any(is_listing))
     }
 

@@ -13,7 +13,7 @@ use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::{CheckedBatch, PREFETCHED};
 use crate::replica::pass::lookup::Question;
 use crate::replica::pass::namespaces::Namespaces;
-use crate::replica::pass::pace::MOSTLY_HELD;
+use crate::replica::pass::pace::Novelty;
 use crate::replica::pass::view::Context;
 use crate::time::Micros;
 
@@ -66,8 +66,6 @@ pub(super) struct Peer {
     pub(super) listing: Vec<Namespace>,
     /// How many tops that has yet to pass, by the peer's word.
     pub(super) remaining: u64,
-    /// Whether the replica had nearly all that the last page of that named.
-    pub(super) lists_little_news: bool,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
     /// Its last page's receipts for batches that the replica lacks, and when they came.
@@ -121,6 +119,7 @@ impl Peer {
         member: usize,
         (reports, page): (Vec<Report>, Page),
         is_fenced: bool,
+        novelty: &mut Novelty,
     ) {
         let Page { receipts, entries, ends_listing, remaining, has_more } = page;
         if ends_listing || !entries.is_empty() {
@@ -166,8 +165,9 @@ impl Peer {
             self.listed_at.1 =
                 self.listed_at.1.max(cx.now) + REST_PER_VAIN_HINT * in_vain as Micros;
         }
-        if listed > 0 || ends_listing {
-            self.lists_little_news = lacked * MOSTLY_HELD < listed && !ends_listing;
+        if listed > 0 {
+            novelty.note_page(listed);
+            novelty.note_lacked(lacked);
         }
         for namespace in if ends_listing { take(&mut self.listing) } else { Vec::new() } {
             if let Some(pass) = namespaces.get_mut(&namespace) {
