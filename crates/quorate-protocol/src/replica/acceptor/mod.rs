@@ -191,6 +191,7 @@ impl Acceptor {
 
     /// The top that the store shows. If there is none here, that is final and below the
     /// [bound](Acceptor::unlisted_bound).
+    #[inline]
     pub fn durable_top(&self, id: &Id) -> Option<Top> {
         match self.active.get(id) {
             Some(active) if active.staged > 0 => active.durable,
@@ -219,6 +220,7 @@ impl Acceptor {
     }
 
     /// The top that the store will show once everything staged is on disk.
+    #[inline]
     pub fn latest_top(&self, id: &Id) -> Option<Top> {
         self.tops.get(id)
     }
@@ -662,6 +664,7 @@ impl Acceptor {
 
     /// Tells a writer which of its keys others want, and asks for its votes if they wait for those.
     fn note_rivals(&mut self, acceptance: &mut Acceptance) {
+        self.prefetch(acceptance.batch.writes().iter().map(|write| write.key().id));
         for index in acceptance.accepted.iter() {
             let write = &acceptance.batch.writes()[index];
             let Some(Active { queue, watches, .. }) = self.active.get(&write.key().id) else {

@@ -101,6 +101,7 @@ impl Books {
     }
 
     /// The same, given the fingerprint that the store shows and a bound on its ballot.
+    #[inline]
     pub(super) fn top_over(&self, id: Id, stored: impl FnOnce() -> Rank) -> Top {
         let listed = self.acceptor.durable_top(&id);
         let Top { rank, state } = listed.unwrap_or_else(|| self.stored_top(stored(), id));
@@ -109,6 +110,7 @@ impl Books {
         Top { rank, state: if is_suspect { state.min(State::Accepted) } else { state } }
     }
 
+    #[inline]
     fn stored_top(&self, mut rank: Rank, id: Id) -> Top {
         // The store may show a commit that has yet to land. Nothing is known of such a top.
         let may_be_staged = self.acceptor.latest_top(&id).is_some_and(|staged| {

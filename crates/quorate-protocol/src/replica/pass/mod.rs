@@ -178,6 +178,7 @@ impl Passes {
     }
 
     /// The same with a looser bound, from the fingerprint that the store has just shown.
+    #[inline]
     pub fn top_by_fingerprint(&self, key: &Key, fingerprint: Fingerprint) -> Option<Top> {
         let ballot = if fingerprint == Fingerprint::ABSENT { Ballot::ZERO } else { Ballot::MAX };
         let stored = || Rank { ballot, fingerprint };

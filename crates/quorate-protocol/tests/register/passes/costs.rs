@@ -186,3 +186,35 @@ fn many_namespaces_share_the_sessions() {
     group.run_for(60 * SECOND);
     println!("an idle minute of four members took {:?}", wall.elapsed());
 }
+
+/// Each of its nine peers lists every live write too, until the listing reaches the end of that peer's feed.
+#[test]
+fn listings_gain_on_live_writes() {
+    let mut group = Group::new(2, 3, &[], 1, Settings { page: 32, ..Settings::default() });
+    group.run_for(SECOND);
+    group.cut_off(0);
+    for step in 0..1500 {
+        let (now, rng) = (group.now, &mut group.rng);
+        let new = |_| write(Key { namespace: NAMESPACE, id: Id(rng.random()) }, now, &[], &[]);
+        let batch: CheckedBatch = batch((0..24).map(new));
+        group.signed.add(1, &batch);
+        let ceiling = (step % 50 == 0).then(|| ceiling(NAMESPACE, ballot(now + SECOND), now));
+        for node in 0..group.members.len() {
+            for request in ceiling
+                .clone()
+                .map(Request::Ceiling)
+                .into_iter()
+                .chain([Request::Batch(batch.clone())])
+            {
+                group.member_mut(node).handle(now, u64::MAX, request);
+            }
+            group.poll_member(node);
+        }
+        group.run_for(10 * MILLISECOND);
+        if step == 100 {
+            group.heal();
+            group.announce();
+        }
+    }
+    assert!(group.member(0).bounds().watermark >= ballot(3 * SECOND));
+}
