@@ -8,10 +8,12 @@
 //! |---|---|
 //! | `minimum` | The ceilings that the minimum ballot follows |
 //! | `tops` | The tops that are open or recent |
+//! | `id_map` | The hash table under `tops` and the active keys |
 //! | `queue` | One key's promises and waiting prepares |
 //! | `recent` | Batches, replaced headers and certificates, for callers that race with writes |
 
 mod api;
+mod id_map;
 mod minimum;
 mod queue;
 mod recent;
@@ -22,10 +24,11 @@ use std::mem::take;
 use std::sync::Arc;
 
 pub use api::*;
+use id_map::IdMap;
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
 use recent::{Recent, Watches};
-use tops::{Tops, WeakWrite};
+use tops::Tops;
 
 use crate::crypto::Digest;
 use crate::formats::ballot::{Ballot, Era, Rank};
@@ -38,11 +41,13 @@ use crate::formats::write::Link;
 use crate::record::{Fingerprint, Id};
 use crate::replica::SessionId;
 use crate::rules::quorum::Faults;
-use crate::table::{Table, table};
 use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
+/// How many keys are worth [prefetching](Acceptor::prefetch) together.
+pub const PREFETCHED: usize = 64;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
@@ -102,7 +107,7 @@ pub struct Acceptor {
     /// The minimum with which the latest era began. It applies as far as the ceiling allows.
     opening: Ballot,
     tops: Tops,
-    active: Table<Id, Active>,
+    active: IdMap<Active>,
     load: Load,
     /// The keys to look at again once the minimum passes each ballot.
     by_ballot: BTreeMap<Ballot, Vec<Id>>,
@@ -110,6 +115,8 @@ pub struct Acceptor {
     lapses: BTreeSet<(Micros, Id)>,
     /// The keys with a prepare that waits for a ceiling to land.
     under_staged_ceiling: Vec<Id>,
+    /// The lowest keys that the replica has offered to writers since its watermark last rose.
+    offered: BTreeSet<Id>,
     last_recall: Recall,
     recent: Recent,
     changes: Changes,
@@ -133,7 +140,7 @@ impl Acceptor {
         let mut tops = Tops::new(seed);
         for (id, top) in open {
             assert!(top.rank.ballot < ceiling, "every top is below the ceiling");
-            tops.replace(id, top, WeakWrite::default());
+            tops.replace(id, top, None);
             tops.review(id, ceiling, true);
         }
         Self {
@@ -144,11 +151,12 @@ impl Acceptor {
             minimum: ceiling,
             opening: Ballot::ZERO,
             tops,
-            active: table(seed),
+            active: IdMap::new(seed),
             load: Load::default(),
             by_ballot: BTreeMap::new(),
             lapses: BTreeSet::new(),
             under_staged_ceiling: Vec::new(),
+            offered: BTreeSet::new(),
             last_recall: Recall(0),
             recent: Recent::new(seed),
             changes: Changes::default(),
@@ -183,10 +191,26 @@ impl Acceptor {
 
     /// The top that the store shows. If there is none here, that is final and below the
     /// [bound](Acceptor::unlisted_bound).
+    #[inline]
     pub fn durable_top(&self, id: &Id) -> Option<Top> {
         match self.active.get(id) {
             Some(active) if active.staged > 0 => active.durable,
             _ => self.tops.get(id),
+        }
+    }
+
+    /// A hint that these keys are about to be used.
+    pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
+        if self.tops.len() + self.active.len() == 0 {
+            return;
+        }
+        for id in ids.clone() {
+            self.tops.entries.prefetch_bucket(&id);
+            self.active.prefetch_bucket(&id);
+        }
+        for id in ids {
+            self.tops.entries.prefetch_entry(&id);
+            self.active.prefetch_entry(&id);
         }
     }
 
@@ -196,6 +220,7 @@ impl Acceptor {
     }
 
     /// The top that the store will show once everything staged is on disk.
+    #[inline]
     pub fn latest_top(&self, id: &Id) -> Option<Top> {
         self.tops.get(id)
     }
@@ -203,15 +228,13 @@ impl Acceptor {
     /// The top that the store shows, if it was accepted so lately that it is still in memory. Sending
     /// it with a promise saves the next writer in a queue a round.
     pub fn durable_write(&self, id: &Id) -> Option<Held> {
-        self.tops.write(id).filter(|_| self.active.get(id).is_none_or(|it| it.staged == 0))
+        self.fresh_write(id, 0)
     }
 
     /// The same, if its batch came at `since` or later.
     pub fn fresh_write(&self, id: &Id, since: Micros) -> Option<Held> {
-        self.durable_write(id).filter(|write| match write {
-            Held::Batched(batch, _) => self.recent.arrival(&batch.root()) >= Some(since),
-            Held::Loose(_) => false,
-        })
+        let write = self.recent.write(self.tops.place(id)?, since)?;
+        (self.staged_tops(id) == 0).then_some(write)
     }
 
     /// What a prepare that must wait is shown of `top`. Any higher ballot is at least every promise given.
@@ -241,7 +264,7 @@ impl Acceptor {
 
     /// The key's highest write for which a writer has forwarded votes lately.
     pub fn certified(&self, id: &Id) -> Option<Arc<Certified>> {
-        self.active.get(id)?.watches.as_ref()?.certified()
+        self.active.get(id)?.watches.as_ref()?.certified(&self.recent)
     }
 
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
@@ -299,7 +322,10 @@ impl Acceptor {
         self.ceilings.forget_up_to(self.minimum);
         while let Some(passed) = self.by_ballot.first_entry().filter(|it| *it.key() < self.minimum)
         {
-            passed.remove().into_iter().for_each(|id| self.review(id));
+            for ids in passed.remove().chunks(PREFETCHED) {
+                self.prefetch(ids.iter().copied());
+                ids.iter().for_each(|id| self.review(*id));
+            }
         }
     }
 
@@ -334,7 +360,7 @@ impl Acceptor {
         let verdict = self
             .change(id, |active, scene, said| active.queue.prepare(ballot, waiter, scene, said));
         if verdict != Verdict::Preempted {
-            self.by_ballot.entry(ballot).or_default().push(id);
+            self.review_after(ballot, id);
         }
         if verdict == Verdict::Queued && ballot >= self.ceilings.durable() {
             self.under_staged_ceiling.push(id);
@@ -368,7 +394,12 @@ impl Acceptor {
         self.recent.keep_batch(now, batch, session);
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
-        let accepted = wanted.iter().filter(|&index| self.admit(session, batch, index)).collect();
+        let mut accepted = Bitmap::EMPTY;
+        for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
+            self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
+            let admitted = indexes.iter().filter(|index| self.admit(session, batch, **index));
+            admitted.for_each(|index| accepted.insert(*index));
+        }
         self.vote(session, batch, accepted);
         accepted
     }
@@ -379,12 +410,13 @@ impl Acceptor {
         if self.load.watches >= self.settings.waiters {
             return;
         }
-        let answer = self.change(id, |active, scene, _| {
+        let answer = self.change_with_recent(id, |active, scene, _, recent| {
             let watches = active.watches.get_or_insert_default();
             watches.wanted_until = scene.now + SECOND;
-            watches.watch(session, least)
+            watches.watch(recent, session, least)
         });
-        let top = || match self.tops.write(&id).filter(|top| top.header().ballot >= least)? {
+        let top = self.tops.place(&id).and_then(|place| self.recent.write(place, 0));
+        let top = || match top.filter(|top| top.header().ballot >= least)? {
             Held::Batched(batch, _) => self.recent.want_votes(batch.root()),
             Held::Loose(_) => None,
         };
@@ -408,8 +440,13 @@ impl Acceptor {
             let (key, chosen) = (*write.key(), write.link().clone());
             let certificate = Certificate::new(votes.epoch, key, chosen, sets);
             let mut served = Vec::new();
-            self.change(key.id, |active, _, _| {
-                active.watches.get_or_insert_default().certify(certificate, &write, &mut served);
+            let place = self.recent.place(&write).expect("its batch is kept");
+            self.change_with_recent(key.id, |active, _, _, recent| {
+                active.watches.get_or_insert_default().certify(
+                    certificate,
+                    (recent, place),
+                    &mut served,
+                );
             });
             self.notices.append(&mut served);
         }
@@ -425,7 +462,7 @@ impl Acceptor {
         if is_covered {
             self.stage_top(id, write, state);
             if rank.ballot >= self.minimum {
-                self.by_ballot.entry(rank.ballot).or_default().push(id);
+                self.review_after(rank.ballot, id);
             }
             self.review(id);
         }
@@ -481,10 +518,13 @@ impl Acceptor {
         for acceptance in &mut acceptances {
             self.note_rivals(acceptance);
         }
-        for (id, top) in tops {
-            self.change(id, |active, _, _| {
-                (active.staged, active.durable) = (active.staged - 1, Some(top))
-            });
+        for tops in tops.chunks(PREFETCHED) {
+            self.prefetch(tops.iter().map(|(id, _)| *id));
+            for &(id, top) in tops {
+                self.change(id, |active, _, _| {
+                    (active.staged, active.durable) = (active.staged - 1, Some(top))
+                });
+            }
         }
         acceptances
     }
@@ -530,12 +570,39 @@ impl Acceptor {
         let mut passed = self.by_ballot.range(forced..due);
         let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
         self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
+        self.tops.entries.shrink();
+        if self.by_ballot.is_empty() {
+            self.active.shrink();
+        }
     }
 
     /// Whether a write of the key may become an open one. One that replaces an open top adds none.
     fn has_room(&self, id: &Id, is_urgent: bool) -> bool {
         self.tops.open() < self.settings.open_writes << usize::from(is_urgent)
             || self.tops.get(id).is_some_and(|top| top.state != State::Final)
+            || is_urgent && self.offered.contains(id)
+    }
+
+    /// Keeps room for the write that decides a key. Without it, members that are each full of other open
+    /// writes could decide none.
+    pub fn note_offer(&mut self, id: Id) {
+        self.offered.insert(id);
+        if self.offered.len() > MAX_OFFER {
+            self.offered.pop_last();
+        }
+    }
+
+    /// Ends what [`Self::note_offer`] allowed. A key that still needs a writer is offered again.
+    pub fn forget_offers(&mut self) {
+        self.offered.clear();
+    }
+
+    /// Has the key looked at again once the minimum passes `ballot`.
+    fn review_after(&mut self, ballot: Ballot, id: Id) {
+        match self.by_ballot.last_entry().filter(|last| *last.key() == ballot) {
+            Some(last) => last.into_mut().push(id),
+            None => self.by_ballot.entry(ballot).or_default().push(id),
+        }
     }
 
     fn tail(&self, id: &Id) -> Ballot {
@@ -579,7 +646,7 @@ impl Acceptor {
     fn hold(&mut self, write: Held, top: Option<Top>, holder: Option<Ballot>) {
         let (id, rank) = (write.key().id, write.rank());
         if holder != Some(rank.ballot) {
-            self.by_ballot.entry(rank.ballot).or_default().push(id);
+            self.review_after(rank.ballot, id);
         }
         self.staged.lowest = Some(self.staged.lowest.map_or(rank.ballot, |it| it.min(rank.ballot)));
         if !top.is_some_and(|top| top.rank == rank && top.state >= State::Accepted) {
@@ -597,6 +664,7 @@ impl Acceptor {
 
     /// Tells a writer which of its keys others want, and asks for its votes if they wait for those.
     fn note_rivals(&mut self, acceptance: &mut Acceptance) {
+        self.prefetch(acceptance.batch.writes().iter().map(|write| write.key().id));
         for index in acceptance.accepted.iter() {
             let write = &acceptance.batch.writes()[index];
             let Some(Active { queue, watches, .. }) = self.active.get(&write.key().id) else {
@@ -613,16 +681,17 @@ impl Acceptor {
 
     fn stage_top(&mut self, id: Id, write: Option<Held>, state: State) {
         let top = Top { rank: write.as_ref().map_or(Rank::ABSENT, |write| write.rank()), state };
-        let (old, active) = (self.tops.get(&id), self.active.entry(id).or_default());
+        let place = write.as_ref().and_then(|write| self.recent.place(write));
+        let (old, replaced) = self.tops.replace(id, top, place).unzip();
+        let active = self.active.get_or_insert_with(id, Active::default);
         if active.staged == 0 {
             active.durable = old;
         }
         active.staged += 1;
         // The old top stood in for the promises up to its ballot, and the new one may be lower.
         active.queue.bind(old.map_or(Ballot::ZERO, |old| old.rank.ballot));
-        let weak = write.as_ref().map(WeakWrite::of).unwrap_or_default();
-        if let Some(replaced) = self.tops.replace(id, top, weak) {
-            self.recent.keep_header(self.now, &replaced);
+        if let Some(replaced) = replaced.flatten() {
+            self.recent.keep_header(self.now, replaced);
         }
         self.staged.tops.push((id, top));
         self.changes.keys.push((id, Change::Top(write, state)));
@@ -635,18 +704,8 @@ impl Acceptor {
         self.tops.review(id, self.minimum, is_durable);
     }
 
-    fn scene(&self, id: &Id, active: &Active) -> Scene {
-        Scene {
-            now: self.now,
-            minimum: self.minimum,
-            ceiling: self.ceilings.durable(),
-            top: self.tops.get(id).map_or(Ballot::ZERO, |top| top.rank.ballot),
-            is_durable: active.staged == 0,
-        }
-    }
-
     fn review(&mut self, id: Id) {
-        match self.active.contains_key(&id) {
+        match self.active.get(&id).is_some() {
             true => self.change(id, |_, _, _| ()),
             false => self.tops.review(id, self.minimum, true),
         }
@@ -654,22 +713,35 @@ impl Acceptor {
 
     /// Edits a key, serves its queue, and forgets what the minimum or its top now stands in for.
     fn change<T>(&mut self, id: Id, edit: impl FnOnce(&mut Active, &Scene, &mut Said) -> T) -> T {
-        let (mut active, mut said) = (self.active.remove(&id).unwrap_or_default(), Said::new());
-        let (before, mut scene) = (Load::of(&active), self.scene(&id, &active));
-        let result = edit(&mut active, &scene, &mut said);
+        self.change_with_recent(id, |active, scene, said, _| edit(active, scene, said))
+    }
+
+    fn change_with_recent<T>(
+        &mut self,
+        id: Id,
+        edit: impl FnOnce(&mut Active, &Scene, &mut Said, &Recent) -> T,
+    ) -> T {
+        let top = self.tops.get(&id).map_or(Ballot::ZERO, |top| top.rank.ballot);
+        let (active, mut said) = (self.active.get_or_insert_with(id, Active::default), Said::new());
+        let (now, minimum, ceiling) = (self.now, self.minimum, self.ceilings.durable());
+        let mut scene = Scene { now, minimum, ceiling, top, is_durable: active.staged == 0 };
+        let before = Load::of(active);
+        let result = edit(active, &scene, &mut said, &self.recent);
         scene.is_durable = active.staged == 0;
         let freed = active.queue.end_turn(&scene, &mut said);
         if freed.is_none() {
             active.queue.serve(&scene, &mut self.last_recall, &mut said);
         }
         self.lapses.extend(active.queue.lapses_at().map(|at| (at, id)));
-        self.tops.review(id, self.minimum, scene.is_durable);
+        if top < minimum {
+            self.tops.review(id, minimum, scene.is_durable);
+        }
         let is_watched = active.watches.is_some() && scene.top >= scene.minimum;
         if scene.is_durable && active.queue.is_idle(&scene) && !is_watched {
             self.load.exchange(before, Load::default());
+            self.active.remove(&id);
         } else {
-            self.load.exchange(before, Load::of(&active));
-            self.active.insert(id, active);
+            self.load.exchange(before, Load::of(active));
         }
         self.say(id, said);
         if let Some(Deferred { session, batch, index }) = freed {

@@ -14,7 +14,7 @@ use super::api::Output;
 use super::check::{CheckedReply, Unchecked, signatures_in};
 use super::lookup::{Heard, Lookup};
 use super::namespaces::Namespaces;
-use super::pace::{self, Pace};
+use super::pace::{self, Novelty, Pace};
 use super::source::Session;
 use super::view::{Context, View};
 use crate::crypto::Digest;
@@ -44,13 +44,22 @@ pub(super) struct Follower {
     unlanded: (usize, usize),
     /// When a peer that was idle at the last poll may have something to be asked.
     wake: Micros,
+    novelty: Novelty,
     pub(super) pace: Pace,
 }
 
 impl Follower {
     pub(super) fn new() -> Self {
         let (peers, lookups) = Default::default();
-        Self { peers, lookups, serial: 0, unlanded: (0, 0), wake: 0, pace: Pace::new(SHARE) }
+        Self {
+            peers,
+            lookups,
+            serial: 0,
+            unlanded: (0, 0),
+            wake: 0,
+            novelty: Novelty::default(),
+            pace: Pace::new(SHARE),
+        }
     }
 
     pub(super) fn connected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
@@ -246,7 +255,14 @@ impl Follower {
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
                 self.pace.spend(cx.now, pace::of_probes(entries));
-                peer.read_page(cx, namespaces, member, (reports, page), is_fenced);
+                peer.read_page(
+                    cx,
+                    namespaces,
+                    member,
+                    (reports, page),
+                    is_fenced,
+                    &mut self.novelty,
+                );
             }
             (Asked::Lookup(serial, question), Body::Answers(runs)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
@@ -452,6 +468,7 @@ impl Follower {
     }
 
     /// One peer lists at a time, once all have been asked about the last page. So each key is listed about once.
+    /// That saves nothing if the replica has the keys, so such listings go on side by side.
     fn may_list(&self, cx: Context, namespaces: &Namespaces, peer: &Peer) -> bool {
         let is_listing = |other: &Peer| {
             let asked = match &other.stage {
@@ -462,8 +479,8 @@ impl Follower {
                 && cx.now < other.listed_at.0 + cx.view.settings.patience
         };
         peer.listed_at.1.max(self.pace.ready()) <= cx.now
-            && !namespaces.has_fresh_keys()
-            && !self.peers.values().any(is_listing)
+            && (self.novelty.is_low()
+                || !namespaces.has_fresh_keys() && !self.peers.values().any(is_listing))
     }
 
     pub(super) fn next_wake(&self, namespaces: &Namespaces) -> Micros {
