@@ -216,3 +216,27 @@ fn a_rebooted_replica_waits_for_three_stonewallers_and_names_them() {
     });
     expect_all(&cluster.client(), 0..KEYS, Some(0));
 }
+
+/// A liar can stall a merge that needs it, but only for as long as it lies.
+#[test]
+fn a_rebooted_replica_rejoins_once_a_liar_gives_true_bounds_again() {
+    let script = script("[[step]]\nattack = 'false-bounds'\non_ms = 2000\noff_ms = 4000");
+    let mut cluster = Fixture::with_liars(1, 1, script.path().to_str().unwrap()).once_liars_vote();
+    let (node, client) = (cluster.honest_nodes().remove(0), cluster.client());
+    for round in 0..3 {
+        let before = cluster.lies();
+        cluster.eventually("the liar lies", |cluster| {
+            put_all(&client, 0..KEYS, round);
+            cluster.lies() != before
+        });
+        cluster.kill(&[&node.name]).unwrap();
+        disks::empty(&node.runtime_dir).unwrap();
+        cluster.revive(&node.name).unwrap();
+        // A replica reports its bounds only when they change.
+        cluster.eventually("it votes again", |cluster| {
+            client.put("moves the bounds", "").wait().ok();
+            cluster.status(&node.name).is_some_and(|status| status.standing.is_voting())
+        });
+        expect_all(&client, 0..KEYS, Some(round));
+    }
+}

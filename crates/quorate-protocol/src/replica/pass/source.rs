@@ -93,6 +93,21 @@ impl Session {
         }
     }
 
+    /// Lists again if the peer has taken back a bound that its last listing ended with. A merge would
+    /// otherwise go on waiting to reach that bound.
+    pub(super) fn heed_retraction(&mut self, retry_at: Micros) {
+        let Some((then, now)) = self.listed.zip(self.stance).map(|it| (it.0.bounds, it.1.bounds))
+        else {
+            return;
+        };
+        let has_fallen = then.ceiling > now.ceiling
+            || then.endorsed > now.endorsed
+            || then.horizon.ballot > now.horizon.ballot;
+        if has_fallen && self.is_following() {
+            self.stage = Stage::Unlisted(retry_at);
+        }
+    }
+
     /// When a listing may begin, if one is of use. Only a merge has any for a peer that does not vote.
     pub(super) fn listing_due(&self, is_merging: bool, most_hints: usize) -> Option<Micros> {
         let Stage::Unlisted(at) = self.stage else { return None };

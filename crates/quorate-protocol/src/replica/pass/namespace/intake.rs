@@ -29,6 +29,9 @@ impl Pass {
         let shares_history = self.shares_history(&stance);
         let source = &mut self.sources[member];
         source.session.hear(stance, is_in_page);
+        if self.books.is_merging() {
+            source.session.heed_retraction(cx.now + cx.view.settings.lateness);
+        }
         if shares_history {
             source.claim = source.claim.max(stance.bounds.watermark);
         }
