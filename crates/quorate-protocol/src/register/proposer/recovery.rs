@@ -69,6 +69,7 @@ impl Recovery {
     }
 
     pub(super) fn add(&mut self, attempt: HashedWrite) {
+        self.attempts.reserve_exact(1);
         self.attempts.push(attempt);
     }
 

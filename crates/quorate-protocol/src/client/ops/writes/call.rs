@@ -86,7 +86,7 @@ impl Call {
         goal: Goal,
         kept: Option<KeptPromise>,
     ) -> Self {
-        let (group, key, mut steps) = (cx.group_of(&id), cx.key_of(id), Vec::new());
+        let (group, key, mut steps) = (cx.group_of(&id), cx.key_of(id), Vec::with_capacity(1));
         Self {
             id,
             group,
