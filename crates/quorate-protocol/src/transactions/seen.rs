@@ -88,7 +88,8 @@ impl Premise {
     /// That of a read which gave this [`public`] version.
     pub fn of_public(key: Id, version: record::Version) -> Self {
         let record::Version { generation, counter, tag, step } = version;
-        if step & MISSING != 0 {
+        // Release 0.3.0 gave a missing key its generation alone.
+        if step & MISSING != 0 || (counter, tag, step) == (0, 0, 0) {
             let ballot = Ballot::at(Era(step as u32), tag);
             let stamp = Stamp::Missing(Horizon { ballot, clock: ballot.era.0.into() });
             let watermark = Ballot::at(Era(generation), counter);
