@@ -147,8 +147,8 @@ pub fn liar_fills_the_reserve(world: &mut World) {
 /// Every member offers one proposal to the same writer, which must not bid against itself.
 pub fn offered_by_all(world: &mut World) {
     world.shrink_room(1);
-    world.abandon(&[(0, &[A, D])]);
     let user = world.newcomer();
+    world.abandon(&[(0, &[A, D])]);
     world.talk(user, &[]);
     ALL.iter().for_each(|&member| world.offer_to(user, member, 0));
     world.talk(user, &[A, B, C]);
