@@ -138,7 +138,14 @@ impl<C: Cipher> Client<C> {
         (clock, bytes): (Micros, usize),
     ) {
         let Self { cx, tasks, gets, writes, .. } = self;
-        let Some((bounds, tell)) = cx.screen(place, &id, tell) else { return };
+        let is_answer = matches!(tell, Tell::Shown(..));
+        let Some((bounds, tell)) = cx.screen(place, &id, tell) else {
+            // Its horizon may soon be backed, so it must be asked again.
+            if is_answer {
+                self.take_refusal(place, id, None, Refusal::Overloaded);
+            }
+            return;
+        };
         for request in gets.get(&id).into_iter().flatten() {
             let task = tasks.get_mut(request).expect("a listed get is running");
             task.sync(cx);
