@@ -251,7 +251,7 @@ impl World {
     pub fn demand_service(&mut self) {
         let was_strained = self.plan.abandonments > 0 || self.tenant.is_some();
         if (was_strained || self.env.chance(0.2)) && self.wipe_one() {
-            self.demand("a rebuild from an empty disk ends", Self::is_settled);
+            self.demand_merges("a rebuild from an empty disk ends", Self::is_settled);
             self.env.count("calm: rebuilt from an empty disk");
             self.let_liars_help(false);
             self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);

@@ -96,6 +96,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("repeat-beside-a-silent-server", eras::shown_beside_a_silent_server),
     on_four("repeat-chosen-before-the-end", eras::chosen_before_the_end),
     on_four("repeat-sent-after-the-end", eras::sent_after_the_end),
+    on_four("horizon-rises-under-a-get", eras::horizon_rises_under_a_get),
     on_four("liar-keeps-an-old-put", eras::liar_keeps_an_old_put),
     on_four("put-with-a-slow-clock", put_with_a_slow_clock),
     on_four("room-comes-back", room_comes_back),
@@ -176,7 +177,7 @@ fn passes(play: fn(&mut World)) {
     assert_eq!(super::run_schedule(&on_four("", play), false), None);
 }
 
-/// A liar shows a beaten proposal under a ballot above the chosen one's.
+/// A liar shows a beaten write under a ballot above the chosen one's.
 fn raised_ballot(world: &mut World) {
     world.turn_liar(L, "raised-ballots");
     world.begin(0, Update, 0);
@@ -188,7 +189,7 @@ fn raised_ballot(world: &mut World) {
     world.perform(2, Update, 0, &[A, B, L]);
 }
 
-/// A proposal that only A accepted is chosen after its proposer has looked for it in vain.
+/// A write that only A accepted is chosen after its proposer has looked for it in vain.
 fn pursuit(world: &mut World, rival: bool) {
     world.begin(0, Update, 0);
     world.exchange(0, ALL);
@@ -282,7 +283,7 @@ fn ceiling_never_written(world: &mut World) {
     world.perform(1, Update, 0, ALL);
 }
 
-/// A proposal is chosen, and before it is stored its acceptors suffer and a rival comes.
+/// A write is chosen, and before it is stored its acceptors suffer and a rival comes.
 fn chosen_then(world: &mut World, trouble: fn(&mut World)) {
     world.begin(0, Update, 0);
     world.exchange(0, &[A, B, C]);

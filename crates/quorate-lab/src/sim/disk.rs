@@ -53,6 +53,10 @@ impl Image {
         self.rotten.is_some() || !self.bad_blocks.is_empty()
     }
 
+    pub fn has_damage_in(&self, namespace: Namespace) -> bool {
+        self.rotten.is_some() || self.bad_blocks.keys().any(|key| key.namespace == namespace)
+    }
+
     /// Finds every damaged block.
     pub fn scrub(&self) {
         self.bad_blocks.values().for_each(|is_found| is_found.set(true));

@@ -7,6 +7,7 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::map::Phase;
 use quorate_protocol::record::Key;
+use quorate_protocol::status::Cause;
 use quorate_protocol::time::{Micros, SECOND};
 
 use super::env::{Host, Task};
@@ -16,8 +17,10 @@ use super::server::{Fate, Server, TWIN};
 use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
+use crate::attack::Script;
 
 const LONGEST_WAIT: Micros = 120 * SECOND;
+const MERGE_PATIENCE: Micros = 40 * SECOND;
 
 impl World {
     /// Runs until `done` holds, which it must.
@@ -155,10 +158,36 @@ impl World {
     }
 
     pub fn is_settled(&self) -> bool {
-        let map = self.operator.map();
+        // Mending an undecided key takes a writer, which the other namespace may not have.
+        let (map, namespace) = (self.operator.map(), self.keys[0].namespace);
         map.phase == Phase::Settled
-            && self.honest_members().all(|server| !server.store.image.borrow().is_damaged())
+            && self.honest_members().all(|it| !it.store.image.borrow().has_damage_in(namespace))
             && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
+    }
+
+    /// Runs until `done` holds. A merge that has long waited for a key to be decided gets a writer, and a
+    /// quorum for it.
+    pub fn demand_merges(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
+        if self.run_until(MERGE_PATIENCE, &done) || !self.has_undecided_key() {
+            return self.demand(what, done);
+        }
+        self.env.count("calm: a merge needed a writer");
+        let script = self.nemesis.script.clone();
+        if self.nemesis.liars_help {
+            self.nemesis.script = Some(Script::default());
+            self.restart_liars();
+        }
+        self.connect_writer();
+        self.demand(what, done);
+        self.nemesis.script = script;
+    }
+
+    fn has_undecided_key(&self) -> bool {
+        let machines = self.honest_members().filter_map(|server| server.machine.as_ref());
+        let mut stuck = machines.flat_map(|machine| machine.status().stuck);
+        stuck.any(|it| {
+            it.namespace == self.keys[0].namespace && matches!(it.cause, Cause::Undecided(_))
+        })
     }
 
     /// Whether the key's honest owners show one top, which they know to be final.
@@ -187,14 +216,19 @@ impl World {
         }
     }
 
-    /// With no write unfinished, a read-only client's gets need no writer.
-    fn read_without_writers(&mut self) {
-        self.demand_convergence();
+    /// Adds a user that may not write.
+    pub fn add_reader(&mut self) -> usize {
         let key = SecretKey::generate(&mut self.env.rng);
         let credential = self.operator.grant(key.public(), Role::Reader);
         self.share_keys(key.public());
+        self.add_user_with(key, credential)
+    }
+
+    /// With no write unfinished, a read-only client's gets need no writer.
+    fn read_without_writers(&mut self) {
+        self.demand_convergence();
         (0..self.users.len()).for_each(|user| self.stop_user(user));
-        let reader = self.add_user_with(key, credential);
+        let reader = self.add_reader();
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("a reader's gets end", Self::is_idle);
     }
@@ -209,7 +243,9 @@ impl World {
         let limit = self.env.now + LONGEST_WAIT;
         while !is_over(self) && self.oracle.finding.is_none() {
             let helps = self.nemesis.liars_help;
-            self.demand("merges and map changes end", |w| is_over(w) || w.needs_liars() != helps);
+            self.demand_merges("merges and map changes end", |w| {
+                is_over(w) || w.needs_liars() != helps
+            });
             self.let_liars_help(self.needs_liars());
             if self.env.now > limit {
                 self.oracle.fail(Check::Liveness, "merges and map changes end too late".into());

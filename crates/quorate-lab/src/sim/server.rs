@@ -343,11 +343,8 @@ impl World {
         server.store.image.borrow().scrub();
         let faulty = || self.members(server.group).filter(|member| member.is_faulty());
         let is_stuck = server.serves().is_some()
-            && (faulty().count() >= usize::from(self.plan.faults)
-                && faulty().any(|member| member.fate == Fate::Dead)
-                || self
-                    .members(server.group)
-                    .any(|it| it.machine.is_some() && it.serves().is_none()))
+            && faulty().count() >= usize::from(self.plan.faults)
+            && faulty().any(|member| member.fate == Fate::Dead)
             && !self.can_mend(server);
         let now = self.env.now;
         let since = &mut self.server(index).stuck_since;

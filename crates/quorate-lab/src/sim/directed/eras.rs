@@ -315,3 +315,18 @@ pub fn liar_keeps_an_old_put(world: &mut World) {
     world.with_passes(World::pause);
     world.perform(3, Get, 0, &[A, C, L]);
 }
+
+/// A reader's second round is answered after a rotation, so the first answer has a horizon that no other
+/// member has shown yet. One server is silent.
+pub fn horizon_rises_under_a_get(world: &mut World) {
+    world.leave_old_put(HOLDER, false);
+    world.part(HOLDER, OTHERS);
+    let reader = world.add_reader();
+    world.perform(reader, Get, 1, ALL);
+    world.submit(reader, 0, Get, PATIENCE);
+    world.exchange(reader, &[A, B, HOLDER]);
+    world.begin_rotation();
+    world.let_owner_finish(&[HOLDER]);
+    world.talk(reader, &[A, B, HOLDER]);
+    world.expect_idle(reader, "the get waits for an answer that it dropped");
+}

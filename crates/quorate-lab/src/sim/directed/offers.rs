@@ -14,7 +14,7 @@ use crate::sim::user::Kind::{Get, Put, Update};
 use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
 
-/// Each honest member, and the one that its offer reaches before the adopter dies.
+/// Each honest member, and the one that its offer reaches before the writer dies.
 const RING: [(usize, usize); 3] = [(A, B), (B, C), (C, A)];
 
 impl World {
@@ -42,9 +42,9 @@ impl World {
     }
 
     /// For each key, a writer prepares, and then dies with an accept that only these servers get.
-    fn abandon(&mut self, proposals: &[(usize, &[usize])]) {
-        let users: Vec<usize> = proposals.iter().map(|_| self.newcomer()).collect();
-        for (&user, &(key, reached)) in users.iter().zip(proposals) {
+    fn abandon(&mut self, writes: &[(usize, &[usize])]) {
+        let users: Vec<usize> = writes.iter().map(|_| self.newcomer()).collect();
+        for (&user, &(key, reached)) in users.iter().zip(writes) {
             self.doom(user, reached);
             self.begin(user, Update, key);
         }
@@ -68,7 +68,7 @@ impl World {
         self.poll_soon(Host::User(user));
     }
 
-    /// Fills A, B and C with keys 0, 1 and 2, and their reserves for the liar with its own offers.
+    /// Fills A, B and C with keys 0, 1 and 2, and their room for urgent writes with the liar's offers.
     fn fill_the_liars_reserve(&mut self) {
         self.shrink_room(6);
         // A liar keeps to no limit.
@@ -89,7 +89,7 @@ impl World {
         answers.any(|(top, _)| top.state != State::Final)
     }
 
-    /// With no help from the fourth server, an update of a fresh key succeeds and no proposal stays open.
+    /// With no help from the fourth server, an update of a fresh key succeeds and no write stays open.
     fn expect_no_jam(&mut self) {
         self.expect_no_jam_after(0);
     }
@@ -111,14 +111,14 @@ impl World {
     }
 }
 
-/// Each honest replica is full, with a proposal that no other has.
+/// Each honest replica is full, with a write that no other has.
 pub fn full_of_different_proposals(world: &mut World) {
     world.shrink_room(3);
     world.abandon(&[(0, &[A]), (1, &[B]), (2, &[C])]);
     world.expect_no_jam();
 }
 
-/// Many more proposals are sent than the replicas have room for, and each reaches only one.
+/// Many more writes are sent than the replicas have room for, and each reaches only one.
 pub fn accepts_past_the_room(world: &mut World) {
     world.shrink_room(15);
     let each: Vec<(usize, &[usize])> = (0..15).map(|key| (key, &ALL[key % 3..][..1])).collect();
@@ -126,7 +126,7 @@ pub fn accepts_past_the_room(world: &mut World) {
     world.expect_no_jam();
 }
 
-/// Each one's offer is adopted by a writer that dies, and leaves it in the next one's reserve.
+/// Each one's offer is taken by a writer that dies, and leaves it in the next one's reserve.
 pub fn adopters_die(world: &mut World) {
     world.shrink_room(3);
     world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
@@ -138,13 +138,13 @@ pub fn adopters_die(world: &mut World) {
     world.expect_no_jam();
 }
 
-/// A liar's offers leave a different proposal in the reserve of each honest replica.
+/// A liar's offers leave a different write in the reserve of each honest replica.
 pub fn liar_fills_the_reserve(world: &mut World) {
     world.fill_the_liars_reserve();
     world.expect_no_jam();
 }
 
-/// Every member offers one proposal to the same writer, which must not bid against itself.
+/// Every member offers one write to the same writer, which must not bid against itself.
 pub fn offered_by_all(world: &mut World) {
     world.shrink_room(1);
     let user = world.newcomer();
@@ -159,7 +159,7 @@ pub fn offered_by_all(world: &mut World) {
     world.expect(!world.has_open_writes(ALL), "the write is still open");
 }
 
-/// A liar whose reserve is full is the first to offer A's proposal, and A's own offer comes second.
+/// A liar whose reserve is full is the first to offer A's write, and A's own offer comes second.
 pub fn liar_offers_first(world: &mut World) {
     world.fill_the_liars_reserve();
     let user = world.offer(L, 0);
@@ -169,7 +169,7 @@ pub fn liar_offers_first(world: &mut World) {
     world.expect(world.top(A, 0) == world.top(B, 0), "the liar's offer still holds up A's");
 }
 
-/// Writers take offers, and then every replica restarts and finds another proposal to be its oldest.
+/// Writers take offers, and then every replica restarts and finds another write to be its oldest.
 pub fn offers_from_before_a_restart(world: &mut World) {
     restart_under_offers(world, true);
 }
@@ -185,28 +185,28 @@ fn restart_under_offers(world: &mut World, is_noticed: bool) {
     world.kill(ALL);
     world.abandon(&[(3 + A, &[A]), (3 + B, &[B]), (3 + C, &[C])]);
     world.abandon(&[(A, &[A]), (B, &[B]), (C, &[C])]);
-    // A restart keeps the proposals' order until they have left their batches, and a commit says so.
+    // A restart keeps the writes' order until they have left their batches, and a commit says so.
     world.run_for(4 * SECOND);
     let (user, key) = (world.newcomer(), world.add_key());
     world.perform(user, Put, key, ALL);
     world.stop_user(user);
     world.plan.replica.passes.acceptor = shrunk;
-    let mut adopters = Vec::new();
+    let mut takers = Vec::new();
     for (member, next) in RING {
         let user = world.offer(member, 3 + member);
         world.exchange(user, &[]);
         world.doom(user, &[next]);
-        adopters.push(user);
+        takers.push(user);
     }
     world.kill(ALL);
-    for (user, (member, _)) in adopters.into_iter().zip(RING) {
+    for (user, (member, _)) in takers.into_iter().zip(RING) {
         let heard = ALL.iter().copied().filter(|&server| is_noticed || server != member);
         world.talk(user, &Vec::from_iter(heard));
     }
     world.expect_no_jam_after(if is_noticed { 0 } else { 120 * SECOND });
 }
 
-/// The proposal's base is a put that only a liar has, so an update of the key would build below it.
+/// The write's parent is a put that only a liar has, so an update of the key would build below it.
 pub fn base_that_nobody_holds(world: &mut World) {
     world.leave_old_put(L, false);
     world.part(L, &[A, B, C]);
@@ -217,7 +217,7 @@ pub fn base_that_nobody_holds(world: &mut World) {
     world.expect_no_jam();
 }
 
-/// A chosen proposal waits long for its proposer to store it, and no writer adopts it.
+/// A chosen write waits long for its votes to be passed on, and no other writer finishes it.
 pub fn chosen_long_ago(world: &mut World) {
     world.abandoners.offers_are_lost = true;
     world.begin(0, Update, 0);
@@ -236,7 +236,7 @@ pub fn invented_offer(world: &mut World) {
     world.expect(world.batches_signed(user) == 0, "a false offer cost a write");
 }
 
-/// A offers a proposal that has lost to one which is chosen, and not yet stored.
+/// A offers a write that has lost to one which is chosen, though no replica knows that.
 pub fn offer_that_has_lost(world: &mut World) {
     world.abandon(&[(0, &[A])]);
     world.begin(0, Update, 0);
@@ -246,7 +246,7 @@ pub fn offer_that_has_lost(world: &mut World) {
     world.pause();
 }
 
-/// A liar offers a proposal that lost, once the replicas have forgotten the winner.
+/// A liar offers a write that lost, once the replicas have forgotten the winner.
 pub fn offer_that_lost_long_ago(world: &mut World) {
     world.abandon(&[(0, &[L])]);
     world.plan.replica.passes.acceptor.memory = 300 * MILLISECOND;

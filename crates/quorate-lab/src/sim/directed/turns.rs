@@ -7,7 +7,7 @@ use crate::sim::user::Kind::{Get, Put, Swap, Update};
 use crate::sim::user::PATIENCE;
 use crate::sim::world::World;
 
-/// A and a liar say that they accepted a proposal, which then loses.
+/// A and a liar say that they accepted a write, which then loses.
 pub fn accepted_by_too_few(world: &mut World) {
     world.turn_liar(L, "replayed-proposals");
     world.begin(0, Update, 0);
@@ -34,7 +34,7 @@ pub fn accept_dies_with_its_commit(world: &mut World) {
     world.talk(1, ALL);
 }
 
-/// Comparisons fail on a proposal that is chosen, and whose proposer dies before storing it.
+/// Comparisons fail on a write that is chosen, and whose proposer dies before storing it.
 pub fn chosen_and_never_stored(world: &mut World) {
     world.begin(0, Update, 0);
     world.exchange(0, ALL);

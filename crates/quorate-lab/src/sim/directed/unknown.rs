@@ -8,7 +8,7 @@ use crate::sim::env::Host;
 use crate::sim::user::Kind::{self, Get, Put, Settle, Update};
 use crate::sim::world::World;
 
-/// Only A accepts a dead client's proposal. A settle does not hear A, and the next update does.
+/// Only A accepts a dead client's write. A settle does not hear A, and the next update does.
 pub fn proposal_outlives_its_client(world: &mut World, is_absent: bool) {
     if !is_absent {
         world.perform(0, Put, 0, ALL);
@@ -21,7 +21,7 @@ pub fn proposal_outlives_its_client(world: &mut World, is_absent: bool) {
     world.perform(2, Update, 0, &[A, B, C]);
 }
 
-/// Has a put's proposal reach only D, and the put end as unknown. The others' disks stay full.
+/// Has a put's write reach only D, and the put end as unknown. The others' disks stay full.
 pub fn put_in_doubt(world: &mut World, user: usize) {
     // A full disk gives no promise to a writer whose credential or ceiling it has yet to save.
     world.perform(user, Put, 1, ALL);
