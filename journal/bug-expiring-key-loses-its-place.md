@@ -18,4 +18,4 @@ Keeping the first turn while the clocks are read would halve the line. That is a
 
 ## Tests and cost
 
-`an_update_that_finds_a_deadline_keeps_its_patience_in_line` fails without the fix. It adds no message, and was not timed.
+`an_update_decides_a_parent_that_has_a_deadline_and_keeps_its_patience_in_line` fails without the fix. It adds no message, and was not timed.

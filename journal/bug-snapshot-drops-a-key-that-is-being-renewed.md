@@ -50,3 +50,9 @@ The fix was kept, since that failure is loud and the old copy was silently wrong
 `a_copy_under_a_hold_has_no_key_whose_twin_was_seen_to_expire` runs on real servers. All three failed without the fix, and `an_expired_key_does_not_bring_a_later_read_into_a_copy` with its first form.
 `a_copy_has_no_transaction_that_may_have_seen_a_later_expiry` failed without its rule, and `a_copy_follows_no_transaction_whose_key_had_expired_before_its_entry` has the other.
 The mutants are `snapshot-past-an-expiry`, `snapshot-takes-expiry-for-a-read`, `snapshot-past-a-large-renewal` and `snapshot-by-stale-clocks`.
+
+## On the core of ballots
+
+An attempt now runs its function before it locks, and its intents hold the result and the deadline that it relied on. So a copy [follows only an attempt whose premises have failed](single-key-calls.md#backups), and none can have seen a later expiry.
+A distant copy learns the decision from the status record or from a key's stamp. It needs another round only if an abort followed on that record, and every changed key has been written again.
+The tests are in `tests/transactions/cuts.rs`, where the distant case now passes.

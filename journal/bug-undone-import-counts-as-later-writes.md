@@ -21,3 +21,5 @@ This removed the sorting of changes into explained and unexplained, the values' 
 `a_resumed_import_stops_at_a_key_whose_old_value_was_put_back` was expected to fail, and now passes.
 
 If a key of the last batch expires, is settled or is rotated between two runs, the import now stops, where it used to put the line. The user then starts anew. `a_resumed_import_stops_at_a_begun_key_that_expired_or_was_settled_or_rotated` shows that.
+
+On the core of ballots a version is [a stamp](single-key-calls.md#versions), so a settle or a rotation no longer stops a resumed import. An expiry still does.

@@ -26,8 +26,11 @@ A key that no gateway has replaced costs nothing more.
 
 ## Versions
 
-The public version keeps its 28 bytes. It is the stamp, and an old record's stamp is its old version, so stored versions still match. A missing key's holds its watermark and its horizon, so its bytes change between reads.
+The public version keeps its 28 bytes. It is the stamp, and an old record's stamp is its old version, so the stored versions of values still match. A missing key's holds its watermark and its horizon, so its bytes change between reads.
 `==` therefore asks whether either horizon has passed the other's watermark. A resumed import asks that in one direction, so a tombstone that was dropped meanwhile is no change.
+
+An import that 0.3.0 had begun was killed, and resumed after the upgrade. That showed two faults: its checkpoint no longer opened, and then 0.3.0's version of a missing key read as a live one, so 24,806 untouched keys counted as changed.
+`an_import_resumes_from_a_checkpoint_in_the_format_of_0_3_0` shows both. A version that 0.3.0 gave for a deleted key matches nothing, since it looks like that of a value which has since expired.
 
 ## Backups
 

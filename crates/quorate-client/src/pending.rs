@@ -104,7 +104,7 @@ impl Finish<Option<Content>> {
 
 impl Finish<Certificate> {
     pub(crate) fn put() -> Self {
-        Self::write(|it| Ok(it.certificate.expect("a put succeeds only with a certificate")))
+        Self::write(|it| Ok(*it.certificate.expect("a put succeeds only with a certificate")))
     }
 }
 
@@ -112,13 +112,18 @@ impl Finish<Updated> {
     /// For an update that writes whatever kind it finds.
     pub(crate) fn update_content() -> Self {
         Self::write(|Answer { content, certificate, .. }| {
-            Ok(Updated { previous: content.map(|content| content.bytes), certificate })
+            Ok(Updated {
+                previous: content.map(|content| content.bytes),
+                certificate: certificate.map(|it| *it),
+            })
         })
     }
 
     /// For an update that writes nothing if it finds a collection.
     pub(crate) fn update() -> Self {
-        Self::write(|it| Ok(Updated { previous: string(it.content)?, certificate: it.certificate }))
+        Self::write(|it| {
+            Ok(Updated { previous: string(it.content)?, certificate: it.certificate.map(|it| *it) })
+        })
     }
 }
 

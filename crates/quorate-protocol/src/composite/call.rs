@@ -159,7 +159,7 @@ pub struct Answer {
     /// The result of [`Operation::Clock`].
     pub times: Option<Times>,
     /// Present if its function wrote. Updates that were merged share that of their combined result.
-    pub certificate: Option<Certificate>,
+    pub certificate: Option<Box<Certificate>>,
     /// The length of the longest plaintext that it read. Whoever paces reads by their size needs this.
     pub bytes_read: usize,
 }
@@ -168,7 +168,13 @@ impl From<Success> for Answer {
     fn from(success: Success) -> Self {
         let (bytes_read, Success { found, times, certificate, .. }) =
             (success.bytes_read(), success);
-        Self { plaintext: found, times, certificate, bytes_read, ..Self::default() }
+        Self {
+            plaintext: found,
+            times,
+            certificate: certificate.map(Box::new),
+            bytes_read,
+            ..Self::default()
+        }
     }
 }
 

@@ -335,13 +335,13 @@ impl State {
             }
             (Err(error), _) => Err(error),
             // It may have been absorbed, whatever its function had come to.
-            (Ok(certificate @ Some(_)), _) if self.update.mode == Mode::Put => {
-                Ok(Answer { certificate, ..bare })
+            (Ok(Some(certificate)), _) if self.update.mode == Mode::Put => {
+                Ok(Answer { certificate: Some(certificate.into()), ..bare })
             }
             (Ok(certificate), Progress::Ran { found, public, wrote }) => Ok(Answer {
                 content: found.content.take().map(|content| content.map(Vec::from)),
                 version: *public,
-                certificate: certificate.filter(|_| *wrote),
+                certificate: certificate.filter(|_| *wrote).map(Box::new),
                 ..bare
             }),
             (Ok(_), Progress::Failed(error)) => Err(error.clone()),

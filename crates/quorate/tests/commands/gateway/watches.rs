@@ -1,4 +1,4 @@
-//! A `WATCH` whose read ends after its reply.
+//! What fails a `WATCH`.
 
 use rustix::process::Signal;
 
@@ -19,4 +19,26 @@ fn a_watch_that_timed_out_takes_no_later_version() {
     eventually("the replicas answer", || peer.ask("GET k") == "$-1");
     assert_eq!([peer.ask("MULTI"), peer.ask("SET k 1")], ["+OK", "+QUEUED"]);
     assert!(peer.ask("EXEC").starts_with("-EXECABORT "));
+}
+
+#[test]
+fn every_write_of_the_same_value_fails_a_watch_and_nothing_else_does() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    let [mut peer, mut other] = [(); 2].map(|()| Peer::connect(gateway.address));
+    assert_eq!(other.ask("SET k 1"), "+OK");
+    for (commands, fails) in [
+        ("INCRBY k 0", true),
+        ("MSET k 1 j 1", true),
+        ("EVAL redis.call([[incrby]],KEYS[1],0) 2 k j", true),
+        ("EVAL redis.call([[incrby]],KEYS[2],0) 2 k j", false),
+        ("MSETNX k 2 j 2", false),
+        ("SETTLE k", false),
+    ] {
+        assert_eq!(peer.ask("WATCH k"), "+OK");
+        let reply = Peer::connect(gateway.address).ask(commands);
+        assert!(!reply.starts_with('-'), "{reply}");
+        assert_eq!(peer.ask("MULTI"), "+OK");
+        assert_eq!(peer.ask("EXEC"), if fails { "*-1" } else { "*0" }, "{commands}");
+    }
 }
