@@ -174,7 +174,7 @@ pub trait Machine {
     }
 
     /// The name and size of each bounded thing that empties once clients are idle. The simulator
-    /// checks that each does. Open proposals need a writer, so only one namespace's are counted.
+    /// checks that each does. Open writes need a writer, so only one namespace's are counted.
     fn backlog(&self, _namespace: &Namespace) -> Vec<(&'static str, usize)> {
         Vec::new()
     }

@@ -103,7 +103,7 @@ fn the_spare_makes_way_on_a_full_disk() {
 fn the_log_stays_within_half_again_of_its_records() {
     const KEYS: u64 = 4096;
     const VALUE: usize = 300;
-    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (dir, author) = (tempfile::tempdir().unwrap(), Author::default());
     let small = Options { min_segment_bytes: 64 << 10, ..options() };
     let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
     let size = || {
@@ -113,12 +113,12 @@ fn the_log_stays_within_half_again_of_its_records() {
     };
     let budget = KEYS * (VALUE as u64 + 300);
     for start in (0..KEYS).step_by(64) {
-        model.commit(&mut store, &puts(&mut author, start..start + 64, VALUE + 44));
+        model.commit(&mut store, &writes(&author, start..start + 64, VALUE + 44));
     }
     assert!(size() <= budget);
     for _ in 0..500 {
         let keys = rand::seq::index::sample(&mut rand::rng(), KEYS as usize, 64);
-        model.commit(&mut store, &puts(&mut author, keys.iter().map(|n| n as u64), VALUE + 44));
+        model.commit(&mut store, &writes(&author, keys.iter().map(|n| n as u64), VALUE + 44));
     }
     eventually(|| size() <= budget * 3 / 2);
     assert!(fs::metadata(dir.path().join(RESERVE)).unwrap().len() <= 256 << 10);
@@ -185,6 +185,12 @@ fn load(store: &mut Opened, model: &mut Model, author: &mut Author) -> u64 {
     unreachable!()
 }
 
+/// Like [`puts`], in the form that replicas write. A record over another also logs an erasure.
+fn writes(author: &Author, keys: impl IntoIterator<Item = u64>, length: usize) -> Commit {
+    let writes = author.writes(keys.into_iter().map(|key| (key, author.header(1, None), length)));
+    Commit { updates: finals(writes), ..Commit::default() }
+}
+
 fn essential(commit: Commit) -> Commit {
     Commit { is_essential: true, ..commit }
 }
@@ -192,17 +198,17 @@ fn essential(commit: Commit) -> Commit {
 #[test]
 fn random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk() {
     on_a_small_disk("size=4m", |disk| {
-        let (dir, mut author) = (disk.join("store"), Author::default());
+        let (dir, author) = (disk.join("store"), Author::default());
         let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
-        let keys = 7312;
+        let keys = 6600;
         for start in (0..keys).step_by(16) {
-            model.commit(&mut store, &puts(&mut author, start..start + 16, 300));
+            model.commit(&mut store, &writes(&author, start..start + 16, 300));
         }
         // Summaries count only once they are written.
         eventually(|| store.reader.stats().disk_bytes > (4 << 20) * 4 / 5);
         for _ in 0..3 * keys / 16 {
             let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, 16);
-            model.commit(&mut store, &puts(&mut author, picked.iter().map(|n| n as u64), 300));
+            model.commit(&mut store, &writes(&author, picked.iter().map(|n| n as u64), 300));
         }
         model.check(&store.reader);
     });

@@ -221,11 +221,9 @@ fn the_operator_evicts_a_namespace_that_has_filled_the_disks() {
     with_own_mounts(|| assert!(!fill_and_evict(1), "the disks were jammed"));
 }
 
-/// Bursts of ten must not jam them, and sometimes do. It is a race, so larger bursts follow until it shows.
 #[test]
-fn known_issue_bursts_of_puts_jam_small_disks_as_those_fill() {
-    let mut steps = [10].into_iter().chain([50; 20]);
-    with_own_mounts(|| assert!(steps.any(fill_and_evict), "the known issue is gone"));
+fn bursts_of_puts_do_not_jam_small_disks_as_those_fill() {
+    with_own_mounts(|| assert!(![10, 50].into_iter().any(fill_and_evict), "the disks were jammed"));
 }
 
 #[test]

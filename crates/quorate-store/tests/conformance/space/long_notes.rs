@@ -1,4 +1,4 @@
-//! Notes as long as a replica's open proposals of large values, on disks with little room.
+//! Long notes, as many credentials make, on disks with little room.
 
 use std::fs::{self, File};
 use std::path::Path;
