@@ -153,7 +153,9 @@ fn run(seed: u64) -> usize {
                 let (client, token, operation) =
                     started.swap_remove(rng.random_range(0..started.len()));
                 let (before, earlier) = (key.life(), time - rng.random_range(0..=CLOCK_TOLERANCE));
-                let success = key.run(operation, Times { earlier, later: time });
+                let lacks_times = matches!(operation, Operation::Get) && rng.random_bool(0.5);
+                let mut success = key.run(operation, Times { earlier, later: time });
+                success.times.take_if(|_| lacks_times);
                 if let (Some(deadline), None) = (before, key.life()) {
                     assert!(deadline <= time, "seed {seed}: a live value was deleted");
                     deletes += 1;
