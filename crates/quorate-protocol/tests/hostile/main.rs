@@ -43,6 +43,7 @@ mod revocations;
 mod rivals;
 mod rotations;
 mod rounds;
+mod serving;
 mod shares;
 mod slow_clients;
 mod slow_links;

@@ -85,6 +85,10 @@ impl<S: Storage> Replica<S> {
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
+        // Such prepares wait, unless the credential has only just found room.
+        if self.serving.inbound.is_new(&writer) {
+            return Err(Refusal::Overloaded.into());
+        }
         self.tell_shortage(session, writer.namespace);
         Ok(())
     }
