@@ -29,7 +29,7 @@ On the first run 53 of 235 failed. About half were mistakes of the port. The oth
 - **That one member's write spreads.** Old repair took any signed record. Now a follower takes a batch only if it was already following that namespace, and otherwise the write is erased once the minimum passes it. A test that needs a saved write gives it to a quorum.
 - **That a ceiling of infinity is harmless.** The minimum ballot follows the ceiling, so after ten seconds it refused everything. A test's ceiling is now the next whole second.
 - **That a stalled disk is read.** The store in memory shares each batch with the acceptor, which therefore finds it until the minimum has passed. Tests of cold reads wait that long.
-- **That a session may lose or reorder replies.** The old harness did both, and no connection does. It now keeps their order, and holds a reply back until a later script lets it through.
+- **That a session may lose or reorder replies.** The old harness did both, and no connection does. It now keeps their order, and holds a reply back until a later script lets it through. It also let one session's hello reach the next, which old timeouts had hidden.
 - **That a passing test of a lie tests its rule.** Three of the ten in `liars.rs` let their mutants escape. In one the honest members sufficed without the liar, and in one the false horizon was above the ceiling, which another rule refuses. In the third the put was promised at two members, and never waited to be absorbed.
 
 ## Verdicts that changed
@@ -41,11 +41,12 @@ On the first run 53 of 235 failed. About half were mistakes of the port. The oth
 | An unreadable top | Holds up merges and listings, fails its key's write, and is given up by losing the vote | Merges and listings end with the key in them, a write replaces it, and the member keeps voting. The index still has its fingerprint |
 | An unreadable write that no peer has | Given up after 25 to 35 s | After 10 to 35 s, once it can never be chosen |
 | A write that no holder could read for a while | Reaches the last member 3 s after the errors end | Up to 16 s later, since lookups back off |
-| A saved write under an orphan | Replaces it in the merge | Replaces it once the minimum has passed, since the orphan may be chosen until then |
+| A saved write under an orphan | Replaces it in the merge | Replaces it once the minimum has passed, since the orphan may be chosen until then. That may take a writer |
 | A store that is ahead of its replica | Every answer shows the new record | All answers agree, none calls it final, and no promise is given |
 | A column of prepares | Skips a key with a proposal | Promises it, and shows the open write |
 | A line that stands still | Each unused turn passes in order | The first lapse empties it, so the rivals in `lines.rs` now use their turns |
 | A liar's notices | One review of the round | At most four, for three kinds of tell |
+| A rebuilt replica says that it is behind | Until it has 8,000 of 10,000 records, and at most 200 ms more | Until it has all, and at most 200 ms more. Its last merge lists every recent write again |
 | A replica over its quota | Says that it is behind | Does not, since it lacks only undecided writes |
 
 ## What was removed

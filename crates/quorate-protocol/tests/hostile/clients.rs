@@ -60,6 +60,15 @@ pub fn connected_client(group: &mut Group) -> (Client<Plain>, Vec<Caller>) {
     (client, callers)
 }
 
+/// Another such client, which has begun `operation` on key 1.
+pub fn other_client(group: &mut Group, operation: Operation) -> (Client<Plain>, Vec<Caller>) {
+    let (writer, now) = (group.writer(1), group.clock());
+    let mut client = client_of(group, &writer, 1);
+    client.submit(now, 0, id(1), operation, now.steady + 20 * SECOND);
+    (0..4).for_each(|member| client.handle(now, Event::Connected(group.node(member))));
+    (client, (0..4).map(|member| writer.connect(group, member)).collect())
+}
+
 /// Gives `client` the replies that its sessions have got.
 pub fn deliver_replies(group: &mut Group, client: &mut Client<impl Cipher>, callers: &[Caller]) {
     for &caller in callers {

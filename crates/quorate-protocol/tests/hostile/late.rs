@@ -4,11 +4,15 @@
 use std::collections::BTreeMap;
 
 use quorate_protocol::client::{Client, Failure, Operation, Output, Success, Token};
+use quorate_protocol::formats::messages::Tell;
 use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
-use crate::clients::{Plain, connected_client, deliver_replies};
-use crate::group::{Caller, Group, id};
+use crate::clients::{Plain, connected_client, deliver_replies, exchange, other_client};
+use crate::group::{Caller, Group, NEVER, id};
+use crate::passes::write;
+use crate::wired::{STEP, Wired};
+use crate::writes;
 
 const TIMEOUT: Micros = SECOND;
 const LONG: Micros = 30 * SECOND;
@@ -126,4 +130,46 @@ fn an_update_past_its_deadline_does_not_ride_with_another() {
     scene.run(TIMEOUT);
     assert_eq!(scene.call(Operation::Get), Some(vec![0, 2]));
     assert!(!scene.ended[&1].as_ref().unwrap_err().outcome_unknown);
+}
+
+/// The two puts share one write, which has the later one's value. Their client can't tell that it has lost,
+/// since an undecided write follows the settle, and nobody has the settle's votes.
+#[test]
+fn a_put_that_was_given_up_and_settled_does_not_return_with_an_earlier_one() {
+    let mut wired = Wired::new();
+    wired.perform(1, Operation::put(vec![0]));
+    wired.is_lost = |_, request| matches!(request, Request::Write { .. });
+    let now = wired.group.clock();
+    for (value, timeout) in [(1, LONG), (2, TIMEOUT)] {
+        wired.client.submit(
+            now,
+            value.into(),
+            id(1),
+            Operation::put(vec![value]),
+            now.steady + timeout,
+        );
+    }
+    wired.run(3 * STEP);
+    let late = wired.last_lost.take().unwrap();
+    wired.up.speed = 0;
+    assert!(wired.finish(2).unwrap_err().outcome_unknown);
+
+    let (mut other, callers) = other_client(&mut wired.group, Operation::settle());
+    let settled = (0..).find_map(|_| exchange(&mut wired.group, &mut other, &callers, |_, _| {}));
+    assert_eq!(settled.unwrap().unwrap().found, Some(vec![0]));
+
+    let writer = wired.group.writer(1);
+    let mut undecided = writes::item(id(1), writes::ballot(wired.group.now), vec![3]);
+    let parent = wired.group.disks[0].top(&writer.key_of(1)).unwrap();
+    undecided.1.header.trail = [parent.rank().fingerprint].into_iter().collect();
+    wired.group.set_script(|_, _, _| NEVER);
+    assert!(write(&mut wired.group, &writer, 0, undecided));
+    wired.is_lost = |member, _| member == 3;
+    wired.up.speed = usize::MAX;
+    wired.callers[..3].iter().for_each(|&caller| wired.group.send(caller, late.clone()));
+    wired.tamper = Box::new(|_, replies| {
+        replies.retain(|it| !matches!(it, Reply::Tell { tell: Tell::Certified(_), .. }));
+    });
+    let expected = if wired.finish(1).is_ok() { 1 } else { 3 };
+    assert_eq!(wired.perform(1, Operation::Get), Some(vec![expected]));
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::client::{Event, Operation, Success};
+use quorate_protocol::client::{Operation, Success};
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
@@ -14,7 +14,7 @@ use quorate_protocol::record::Fingerprint;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, OpenTop, Reply, Request, Voted};
 
-use crate::clients::{client_of, exchange};
+use crate::clients::{exchange, other_client};
 use crate::eras;
 use crate::group::{Group, LONG_AGO, NEVER, id, key};
 use crate::passes::{held, page, put, without_repair, write};
@@ -319,10 +319,7 @@ fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
         assert!(wired.group.replies(caller).iter().any(writes::is_promise));
     }
 
-    let callers = Vec::from_iter((0..4).map(|member| writer.connect(&mut wired.group, member)));
-    let (mut last, now) = (client_of(&wired.group, &writer, 1), wired.group.clock());
-    last.submit(now, 0, id(1), Operation::put("last".into()), now.steady + 20 * SECOND);
-    (0..4).for_each(|member| last.handle(now, Event::Connected(wired.group.node(member))));
+    let (mut last, callers) = other_client(&mut wired.group, Operation::put("last".into()));
     let saved = (0..).find_map(|step| {
         if step == 3 {
             wired.is_lost = |_, _| false;

@@ -26,10 +26,7 @@ const TURN: Micros = SECOND / 10;
 /// and member 0 makes up more. Returns how the update ended, and in which second.
 fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(), Cause>, Micros) {
     let mut group = Group::new();
-    let mut rivals = [0, 1, 2, 3].map(|member| Rivals::new(&mut group, member));
-    for Rivals { caller, .. } in &rivals {
-        (1..=8 * SECOND / TURN).for_each(|counter| prepare(&mut group, *caller, counter));
-    }
+    let mut rivals = line_up(&mut group);
     update(group, timeouts, |group, member, waiting, replies| {
         rivals[member].take_turns(group);
         let made_up = Fingerprint([group.now.to_le_bytes(); 3].as_flattened().try_into().unwrap());
@@ -44,6 +41,15 @@ fn wait_in_line(timeouts: RangeInclusive<Micros>, tellers: usize) -> (Result<(),
         }
         let top = Rank { ballot: writes::ballot(group.now), fingerprint: made_up };
         replies.extend(waiting.filter(|_| member == 0).map(|ballot| queued(ballot, top)));
+    })
+}
+
+/// Has 8 s of turns wait at every member.
+fn line_up(group: &mut Group) -> [Rivals; 4] {
+    [0, 1, 2, 3].map(|member| {
+        let rivals = Rivals::new(group, member);
+        (1..=8 * SECOND / TURN).for_each(|counter| prepare(group, rivals.caller, counter));
+        rivals
     })
 }
 
@@ -326,4 +332,55 @@ fn a_distant_client_gets_turns_beside_a_near_one_and_their_ballots_stay_near_the
         assert_eq!(wired.finish(1).err(), None);
     }
     assert!(lead < SECOND / 4, "{lead}");
+}
+
+/// A session whose 2,000 prepares have every other counter from 10 on. The first has the turn.
+fn crowd() -> (Group, Caller) {
+    let mut group = Group::new();
+    let crowd = group.writer(1).call(&mut group, 0);
+    group.run(TURN);
+    (5..2005).for_each(|place| prepare(&mut group, crowd, 2 * place));
+    assert!(group.replies(crowd).iter().any(writes::is_promise));
+    (group, crowd)
+}
+
+/// Its write waits behind the crowd's messages, and a lapse would have them all sent again.
+#[test]
+fn a_crowd_lengthens_a_turn() {
+    let (mut group, crowd) = crowd();
+    group.run(SECOND);
+    assert_eq!(group.answers(crowd).len(), 0);
+    group.run(SECOND / 2);
+    assert_eq!(writes::verdict(&group.answers(crowd)[0]), Some((10, Verdict::Lapsed)));
+}
+
+#[test]
+fn a_prepare_that_a_crowd_has_delayed_keeps_its_place() {
+    let (mut group, crowd) = crowd();
+    for counter in [1001, 1003] {
+        group.run(3 * TURN);
+        prepare(&mut group, crowd, counter);
+        assert_eq!(writes::verdict(&group.answers(crowd)[0]), Some((counter, Verdict::Queued)));
+    }
+}
+
+#[test]
+fn a_distant_waiter_outlasts_its_timeout_while_the_line_moves() {
+    let mut wired = Wired::new_at(SECOND / 2);
+    (0..10).for_each(|_| _ = wired.perform(0, Operation::Get));
+    let (mut rivals, now) = (line_up(&mut wired.group), wired.group.clock());
+    let deadlines = now.steady + 5 * SECOND..=now.steady + 30 * SECOND;
+    wired.client.submit_patiently(
+        now,
+        UPDATE,
+        id(1),
+        Operation::update(|_| Some(vec![1])),
+        deadlines,
+    );
+    while wired.ended.is_empty() {
+        wired.run(STEP);
+        rivals.iter_mut().for_each(|rivals| rivals.take_turns(&mut wired.group));
+    }
+    assert_eq!(wired.finish(1).err(), None);
+    assert!(wired.group.now > now.steady + 8 * SECOND, "it never waited");
 }

@@ -1,5 +1,6 @@
 //! What a pass must not miss, and the means by which tests take part in one.
 
+use quorate_protocol::client::Operation;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::pass::{self, Body, Page};
@@ -11,6 +12,7 @@ use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use crate::eras::{self, second_era};
 use crate::group::{Caller, Group, LONG_AGO, NEVER, id, key};
+use crate::wired::Wired;
 use crate::writes::{self, Item, Writer};
 
 pub fn put(key: usize, counter: u64) -> Item {
@@ -129,16 +131,18 @@ fn orphan(group: &mut Group) {
     assert!(group.is_voting(0));
 }
 
-/// The orphan may be chosen until the minimum ballots have passed it.
+/// The orphan may be chosen until the minimum ballots have passed it, which takes a ceiling that the peers can
+/// check. If it has replaced one of three accepts, a writer must decide the saved write again.
 #[test]
 fn a_saved_write_replaces_an_orphan_for_good() {
     for voters in [0..3, 1..4] {
         let (mut group, writer) = without_repair();
         voters.for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
         orphan(&mut group);
-        let later = put(1, group.now);
-        (0..4).for_each(|member| assert!(write(&mut group, &writer, member, later.clone())));
-        group.run(2 * LONG_AGO);
+        let mut wired = Wired::join(group, &writer, 0);
+        wired.perform(1, Operation::put(vec![1]));
+        wired.run(2 * LONG_AGO);
+        let mut group = wired.group;
         assert!((0..4).all(|member| held(&group, member, 0) == Some(1)));
         group.set_script(|_, _, _| NEVER);
         group.reboot(0);
