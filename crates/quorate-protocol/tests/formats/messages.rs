@@ -34,7 +34,7 @@ fn slots() -> SlotSet {
 }
 
 fn lookup() -> Lookup {
-    Lookup { reads: vec![KEY.id; 3], patience: 7, prepare: Some(PREPARE) }
+    Lookup { reads: vec![KEY.id; 3], patience: 7, prepare: Some(PREPARE), blind: 2 }
 }
 
 fn found() -> Found {

@@ -5,7 +5,6 @@ use proptest::prelude::*;
 use quorate_protocol::credential::Role;
 use quorate_protocol::crypto::{Claim, Digest, PublicKey, Signature, encode};
 use quorate_protocol::formats::batch::{BatchRoot, SignedWrite};
-
 use quorate_protocol::record::Record;
 use quorate_protocol::verifier::Verifier;
 use rand::SeedableRng;

@@ -11,7 +11,6 @@ use quorate_protocol::incarnation::Standing;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::{Event, Machine};
 use quorate_protocol::rules::eras::Eras;
-
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{self, MAX_FRAME, Reply, Request};
 
