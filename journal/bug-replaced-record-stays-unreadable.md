@@ -1,6 +1,6 @@
 # A replaced record stays unreadable while f members are down
 
-The simulator found it, in [the last sweep](final-check-simulator.md). [The design](mending-blocks.md#when-nobody-has-the-record) had accepted it, but the list of bugs lacked it. It stays open.
+The simulator found it, in [the last sweep](final-check-simulator.md). [The design](mending-blocks.md#when-nobody-has-the-record) had accepted it, but the list of bugs lacked it. It was open up to 0.3.0, and the last section says what is left.
 
 ## How it shows
 
@@ -8,7 +8,7 @@ A bad sector hits a record on one member while f others are down, and the remain
 A later record ends the wait only if the store's bounds prove it higher, as they can for a put and can't for an update.
 In a namespace whose owner has signed rival decrees, the replica may also refuse the peers' record for its signer.
 
-## Why it stays
+## Why it stayed
 
 The damaged member has lost the record's version, so it can't tell that its peers' record is higher. The same answers come when its record was saved, on itself, a liar and a member that is down, and the others hold an older one. Taking their record would then
 lose a write. The key has f+1 faulty members, which is past what the store promises to serve through.
@@ -20,8 +20,7 @@ lose a write. The key has f+1 faulty members, which is past what the store promi
 
 The operator can replace a dead member. While the map changes, 2f answers are enough.
 
-## Test
+## Since ballots
 
-`a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down` in `tests/hostile/damage.rs` is expected to fail.
-
-The simulator still demands that such a record is mended unaided: its operator steps in only if no honest peer has the record *or a later one*. That check was left as strict as it is, so these seeds fail `Liveness`.
+A member takes a missed batch from its peers as an ordinary accept, which needs no read of the damaged top. A put needs none either. `a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down` in `tests/hostile/damage.rs` now passes.
+If the peers have forgotten that batch, gets of the key may still have to wait for a put or for the member that is down, by the argument above.

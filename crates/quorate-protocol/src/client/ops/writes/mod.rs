@@ -236,7 +236,9 @@ impl Writes {
         // No function runs while an earlier result of it may take effect, so only its last call counts.
         running.clearing = None;
         if let Some((staked, first)) = running.staked.clone() {
-            let is_unchanged = running.call.offer.as_ref().map(footing) == Some(first)
+            // Parents that were not read all have the same footing.
+            let is_unchanged = scene.found != Found::Unread
+                && running.call.offer.as_ref().map(footing) == Some(first)
                 && self.merged.iter().flat_map(|entry| &entry.write).all(|it| it.ignores_ballot);
             let is_blind = scene.found == Found::Unread
                 || staked.flags.is_blind && scene.found == Found::Absent;
