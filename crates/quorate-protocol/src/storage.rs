@@ -183,12 +183,6 @@ pub trait Storage: WriteStore {
     /// How much room is left. It is cheap, and may be a moment out of date.
     fn space(&self) -> Space;
 
-    /// Whether the key's top is unreadable because the disk gave an error, and not because its
-    /// bytes are wrong. Such an error may pass.
-    fn may_be_intact(&self, _key: &Key) -> bool {
-        false
-    }
-
     /// Every note, as a name and a value. Read once, at start-up.
     fn notes(&self) -> Result<Vec<Note>, Damaged>;
 }

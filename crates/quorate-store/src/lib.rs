@@ -248,10 +248,6 @@ impl Storage for Reader {
         self.source.space()
     }
 
-    fn may_be_intact(&self, key: &Key) -> bool {
-        self.source.may_be_intact(key)
-    }
-
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
         self.watch(self.source.notes())
     }

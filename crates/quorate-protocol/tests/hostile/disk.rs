@@ -18,7 +18,6 @@ use quorate_protocol::storage::{Commit, Damaged, Note, Position, Space, Storage,
 struct Contents {
     store: MemoryStore,
     /// Whether its unreadable tops gave errors, and not bad checksums.
-    has_read_errors: bool,
     is_stalled: bool,
     waits: usize,
     bytes_read: usize,
@@ -93,12 +92,7 @@ impl Memory {
         self.0.borrow_mut().store.spoil(&key);
     }
 
-    /// The same, but by an error of the disk, which lasts until [`Memory::recover`].
-    pub fn fail_reads(&self, key: Key) {
-        self.damage(key);
-        self.0.borrow_mut().has_read_errors = true;
-    }
-
+    /// Makes every top readable again, as when an error of the disk passes.
     pub fn recover(&self) {
         let store = &mut self.0.borrow_mut().store;
         store.unreadable_tops().iter().for_each(|key| store.heal(key));
@@ -160,10 +154,6 @@ impl Storage for Memory {
             contents.waits += usize::from(contents.is_stalled);
             contents.bytes_read += found.write.ciphertext.len();
         }))
-    }
-
-    fn may_be_intact(&self, _: &Key) -> bool {
-        self.0.borrow().has_read_errors
     }
 
     fn feed_end(&self) -> Position {

@@ -17,7 +17,7 @@ fn with_failing_reads(holders: &[usize]) -> (Group, Key) {
         group.send(caller, writer.write(writes::item(key.id, ballot, "v")));
     }
     group.run(3 * MILLISECOND);
-    holders.iter().for_each(|&member| group.disks[member].fail_reads(key));
+    holders.iter().for_each(|&member| group.disks[member].damage(key));
     (group, key)
 }
 

@@ -384,10 +384,6 @@ impl Storage for State {
         *self.space.lock()
     }
 
-    fn may_be_intact(&self, key: &Key) -> bool {
-        self.unreadable.may_be_intact(key)
-    }
-
     fn notes(&self) -> Result<Vec<(Vec<u8>, Vec<u8>)>, Damaged> {
         Ok(self.notes.lock().clone().into_iter().collect())
     }

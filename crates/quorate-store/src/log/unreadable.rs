@@ -49,7 +49,7 @@ impl Unreadable {
         (mark.location == location).then_some(mark.fingerprint)
     }
 
-    pub fn may_be_intact(&self, key: &Key) -> bool {
+    fn may_be_intact(&self, key: &Key) -> bool {
         self.marks.lock().get(key).is_some_and(|mark| mark.may_be_intact)
     }
 }

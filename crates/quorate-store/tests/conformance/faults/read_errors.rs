@@ -71,7 +71,6 @@ fn a_record_is_readable_again_once_the_errors_have_passed() {
         let (store, model) = (open(well), filled().1);
         fs::rename(well, failing).unwrap();
         assert_eq!(store.reader.write(&key(2)), Err(Damaged::Record(key(2))));
-        assert!(store.reader.may_be_intact(&key(2)));
         // Compaction would mend the record too, but stops at the error in the segment's summary.
         eventually(|| store.reader.damage().is_some());
         fs::rename(failing, well).unwrap();
