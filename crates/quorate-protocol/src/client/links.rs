@@ -70,9 +70,6 @@ pub(crate) struct Session {
     pub(crate) shown_ceiling: Option<Box<Signed<Ceiling>>>,
     /// Why the replica last said that the namespace's records can't grow.
     pub(crate) shortage: Option<Refusal>,
-    /// The time up to which its offers have spent their gets, and the keys that it has lately offered.
-    pub(crate) offered_until: Micros,
-    pub(crate) offered: BTreeSet<Id>,
     pub(crate) clock: Option<super::ops::clock::Reading>,
     /// When it last gave a read a value or a record.
     pub(crate) served_at: Option<Micros>,

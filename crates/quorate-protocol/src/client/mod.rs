@@ -78,6 +78,7 @@ pub struct Client<C> {
     stirred: Vec<Id>,
     stirred_tasks: BTreeSet<RequestId>,
     with_votes: BTreeSet<RequestId>,
+    offers: ops::offers::Offers,
 }
 
 impl<C: Cipher> Client<C> {
@@ -125,6 +126,7 @@ impl<C: Cipher> Client<C> {
             stirred: Vec::new(),
             stirred_tasks: BTreeSet::new(),
             with_votes: BTreeSet::new(),
+            offers: Default::default(),
         }
     }
 
@@ -214,6 +216,8 @@ impl<C: Cipher> Client<C> {
             self.end_overdue();
             self.run_writes();
         }
+        self.start_offers();
+        self.run_writes();
         self.dispatch();
         self.ask_for_clocks();
         if self.cx.jobs.count() == 0 {

@@ -349,6 +349,26 @@ fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
+/// No two copies agree on any key, so a writer must decide them all.
+#[test]
+fn a_client_decides_every_key_of_copies_of_different_ages() {
+    let mut dev = Dev::start("--gateways 0");
+    let (client, names) = (client(&dev), Vec::from_iter((0..6000).map(|key| format!("key{key}"))));
+    for round in 0..4 {
+        let puts: Vec<_> = names.iter().map(|name| client.put(name, [round])).collect();
+        puts.into_iter().for_each(|put| drop(put.wait().unwrap()));
+        dev.stop();
+        let node = dev.manifest().nodes.remove(round.into());
+        copy_directory(&node.data_dir, &node.data_dir.with_added_extension("copy"));
+        dev.resume("");
+    }
+    crate::rotation::restores::with_each_disk(&mut dev, restore_disk);
+    client.put("another", "key").wait().unwrap();
+    let report = dev.run("--json cluster restore --group 0 --timeout 2m").json();
+    assert_eq!(report["unfinished"], serde_json::json!([]));
+    assert!(client.multi_get(&names).wait().into_iter().all(|value| value.unwrap().is_some()));
+}
+
 /// The put is on three servers. One of them is silent, and the other two come back with older disks.
 #[test]
 #[should_panic(expected = "a saved put is lost")]
