@@ -74,6 +74,18 @@ The members have usually merged by the time that the command asks, so the floor 
 Members counted each other only if they had the same last restore. That stalls a rebuild once slots have moved between groups with different restores, since the old members' ledgers name a restore of which the new one has no certificate.
 A restore that a member's horizon has passed now counts as over.
 
+## Costs
+
+`SIZES=200000 STEPS=rotate bench/bulk` rotates 200,000 keys at f = 3 beside three liars, on 32 idle cores. It ran three times for each build, in turn.
+
+| | 0.3.0 | Eras |
+|---|---|---|
+| Seconds | 10.8, 11.9, 12.5 | 9.4, 11.2, 13.2 |
+| CPU seconds, with the import before it | 132 to 148 | 107 |
+
+So the rate is the same within the noise. The second pass over the keys is gone, and the wait for two eras is new.
+On a busy machine under load, `revoke` took 1.7 to 3.3 s, and 12 to 17 s with one member down. It used to take one round trip. `cluster restore` took 1.5 to 5 s for 3,000 keys on which no two copies agreed.
+
 ## Not checked
 
 The model has one new era in each history, and no restore of running members. The tests on real processes have no drops.

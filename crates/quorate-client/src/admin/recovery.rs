@@ -183,19 +183,18 @@ impl Admin {
         inventory: &mut Inventory,
         timeout: Duration,
     ) -> Result<BTreeMap<Namespace, Holdup>, Error> {
+        // Only the owner can decide a register's write, and its next command does.
+        let registers = inventory.registers.clone();
         let has_entered = |eras: &Eras, report: &EraReport| {
-            report.bounds.is_some_and(|it| it.watermark.min(it.horizon.ballot).era >= eras.latest())
+            registers.contains(&report.known.namespace)
+                || report
+                    .bounds
+                    .is_some_and(|it| it.watermark.min(it.horizon.ballot).era >= eras.latest())
         };
         let left = self.await_all(inventory, timeout, has_entered)?.into_iter();
-        let explain = |(namespace, (_, holdups)): (Namespace, Lag)| {
-            let own = if inventory.registers.contains(&namespace) {
-                namespace.register()
-            } else {
-                namespace
-            };
-            (own, holdups.into_iter().map(|it| it.1).max().unwrap_or(Holdup::Peers))
-        };
-        Ok(left.map(explain).collect())
+        let worst =
+            |(_, holdups): Lag| holdups.into_iter().map(|it| it.1).max().unwrap_or(Holdup::Peers);
+        Ok(left.map(|(namespace, lag)| (namespace, worst(lag))).collect())
     }
 
     /// Delivers each namespace's certificates, until 2f+1 of every group have them and are done.

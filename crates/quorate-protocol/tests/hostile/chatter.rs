@@ -97,3 +97,18 @@ fn a_flood_of_requests_for_votes_and_clocks_gets_few_answers() {
     wired.run(SECOND);
     assert!(wired.up.carried < 20_000, "{} bytes", wired.up.carried);
 }
+
+#[test]
+fn true_offers_of_many_keys_run_a_few_at_a_time() {
+    let mut wired = Wired::new();
+    wired.perform(1, Operation::Get);
+    wired.tamper = Box::new(|_, replies| replies.clear());
+    for first in (0..3000).step_by(MAX_OFFER) {
+        (0..4).for_each(|member| {
+            wired.hear(member, Reply::Offer((first..first + MAX_OFFER).map(id).collect()))
+        });
+    }
+    wired.run(5 * SECOND);
+    let prepares = wired.client.counters().prepares;
+    assert!((1..=4 * 32).contains(&prepares), "{prepares} at once");
+}
