@@ -79,7 +79,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// A register is part of the namespace that it serves, and goes with it.
-    fn is_register(&self, namespace: Namespace) -> bool {
+    pub(crate) fn is_register(&self, namespace: Namespace) -> bool {
         let writer = self.facts.holders(Topic::Writer, namespace).next();
         writer
             .and_then(|writer| self.verifier.writer(&writer))
