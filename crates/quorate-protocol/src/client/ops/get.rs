@@ -24,7 +24,8 @@ pub(crate) struct Get {
     pub(crate) readers: Readers,
     /// Gets that wait for this one to end before they begin, since the key has so many.
     pub(crate) followers: Vec<JobId>,
-    is_peek: bool,
+    /// Whether it may yet ask for a write that decides the key.
+    may_write: bool,
     get: register::Get,
     began: Now,
     first: messages::Round,
@@ -64,7 +65,7 @@ impl Get {
             id,
             readers,
             followers,
-            is_peek,
+            may_write: !is_peek,
             get,
             began,
             first,
@@ -116,14 +117,14 @@ impl Get {
             let patience =
                 PATIENCE + 2 * cx.hedge(group) + cx.group(group).ranking.signal.vote_trip;
             if self.get.is_undecided()
-                && !self.is_peek
+                && self.may_write
                 && self.began.steady + patience <= cx.now.steady
                 && cx.may_write()
                 && cx.check_has_key().is_ok()
             {
-                let jobs = self.readers.drain(..).chain(self.followers.drain(..));
-                cx.undecided.extend(jobs.map(|job| (job, self.id)));
-                return Progress::Finished;
+                // It reads on meanwhile, since that write may have to wait in a long queue.
+                cx.undecided.extend(self.readers.iter().map(|job| (*job, self.id)));
+                self.may_write = false;
             }
             if !self.copies.is_arriving(cx, round) {
                 self.get.retry(&mut cx.evidence(group), &mut steps);

@@ -126,9 +126,10 @@ impl Queue {
         self.binding.max(self.holder().unwrap_or_default())
     }
 
-    /// Whether `ballot` has the turn, and its time is not up.
+    /// Whether `ballot` waits for the turn, or has it and its time is not up.
     pub(super) fn is_held_by(&self, ballot: Ballot, now: Micros) -> bool {
         self.turn.is_some_and(|turn| turn.ballot == ballot && now < self.end_of(turn))
+            || self.waiters.contains_key(&ballot)
     }
 
     fn end_of(&self, turn: Turn) -> Micros {

@@ -535,9 +535,11 @@ impl Call {
 
     fn set_alarm(&mut self, cx: &mut Context<impl Cipher>, deadline: Micros) {
         let (id, retry) = (self.id, self.retry_at(cx, deadline));
+        let is_queued = self.proposer.is_queued();
         let alone = self.alone(cx);
-        let due =
-            retry.into_iter().chain(alone.pause.map(|it| it.0)).fold(alone.round.wake, Micros::min);
+        // A waiter has nothing to do before its next reminder.
+        let wake = retry.filter(|_| is_queued).unwrap_or(alone.round.wake);
+        let due = retry.into_iter().chain(alone.pause.map(|it| it.0)).fold(wake, Micros::min);
         cx.alarms.remove(&(std::mem::replace(&mut alone.alarm, due), id));
         cx.alarms.insert((due, id));
     }

@@ -133,7 +133,11 @@ impl Patience {
                     (grace << doublings.min(8)) + cx.group(group).ranking.signal.vote_trip
                 }
                 // The answers show whether the queue moves, which puts the deadline off.
-                Awaited::Turn => (deadline.saturating_sub(now) / 2).clamp(SECOND / 10, 3 * SECOND),
+                // A crowd that came together must not ask together.
+                Awaited::Turn => {
+                    let third = (deadline.saturating_sub(now) / 3).clamp(SECOND / 10, 2 * SECOND);
+                    third + cx.rng.next_u64() % third
+                }
             };
             self.retry = Some((awaited, now + wait));
         }
