@@ -54,16 +54,37 @@ fn a_commit_that_lands_after_it_was_resolved_as_not_applied_does_nothing() {
     assert_eq!(seen[0].content, None);
 }
 
+#[test]
+fn an_owner_that_is_still_trying_does_not_commit_what_was_resolved_as_not_applied() {
+    let mut world = World::new();
+    let (owner, other) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
+    world.hold(|_, ask| ask == Ask::Commit);
+    let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
+        all[0] = Some(Content::string(vec![1]));
+        Poll::Ready(())
+    };
+    let (_call, commitment) = owner.transact_revocably(world.deadline(), declare("a"), write);
+    world.pass(20 * MILLISECOND);
+    let id = commitment.give_up().unwrap().transaction().unwrap();
+    assert_eq!(world.wait(other.resolve(world.deadline(), id)), Ok(false));
+    world.heal();
+    world.pass(SECOND);
+    assert_eq!((world.stored("a"), world.entries()), (None, Vec::new()));
+    assert_eq!(world.wait(other.resolve(world.deadline(), id)), Ok(false));
+}
+
 /// A gateway runs a script again after such a run, so its id must not stand for the script.
 #[test]
 fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline() {
-    for rounds in 0..16 {
+    for (rounds, others) in (0..16).flat_map(|rounds| [(rounds, 0), (rounds, 2)]) {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
         for name in ["a", "b"] {
             world.start(0, name, put(name, "1", Some(1 << 50)));
             world.pass(20 * MILLISECOND);
         }
+        // It is merged with the second of these.
+        (0..others).for_each(|value| drop(world.set(&client, "a", (value, None))));
         let keep = |_: &mut Context, all: &mut [Option<Content>], _: &mut [_], _: &mut [_]| {
             assert!(all.iter().all(Option::is_some));
             Poll::Ready(())

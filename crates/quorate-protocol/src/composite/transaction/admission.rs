@@ -122,6 +122,8 @@ impl Places {
         });
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
+            // Callers that try again at once would otherwise take the CPU from those that are served.
+            handle.sleep_until(term.deadline - term.deadline.saturating_sub(term.began) / 8).await;
             return Err(Cause::Overloaded.into());
         };
         commitment.reopen();
