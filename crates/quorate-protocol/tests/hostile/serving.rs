@@ -5,8 +5,9 @@ use std::sync::Arc;
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::messages::{Ask, Prepare, Verdict};
 use quorate_protocol::record::Fingerprint;
+use quorate_protocol::storage::Space;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Lookup, Reply, Request};
+use quorate_protocol::wire::{Denial, Lookup, Refusal, Reply, Request};
 
 use crate::group::{Caller, Group, id, key};
 use crate::passes::put;
@@ -92,4 +93,20 @@ fn a_forged_ceiling_or_a_readers_prepare_ends_the_session() {
         group.send(caller, request);
         assert_eq!(group.answers(caller), [Reply::Denied(Denial::Violation)]);
     }
+}
+
+/// Its writer has signed, and so may not leave.
+#[test]
+fn a_long_turn_ends_soon_after_its_write_is_refused() {
+    let (mut group, writer, caller) = called();
+    group.send(caller, writes::prepare(id(0), writes::ballot(5), 60 * SECOND));
+    let full = Space { is_full: true, free_bytes: 0, reserve_size: 1 << 20, reserve_left: 0 };
+    group.disks[0].set_space(full);
+    group.send(caller, writer.write(put(0, 5)));
+    let refusal = group.answers(caller).iter().find_map(writes::refused);
+    assert_eq!(refusal, Some(Refusal::DiskFull));
+    group.disks[0].set_space(Space::UNLIMITED);
+    group.run(SECOND / 2);
+    group.send(caller, prepare(6));
+    assert!(group.answers(caller).iter().any(is_promise));
 }

@@ -240,6 +240,13 @@ impl Queue {
         }
     }
 
+    /// Has that writer's turn end by `deadline`. Its promise stands.
+    pub(super) fn cut_short(&mut self, session: SessionId, ballot: Ballot, deadline: Micros) {
+        let own =
+            self.turn.as_mut().filter(|it| (it.waiter.session, it.ballot) == (session, ballot));
+        own.into_iter().for_each(|turn| turn.ends = turn.ends.min(deadline));
+    }
+
     /// Keeps a write for when the turn ends, if it is the highest that waits.
     pub(super) fn defer(&mut self, write: Deferred, said: &mut Said) {
         self.waiters.remove(&write.ballot());

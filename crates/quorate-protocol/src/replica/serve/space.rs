@@ -133,23 +133,7 @@ pub(crate) struct Overdrafts {
     namespaces: u64,
 }
 
-/// What one namespace has drawn for records.
-pub(crate) struct Balance(Namespace, [Option<u64>; 3]);
-
 impl Overdrafts {
-    pub(crate) fn balance(&self, namespace: Namespace) -> Balance {
-        let meters = [&self.grown, &self.replaced, &self.relief];
-        Balance(namespace, meters.map(|meter| meter.get(&namespace).copied()))
-    }
-
-    /// Takes back what has been drawn since `balance`, for records that were not stored after all.
-    pub(crate) fn refund(&mut self, Balance(namespace, before): Balance) {
-        let meters = [&mut self.grown, &mut self.replaced, &mut self.relief];
-        for (meter, before) in meters.into_iter().zip(before) {
-            meter.entry(namespace).and_modify(|drawn| *drawn = before.unwrap_or(0).min(*drawn));
-        }
-    }
-
     /// Charges a record of `bytes` that does not fit, or says why it can't be stored. A quota's
     /// overdraft is an eighth of it, and at least `least_overdraft`.
     pub(crate) fn draw(
