@@ -177,6 +177,44 @@ fn any_revocation_also_voids_those_of_earlier_releases() {
     }));
 }
 
+/// Keeps certificates from clients while it is on, as a slow disk does.
+struct Untold {
+    is_on: Arc<AtomicBool>,
+    held: Vec<Output>,
+}
+
+impl Meddler for Untold {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        self.held
+            .extend(outputs.extract_if(.., |it| matches!(it, Output::Reply(_, Reply::Era(_)))));
+        if !self.is_on.load(Relaxed) {
+            outputs.splice(..0, self.held.drain(..));
+        }
+    }
+}
+
+#[test]
+fn a_put_that_is_backing_off_when_it_hears_of_an_era_goes_on() {
+    let (mut cluster, is_on) = (TestCluster::start(1), Arc::new(AtomicBool::new(true)));
+    for server in &mut cluster.servers {
+        let is_on = is_on.clone();
+        server.start(move |replica| {
+            Meddled(replica, Untold { is_on: is_on.clone(), held: Vec::new() })
+        });
+    }
+    let kept = cluster.owner.issue(Role::Writer, None);
+    open(&cluster).begin(&[kept.key.public()]).unwrap();
+    let client = cluster.client_with(&kept);
+    let put = client.put("k", "v");
+    // By then it spends nearly all of its time between ballots.
+    while client.counters().prepares < 11 {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    is_on.store(false, Relaxed);
+    put.wait().unwrap();
+}
+
 /// Keeps a replica from catching up.
 struct Deaf;
 

@@ -370,6 +370,10 @@ impl Call {
     /// Drops every answer and prepares again, for a new map or era.
     pub(super) fn restart(&mut self, cx: &mut Context<impl Cipher>) {
         self.give_up_write(cx);
+        // Its proposer has asked for a ballot, and will not ask again.
+        if self.alone.as_ref().is_some_and(|alone| alone.pause.is_some()) {
+            self.steps.push(WriteStep::Prepare { above: Ballot::ZERO, passes_ceiling: false });
+        }
         (self.group, self.column, self.alone) = (cx.group_of(&self.id), None, None);
         self.serial = cx.group(self.group).serial;
         self.proposer.change_epoch(&mut self.steps);
