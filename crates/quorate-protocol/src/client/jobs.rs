@@ -57,6 +57,7 @@ impl Job {
 }
 
 /// What a round tells a key's call.
+#[expect(clippy::large_enum_variant, reason = "a box would cost every operation an allocation")]
 pub(crate) enum News {
     /// 2f+1 members of its column have promised, and hold this top.
     Agreed(Fingerprint, Read),

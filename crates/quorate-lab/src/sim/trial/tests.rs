@@ -33,12 +33,12 @@ fn check_round_trips(rounds: u64, most: u64) {
 /// Over one put in a hundred waits for a ceiling or a rival, with or without liars.
 #[test]
 fn from_afar_flapping_liars_cost_no_round_trip() {
-    check_round_trips(3, 4);
+    check_round_trips(2, 3);
 }
 
 #[test]
-#[should_panic(expected = "a put's p95")]
-fn known_issue_a_put_takes_more_than_two_round_trips() {
+#[should_panic(expected = "a put's p99")]
+fn known_issue_a_put_that_meets_another_takes_more_than_two_round_trips() {
     check_round_trips(2, 2);
 }
 
@@ -60,7 +60,7 @@ fn nearby_slow_liars_are_passed_over_and_cost_few_requests() {
 
 #[test]
 #[should_panic(expected = "too many requests")]
-fn known_issue_an_operation_takes_more_requests_than_with_puts_of_two_rounds() {
+fn known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns() {
     assert!(asks(&trial(NEAR, "none")) < 10.0, "too many requests");
 }
 

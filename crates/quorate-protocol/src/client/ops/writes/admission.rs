@@ -118,7 +118,7 @@ impl<C: Cipher> Client<C> {
     /// Queues an identity write that may use the replicas' room for deciding open writes.
     pub(crate) fn decide(&mut self, job: JobId, id: Id) {
         let is_due = |it: &Writes| it.queue.iter().chain(&it.merged).any(|entry| entry.must_write);
-        if self.writes.get(&id).is_some_and(|writes| is_due(writes)) {
+        if self.writes.get(&id).is_some_and(is_due) {
             self.cx.jobs.cancel(job);
             return;
         }
