@@ -40,3 +40,22 @@ A copy takes any current write, even an undecided one, so a reader needs no writ
 - **No feed lists a drop.** A member's list begins again once its horizon passes the watermark that it had when its feed last ended. A rotation no longer restarts a copy, since it changes no key without a write.
 - **An open attempt may have to precede the instant.** The design read every open intent as its old version. A session whose renewal had passed its check of the deadline would then be missing from the backup, though it never expired: [an old bug](bug-snapshot-drops-a-key-that-is-being-renewed.md).
   So the copy still follows an open attempt whose premises no longer hold in it. That is now short, since the intents have the new values and the premises, and no put erases one. An owner that stays silent counts as crashed, and a writer's copy aborts it.
+
+## Cost
+
+Release builds of 0.3.0 and of the whole new core ran alternately, three times each, on 32 idle cores. So these figures don't separate this layer from the rest.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| `SET EX`, one at a time, a second | 362 to 451 | 644 to 680 |
+| `INCR`, one at a time | 363 to 438 | 620 to 691 |
+| `GET`, one at a time | 2,560 to 2,810 | 2,550 to 2,980 |
+| `SET EX`, 16 connections 64 deep | 49,800 to 50,200 | 47,100 to 52,600 |
+| `INCR`, the same | 35,300 to 42,600 | 45,100 to 58,300 |
+| `GET`, the same | 174,000 to 234,000 | 210,000 to 234,000 |
+| `import` of 200,000 keys, s | 2.33 to 2.45 | 3.81 to 4.04 |
+| `backup` of those, s | 1.42 to 1.53 | 1.71 to 1.90 |
+| `restore` of those, s | 1.54 to 1.80 | 2.91 to 3.13 |
+
+The first six rows are from redis-benchmark at f = 1, on 50,000 keys of which most had deadlines. It stops at an error, but checks no value.
+The last three are from `SIZES=200000 STEPS="backup restore" bench/bulk`, which has three liars and checks every record. Loads are slower because a put is now a ballot. The slower backup was not traced.
