@@ -12,4 +12,4 @@ A run that lacks a key changes nothing, and another follows. But a transaction m
 
 ## The fix and its test
 
-Marks alone no longer count as a write, so such a run has no id. `a_run_that_changes_nothing_has_no_id_even_if_its_keys_get_marks` failed before. It costs nothing.
+Marks alone no longer count as a write, so such a run has no id. `a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline` failed before. It costs nothing.

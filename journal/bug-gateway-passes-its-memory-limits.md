@@ -48,5 +48,8 @@ A wave also misjudges large values that follow small ones. The script now fails 
 No smaller wave or earlier count can keep the limit, which was seen by reading and not measured. A lock's first round fetches the value, and nothing gives its size before that. A lock then holds up to ten copies or so, from the members' replies to the four accepts.
 So 64 MiB allows about three locks of unknown size at once, and an `MSET` of 1,024 small keys would take hundreds of rounds. A fix needs replicas that give sizes before values, which is a change to the wire.
 
+That guess held only while a lock was one step. [An attempt now counts all of its values before it locks any](commits.md), so one that is refused sends none. The script then measured 72 MiB.
+With waves of 8 keys and then 4 MiB, `a_transaction_that_deletes_large_values_keeps_to_its_connections_memory` measures 67, and has replaced the script. A transaction that commits just under 32 MiB was not measured.
+
 The limit of 32 MiB at first counted expired values too. An independent tester of that fix, a model, had an `MSET` of 400 expired keys of 100 KB refused on every try. They no longer count, so nothing but a transaction's 1,024 keys bounds them.
 `expired_values_do_not_count_against_a_transactions_limit` fails if they do.

@@ -5,7 +5,7 @@
 **Cause.** Every transaction began its attempt at once. Each added an entry to one of the client's 16 status records, which are rewritten whole, so each attempt made the others dearer. The rate fell until the wait reached the timeout.
 Attempts then failed half done, many in their commits, as unknown.
 
-It is open. A fix was built, and undone.
+The first fix was undone, and the second stands.
 
 **The fix that failed.** A client runs 256 attempts, and more only while that does not slow them. It uses the window that bulk jobs already had. The others wait in order, and one that has less time left than an attempt has lately taken is refused as not applied.
 While a group saves nothing, its attempts could have every place, so the limit is then lifted.
@@ -25,20 +25,36 @@ but unrelated transactions would fail each other.
 With 1,500 at 35 ms it was 42 against 13,878. The window began far too small for that distance, and each place then went to the oldest waiter, which had barely time left and failed. Only a commit could widen the window.
 That is worse than the old bug, and needs fewer callers. Serving the newest waiter first under overload is the next thing to try.
 
-**Why no smaller fix was built.** A fixed bound was weighed on paper. At a round trip of 150 ms, an attempt takes most of a gateway's timeout, so one that waits for a place, or to be merged, fails. The bound must then be above any number that a distant
-cluster can serve, which was 1,500 in the run above and grows with distance. A near cluster already slows down at a few thousand. So the bound must follow the load, which is the mechanism that was undone.
+**Why a fixed bound will not do.** At a round trip of 150 ms, an attempt takes much of a gateway's timeout, so the bound must be above any number that a distant cluster can serve. A near cluster already slows down at a few thousand.
 
-**Test.** In `known_issue_an_overload_of_transactions_times_out_together`, all 3,000 fail.
+## The fix
+
+A transaction takes a place for each key before it enters the scheduler, so one that waits has no entry, promise or key. It differs from the failed fix in three ways.
+
+- It begins with 2,048 places, and never has fewer than 512. They double while others wait and attempts are prompt, and halve while attempts are slow.
+- It times only from an attempt's intents to its commit, which waits for no rival. Slow means twice the unloaded time and 125 ms, so distance is not taken for load.
+- The oldest waiter gets a place only if it has an eighth of its timeout and three such times left. That made serving the newest first needless, and keeps a client's order.
+
+A refusal first came as soon as it was certain. Callers that tried again at once then took the CPU: with 12,000 connections on three cores of a busy machine, a gateway kept 61% and 56% of its rate with 512.
+Held until seven eighths of the timeout, refusals left it 110% and 77%.
+
+These are transfers a second with 16,000 in flight, on 8 cores with ten members and three liars, before refusals were held. None ended as unknown afterwards.
+
+| Through | Before | After | After, with 512 in flight |
+|---|---|---|---|
+| The library | 0, 1, 0 | 3,759, 4,403, 6,139 | 3,297, 3,987, 4,082 |
+| Two gateways | 0, 0, 0 | 2,324, 2,452, 3,979 | 3,435, 4,048, 5,391 |
+
+**Tests.** [overload.rs](../crates/quorate-protocol/tests/transactions/overload.rs) has a burst, ten times the capacity with a stall of 3 s, and the distances that undid the first fix.
+The mutants `every-transaction-begins` and `distance-is-overload` fail there. No stall was timed on real processes.
 
 ## What stays a limit
 
 - **A client whose rounds take over 3 s can be aborted on every try,** if another wants its keys. Nobody can tell it from a client that has crashed, and those may hold a key for only 10 s. A sign of life would itself take three rounds.
-- **Transfers to one merchant from one pipeline make about 90 a second.** A connection's commands on one key must take effect in order, so each is an attempt of its own. With 256 in flight the wait passes the timeout.
+- **Transfers to one merchant from one pipeline made about 90 a second in 0.3.0.** A connection's commands on one key must take effect in order, so each is an attempt of its own. With 256 in flight the wait passes the timeout.
   A new run had 798 errors in 8 s. All were `NOTAPPLIED` before the command had started, which is what the manual promises for overload. Joining a connection's transactions into one would be faster, and was not tried, since no answer is wrong.
 
-## Cost
-
-None remains. The figures below are of the fix that was undone.
+## The figures of the fix that was undone
 
 These are transfers a second through the library, at f = 3 with three liars on an idle machine of 32 cores, in three alternating runs of 3 s without LTO. The later build has all of that day's fixes.
 

@@ -1,11 +1,11 @@
-# Transactions on the register: formats and rules
+# Transactions in three rounds
 
 ## The problem
 
 In 0.3.0 a five-key transfer takes seven rounds, since a put could erase a lock and every lock had to be validated. Once [every write is a ballot](ballots.md), a put sees a lock and waits, so three rounds are enough:
 prepare and open, lock, commit. [experiments/commits](../experiments/commits) models that design.
 
-`transactions/` in quorate-protocol has its formats and rules as pure functions, in the form that tidies every key. The product does not use them yet. This entry records where they differ from the model, and why.
+`transactions/` in quorate-protocol has its formats and rules as pure functions, in the form that tidies every key. `composite/transaction/` drives them. This entry records where they differ from the model, and why.
 
 ## An intent holds two values
 
@@ -18,7 +18,7 @@ An intent holds the old and the new version, so that the status record stays sma
 | Put the new value in a hidden key | Another write, another read, and more garbage to sweep |
 | Allow a plaintext of 2 MiB and 5 kB | Chosen. A new deadline on the same bytes holds them once |
 
-So `MAX_CIPHERTEXT` must rise to `MAX_PLAINTEXT` and 40 bytes. **The log store keeps a length in 21 bits, which is about 5 kB too few.** Only a renewal that replaces a value of nearly 1 MiB by another such value needs those bytes,
+So `MAX_CIPHERTEXT` rose to `MAX_PLAINTEXT` and 40 bytes. That was 5 kB past the 21 bits in which the log store kept a length. Only a renewal that replaces a value of nearly 1 MiB by another such value needs those bytes,
 since other transactions write at most 256 KiB. Intents above 1 MiB are padded to steps of 128 KiB.
 
 Every intent repeats the premises, so 4,096 locked and 4,096 unlocked keys would have taken 1.3 GB. An attempt that only reads more than 32 keys now locks them.
@@ -36,21 +36,68 @@ Every intent repeats the premises, so 4,096 locked and 4,096 unlocked keys would
 - `resolve` answers "unknown" for an id above its status record. The model's rule called any invented id committed.
 - An update whose comparison fails answers with no write only from a settled, plain, unexpired parent. Under an intent whose entry is gone, the new version is true only if a write at that ballot is saved.
 - A get judges an open intent's deadlines by the later time. The model has one clock.
-- A write with an annotation is never blind. A blind put fetches no parent, so it erases the key's annotation. [Cutoffs](given-up-writes.md) therefore need the gateway's `SET` to stay an update.
-- Hidden keys keep their spaces, and differ from those of 0.3.0 in the lengths of their names.
-- A writer must settle all old status records before its first write. Otherwise an old commit that a minority holds could surface after a key that it only read has changed.
+
+## The driver
+
+It keeps 0.3.0's scheduler, its merging of a hot key's transactions, and its ways round a stalled group. These parts are new.
+
+| Question | Choice | Why |
+|---|---|---|
+| A prepare holds a turn, and a client has a window of operations | An attempt leaves its turns if the window is three quarters full, or if it reads in waves. It then prepares again, and compares | Holding 200 turns in a window of four would deadlock. The comparison is the one that a preempted intent needs anyway |
+| How long others wait | The entry names its owner's patience | The design had each waiter judge by its own attempts. A near client would then abort a far one on every try |
+| Sharing status writes | One task for each record makes all waiting edits in one write. Attempts that begin together choose one record, and removals ride along | The client's own merging would decode and encode the record once for each edit |
+| A status write that is preempted | It is housekeeping, and its next try removes the entries that the last may have added | As an effect it could end as unknown, and fail every attempt in it |
+| Watches | Each is tested at its member's place in the attempt. A failure that rests on a kept promise, an intent or an earlier member is told only once the attempt stands | The rules first failed the whole attempt, and on any parent |
+| A write of the same value | The function flags it | A lock no longer changes a version, so such an `MSET` would have failed no watch |
+| An attempt that writes nothing | It gets its keys again while it holds their turns | A declined payment takes two rounds and saves no intent |
+| The next attempt on a hot key | It starts beside the tidying, on its kept promise. Within a second of meeting a rival it waits for the tidying | Always starting at once made two clients' 900 transactions run 3,079 times, where the test allows 1,200. Always waiting costs a fourth round |
+| Members that leave | An intent counts its attempt's locks | The entry may list more keys, and a backup takes a missing lock for proof that validation is still to come |
+| 0.3.0's open entries | Whoever meets one checks its keys, and settles the record only if one has changed or has a deadline. Sweeps finish the rest | The design had every writer settle 256 records before its first write, even in a one-off `quorate put` |
+
+**Keys that keep expiring.** The rules abort an attempt if a value that it took for live has expired before all intents are saved. With a deadline every 4 ms among 600 keys, some key is always that close.
+So an attempt may take a value for expired early, lock it, and wait before the commit until it has expired. It then takes effect at that deadline, with every lock held. After such an abort it looks three rounds further ahead.
+Only a deadline that a transaction may have given to several keys needs the 100 ms by which right clocks can differ, so a version has a flag for that.
+
+**A wrong guess.** The first tests counted one round too many, and overload tests ran for minutes. The executor's set of tasks stops after two that wake themselves, as each wait for several calls does once.
+So one turn of a client's loop began only about two transactions. It now runs all that are ready.
+
+**What became worse.** A function that runs again holds turns where it held locks, and a turn lapses after 250 ms. In 0.3.0 it could keep its keys for up to a second.
+`known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn` shows it. Saving intents that change nothing before such a run would end it, and was not built.
+
+Overload has [its own entry](bug-transactions-time-out-together.md).
+
+## Cost
+
+These are `bench/transfers` on 8 cores, with ten members and three liars, in three alternating runs of 5 or 6 s. "Before" is the last build of the old core, so the figures include the change of core.
+
+| Load | Before | After |
+|---|---|---|
+| One transfer alone, median ms | 10, 8.6, 8.6 | 8.4, 8.1, 7.6 |
+| 512 in flight, a second | 1,965, 2,424, 2,172 | 3,297, 3,987, 4,082 |
+| The same, kB sent for each | 96, 105, 154 | 50, 48, 46 |
+| The same through two gateways | 2,146, 2,047, 2,798 | 3,435, 4,048, 5,391 |
+| 512 in flight to one merchant | 2,380, 2,975, 3,138 | 2,667, 2,977, 4,059 |
+
+These are single runs of 5 s on three cores of a busy machine, with four members, one liar and a round trip of 20 ms.
+
+| Load | Before | After |
+|---|---|---|
+| One transfer alone, through a gateway and by `transact` | 137 and 164 ms | 71 and 93 ms |
+| One merchant from one client, and from eight | 765 and 231 a second | 1,224 and 503 |
+| Zipf accounts through four gateways | 231 a second, and 33% failed | 779, and 0.2% failed |
 
 ## What was checked
 
-`tests/commits` has a table for each rule, and all 60 mutants of `mutants/commits.toml` fail there. A bank also races the real modules on honest registers, with lost replies, late writes, crashes and sweeps that never wait.
+`tests/commits` has a table for each rule, and the mutants of `mutants/commits.toml` fail there. A bank also races the real modules on honest registers, with lost replies, late writes, crashes and sweeps that never wait.
 It passed 100,000 seeds with 437,000 commits, 56,000 aborted commits and 256,000 snapshots, and by itself catches 20 of the mutants. It has no deadlines, drops, undecided writes or liars.
+
+The driver runs in `tests/transactions`, which also counts its rounds, and in `quorate-lab sim --model`. Both use registers with turns, kept promises, undecided writes and drops. The model catches each of its 13 mutants within 2,000 seeds.
+Those registers merge no writes and recall no promise, so only runs of the whole cluster meet those.
 
 In a test build on a busy machine, with the stamp written out, encoding 100 bytes took 157 ns against envelope 2's 129, and 1 MiB took 44 µs against 46. Decoding took 250 ns at either size against 17, since it makes shared slices and not borrowed ones.
 
 ## Left to build
 
-- The driver: timers and patience, merging commands, sharing status writes, choosing a record, and the fallbacks to locking. While a horizon fails a watch, it should hear more than 2f+1 members.
-- The order of the upgrade's writes, which `upgrade` describes and does not enforce. An old intent that never committed costs each get a status read until its key is written.
-- The public version of a missing key, which must carry a watermark.
 - The form that tidies only deleted and expiring keys. The reading rules already allow an intent with no entry, so it needs only a commit that shortens the entry's keys.
-- Forwarding, and the windows against overload.
+- Homes for hot keys, and forwarding to them.
+- One read pass for a gateway's `MGET` of idle keys. Its first gets don't note the watermarks from before them.

@@ -1,5 +1,7 @@
 # Transactions
 
+This is the design of releases 0.2.0 and 0.3.0. [A design of three rounds](commits.md) has replaced it.
+
 ## Problem
 
 A transfer took 15 rounds and a recovery routine in Ledgerline, and a crash between its debit and its credit left money that nothing found.

@@ -1,13 +1,15 @@
 //! A key that others keep writing starves no transaction that reads it.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
 use futures_util::FutureExt;
 use quorate_protocol::composite::{Committed, PATIENCE, Spawned, Spawner};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::error::Error;
-use quorate_protocol::time::{MILLISECOND, Micros};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use crate::world::{Ask, Fate, World, declare, id, names, put};
 
@@ -183,4 +185,19 @@ fn a_key_that_changed_and_came_back_fails_the_attempt() {
     ["other", "same"].into_iter().for_each(|value| world.put("price", value.into()));
     world.heal();
     assert_eq!(world.wait(call).unwrap().unwrap().value, 2);
+}
+
+/// The function needs 400 rounds for each new price, and a turn lasts for 250.
+#[test]
+#[should_panic(expected = "the puts have starved it")]
+fn known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn() {
+    let mut world = World::new();
+    let call =
+        world.client(true, PATIENCE).transact((world.time + 10 * SECOND, true), async |tx| {
+            let (price, mut rounds) = (tx.get("price").await?, 0..400);
+            poll_fn(|_| rounds.next().map_or(Poll::Ready(()), |_| Poll::Pending)).await;
+            tx.set("price", price.unwrap());
+            Ok::<_, Error>(())
+        });
+    assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
 }
