@@ -283,7 +283,7 @@ fn ceiling_never_written(world: &mut World) {
     world.perform(1, Update, 0, ALL);
 }
 
-/// A write is chosen, and before it is stored its acceptors suffer and a rival comes.
+/// A write is chosen, and before they learn so its acceptors suffer and a rival comes.
 fn chosen_then(world: &mut World, trouble: fn(&mut World)) {
     world.begin(0, Update, 0);
     world.exchange(0, &[A, B, C]);
