@@ -303,8 +303,14 @@ impl Lookup {
         is_same.then_some(own)
     }
 
-    /// The answers that count, if they are enough.
-    fn gather(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Evidence> {
+    /// The answers that count, if they are enough. With too few voters it takes everyone's, whatever is `preferred`.
+    fn gather(
+        &self,
+        cx: Context,
+        pass: &Pass,
+        (index, own): (usize, Own),
+        preferred: Basis,
+    ) -> Option<Evidence> {
         let (view, floor) = (cx.view, pass.floor());
         let peers =
             self.heard.iter().map(|it| (it.member, it.stance, it.is_fenced, it.tops[index]));
@@ -317,7 +323,8 @@ impl Lookup {
         }));
         let declared = || view.allowances.declared.iter().copied();
         let voters = all.iter().filter(|it| it.1.condition == Condition::Voting).map(|it| it.0);
-        let basis = if view.faults().is_quorum(voters.chain(declared())) {
+        let has_voters = view.faults().is_quorum(voters.chain(declared()));
+        let basis = if has_voters && preferred == Basis::Voters {
             all.retain(|it| it.1.condition == Condition::Voting);
             Basis::Voters
         } else {
@@ -340,6 +347,34 @@ impl Lookup {
             tally.add(Answer { member, top, state, bounds });
         }
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
+    }
+
+    /// Replaces an unreadable top by any member's copy of it, which takes no quorum. Until then nobody can
+    /// list this replica, so members that must merge from it could never make one.
+    fn mend(
+        &self,
+        cx: Context,
+        pass: &mut Pass,
+        (index, own): (usize, Own),
+        key: &Wanted,
+    ) -> Option<Stage> {
+        let Own { top, is_open, .. } = Some(own).filter(|_| pass.is_unreadable(&key.id))?;
+        let is_same = |rank: Rank| rank.fingerprint == top.rank.fingerprint;
+        let Some(copy) = key.fetched.iter().find(|it| is_same(it.rank())) else {
+            let holders =
+                self.heard.iter().filter(|it| is_same(it.tops[index].0)).map(|it| it.member);
+            let untried = Vec::from_iter(holders.filter(|it| !key.tried.contains(it)));
+            return (!untried.is_empty()).then_some(Stage::Fetching(untried, None));
+        };
+        let state = if top.state == State::Final { State::Final } else { State::Copied };
+        // The watermark would vouch for a new copy below it.
+        let is_vouched_for = state == State::Copied
+            && !is_open
+            && copy.rank().ballot < pass.books().latest().watermark;
+        let is_mended = !is_vouched_for
+            && cx.host.take_room(copy, true)
+            && pass.books_mut().install(key.id, Some(copy.clone()), state);
+        is_mended.then_some(Stage::Ended)
     }
 
     /// Learns the exact ballot of a top that is not in the acceptor's table.
@@ -379,7 +414,13 @@ impl Lookup {
             return Ok(Stage::Asking);
         }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
-        let Some(mut evidence) = self.gather(cx, pass, index, own) else { return Ok(waiting) };
+        let Some(mut evidence) = self.gather(cx, pass, (index, own), Basis::Voters) else {
+            return Ok(self.mend(cx, pass, (index, own), key).unwrap_or(waiting));
+        };
+        // One voter's orphan leaves the others no quorum.
+        if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {
+            evidence = self.gather(cx, pass, (index, own), Basis::Everyone).unwrap_or(evidence);
+        }
         evidence.discount_orphans(cx, key);
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
@@ -445,13 +486,13 @@ impl Evidence {
             || cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, write.rank())
     }
 
+    fn has_decided(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {
+        self.candidates(cx, pass, key).0.iter().any(|(_, finding)| finding.is_decided)
+    }
+
     /// An *orphan* is a top that nobody can copy, since its holders give no authentic write. They have lost a
-    /// credential, can't read it, or lie. Where every member must agree, one such key would stop them all. So its
-    /// holders count as having lost it, if that leaves no more than f lost.
-    fn discount_orphans(&mut self, cx: Context, key: &Wanted) {
-        if self.basis == Basis::Voters || !cx.view.is_informed {
-            return;
-        }
+    /// credential, can't read it, or lie.
+    fn orphans(&self, cx: Context, key: &Wanted) -> Vec<Answer> {
         let is_orphan = |top: Rank| {
             let is_copy =
                 |it: &Held| it.rank().fingerprint == top.fingerprint && self.is_authentic(cx, it);
@@ -459,7 +500,16 @@ impl Evidence {
             holders.all(|holder| key.tried.contains(&holder)) && !key.fetched.iter().any(is_copy)
         };
         let answers = self.tally.answers().iter().copied();
-        let orphans = Vec::from_iter(answers.clone().filter(|it| is_orphan(it.top)));
+        answers.filter(|it| !key.tried.is_empty() && is_orphan(it.top)).collect()
+    }
+
+    /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
+    /// if that leaves no more than f lost.
+    fn discount_orphans(&mut self, cx: Context, key: &Wanted) {
+        if self.basis == Basis::Voters || !cx.view.is_informed {
+            return;
+        }
+        let (answers, orphans) = (self.tally.answers().iter().copied(), self.orphans(cx, key));
         // A holder gives its present top, which may have replaced the one that it showed.
         let is_shown =
             |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
