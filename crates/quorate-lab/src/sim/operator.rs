@@ -283,7 +283,13 @@ impl World {
         let impatient = self.nemesis.storming
             && self.plan.impatient
             && (self.plan.overrides_switches || !is_switching);
-        let may_salvage = wait.needs_salvage && self.has_honest_copies(server.group);
+        // A server that gains slots merges from other groups too.
+        let mut groups = self.operator.map().layouts().flat_map(|layout| layout.groups.keys());
+        let may_salvage = wait.needs_salvage
+            && groups.all(|&group| {
+                group != server.group && !is_switching || self.has_honest_copies(group)
+            });
+        drop(groups);
         let remedy = match self.env.below(4) {
             3 if self.nemesis.over && may_salvage => Remedy::Salvage,
             0 if impatient && intact => Remedy::Vouch,

@@ -245,6 +245,7 @@ impl World {
         if self.servers[&index].liar {
             return;
         }
+        self.nemesis.last_upheaval = self.oracle.tick();
         let status = machine.status();
         self.env.add("replica: records repaired", status.counters.repaired);
         for feed in status.feeds {
@@ -342,10 +343,10 @@ impl World {
         let server = &self.servers[&index];
         server.store.image.borrow().scrub();
         let faulty = || self.members(server.group).filter(|member| member.is_faulty());
-        let is_stuck = server.serves().is_some()
-            && faulty().count() >= usize::from(self.plan.faults)
+        let lacks_voters = faulty().count() >= usize::from(self.plan.faults)
             && faulty().any(|member| member.fate == Fate::Dead)
-            && !self.can_mend(server);
+            || self.members(server.group).any(|it| it.machine.is_some() && it.serves().is_none());
+        let is_stuck = server.serves().is_some() && lacks_voters && !self.can_mend(server);
         let now = self.env.now;
         let since = &mut self.server(index).stuck_since;
         *since = is_stuck.then(|| since.unwrap_or(now));
@@ -355,13 +356,13 @@ impl World {
         }
     }
 
-    /// Whether an honest peer can read each of the server's damaged tops, or a later one.
+    /// Whether an honest peer can read each of the server's damaged tops.
     fn can_mend(&self, server: &Server) -> bool {
         let image = server.store.image.borrow();
         let is_elsewhere = |key: &Key| {
             self.honest_members().filter(|peer| peer.group == server.group).any(|peer| {
                 let theirs = peer.store.image.borrow();
-                !theirs.is_bad(key) && theirs.rank(key) >= image.rank(key)
+                !theirs.is_bad(key) && theirs.rank(key) == image.rank(key)
             })
         };
         image.rotten.is_none()
@@ -375,6 +376,9 @@ impl World {
             return;
         }
         self.env.trace(Host::Server(index), format_args!("is {}", trace::standing(&standing)));
+        if !server.liar && server.standing.as_ref().is_none_or(|it| it.epoch != standing.epoch) {
+            self.nemesis.last_upheaval = self.oracle.tick();
+        }
         if let Some(before) = &server.standing {
             match (before.condition, standing.condition) {
                 (Condition::Lost, Condition::Voting) => self.env.count("merge: of a lost disk"),

@@ -454,7 +454,9 @@ impl World {
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
-        let excused = failure.cause == Cause::Forgotten && self.plan.has_short_memory();
+        // Replaced headers are lost in a restart, and stay behind in a move.
+        let may_forget = self.plan.has_short_memory() || token < self.nemesis.last_upheaval;
+        let excused = failure.cause == Cause::Forgotten && may_forget;
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }

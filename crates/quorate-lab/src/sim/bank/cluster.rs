@@ -162,7 +162,8 @@ impl World {
             let failures = self.bank.failures.len();
             self.begin_bank_call(0, kind, PATIENCE);
             self.demand("the bank's calls end", is_idle);
-            if let Some(error) = self.bank.failures.get(failures) {
+            let may_fail = matches!(kind, Kind::Resolve) && self.bank.may_lose_track;
+            if let Some(error) = self.bank.failures.get(failures).filter(|_| !may_fail) {
                 self.oracle
                     .fail(Check::Liveness, format!("the bank's last {kind:?} failed: {error}"));
             }

@@ -153,6 +153,7 @@ pub fn adopted_record_is_lost(world: &mut World) {
 fn an_orphan_leaves_a_slot_that_its_replica_was_gaining() {
     let play = |world: &mut World| {
         world.set_stage();
+        world.plan.holds_passes = false;
         world.revise(&[], NEWCOMERS.len(), "change: grow");
         for _ in 0..2 {
             world.run_for(SECOND);
