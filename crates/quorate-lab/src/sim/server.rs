@@ -468,7 +468,7 @@ impl World {
         match reply {
             Reply::Survey { request: SURVEY, reports, .. } => self.restorer.hear(index, reports),
             Reply::Survey { reports, .. } => {
-                self.owner.reports.extend(reports.iter().map(|it| (index, (epoch, it.clone()))));
+                self.owner.reports.extend(reports.iter().map(|it| (index, (epoch, *it))));
             }
             _ => {}
         }

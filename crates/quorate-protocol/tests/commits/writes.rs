@@ -39,7 +39,8 @@ fn only_a_callers_unconditional_write_is_blind() {
         (Goal::Overwrite, Housekeeping, &plain, (false, false)),
         (Goal::Update, Effect, &plain, (false, false)),
         (Goal::Update, Housekeeping, &plain, (false, false)),
-        (Goal::Overwrite, Effect, &annotated, (false, false)),
+        (Goal::Overwrite, Effect, &annotated, (true, true)),
+        (Goal::Update, Effect, &annotated, (false, true)),
         (Goal::Overwrite, Effect, &locked, (false, true)),
     ] {
         let flags = flags(goal, purpose, body);

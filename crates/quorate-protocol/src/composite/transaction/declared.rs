@@ -30,12 +30,15 @@ impl<T, F> DeclaredFn<T> for F where
 {
 }
 
+/// What to write to each key, if anything.
+type Changes = Vec<Option<Change>>;
+
 /// Polls a function once, and gives its value and its changes.
 fn poll<T>(
     function: &mut impl DeclaredFn<T>,
     context: &mut Context,
     shown: &[Shown],
-) -> Poll<Result<(T, Vec<Option<Change>>), Reason>> {
+) -> Poll<Result<(T, Changes), Reason>> {
     let versions = || shown.iter().map(|shown| &shown.version);
     let mut contents = Vec::from_iter(versions().map(|it| it.content.as_ref().map(Content::owned)));
     let mut annotations = Vec::from_iter(versions().map(|it| it.annotation.to_vec()));

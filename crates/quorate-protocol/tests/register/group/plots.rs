@@ -18,7 +18,6 @@ use crate::samples::{NAMESPACE, batch, next_map, scope};
 pub struct Move {
     /// The maps of its two epochs: the first copy, and the switch.
     pub maps: [Map; 2],
-    pub newcomers: Vec<usize>,
 }
 
 impl Group {
@@ -94,7 +93,7 @@ impl Group {
             self.members.push(Member::new(node, followed, self.settings, self.blank.clone()));
             self.start(node, None);
         }
-        Move { maps: [self.map.clone(), switched], newcomers }
+        Move { maps: [self.map.clone(), switched] }
     }
 
     /// A member learns the map of an epoch. A newcomer that has merged since the switch joins the next group.

@@ -286,8 +286,9 @@ impl Pass {
         let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
         let is_heard =
             |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
-        let lacks_voters = !faults.is_quorum(voters)
-            && !((0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions()));
+        let has_everyone =
+            (0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions());
+        let lacks_voters = !faults.is_quorum(voters) && !has_everyone;
         let ceiling = self.books.acceptor.staged_ceiling();
         let is_ahead =
             |at: &usize| self.session(*at).stance().is_some_and(|it| it.bounds.ceiling > ceiling);
