@@ -146,7 +146,7 @@ impl Store {
     fn stir(&self) -> Option<u64> {
         let cache = self.cache.as_ref()?;
         let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        cache.set(stirred.rotate_left(32) ^ 1);
+        cache.set(cache.get().wrapping_add(0x5851_f42d_4c95_7f2d));
         Some(stirred >> 61)
     }
 }

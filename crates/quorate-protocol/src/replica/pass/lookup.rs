@@ -421,7 +421,7 @@ impl Lookup {
         if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {
             evidence = self.gather(cx, pass, (index, own), Basis::Everyone).unwrap_or(evidence);
         }
-        evidence.discount_orphans(cx, key);
+        evidence.discount_orphans(cx, pass, key);
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.adopt(cx, pass, key, rank, finding);
@@ -504,9 +504,9 @@ impl Evidence {
     }
 
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
-    /// if that leaves no more than f lost.
-    fn discount_orphans(&mut self, cx: Context, key: &Wanted) {
-        if self.basis == Basis::Voters || !cx.view.is_informed {
+    /// if that leaves no more than f lost. So do those of a write that the merge [ignores](Pass::ignores).
+    fn discount_orphans(&mut self, cx: Context, pass: &Pass, key: &Wanted) {
+        if key.tried.is_empty() || !cx.view.is_informed || !pass.books().is_merging() {
             return;
         }
         let (answers, orphans) = (self.tally.answers().iter().copied(), self.orphans(cx, key));
@@ -514,10 +514,14 @@ impl Evidence {
         let is_shown =
             |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
         let lost = orphans.iter().map(|it| it.member).chain(self.lost.iter().copied());
-        if key.fetched.iter().all(is_shown)
-            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)))
-        {
-            for Answer { member, .. } in orphans {
+        let are_few = self.basis == Basis::Everyone
+            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)));
+        let is_ignored = |top: Rank| {
+            let mut copies = key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
+            copies.any(|it| pass.ignores(cx, &it.signer(), it.rank().ballot.era))
+        };
+        if key.fetched.iter().all(is_shown) {
+            for Answer { member, .. } in orphans.into_iter().filter(|it| are_few || is_ignored(it.top)) {
                 let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
                 self.tally.add(Answer { member, top, state, bounds });
             }

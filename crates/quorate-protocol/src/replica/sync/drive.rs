@@ -7,6 +7,7 @@ use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
 use crate::formats::write::HashedWrite;
+use crate::map::Phase;
 use crate::record::Namespace;
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
@@ -41,6 +42,11 @@ impl<S: Storage> Host for Replica<S> {
 
     fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool {
         self.admit_from_peer(write, if is_merge { Source::Merge } else { Source::Repair })
+    }
+
+    fn may_ignore(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+        let eras = self.verifier.eras(namespace).filter(|_| self.state.map.phase != Phase::Settled);
+        eras.is_some_and(|eras| era <= eras.latest() && !eras.charter().allows(signer, era))
     }
 
     fn feed_end(&self) -> Position {

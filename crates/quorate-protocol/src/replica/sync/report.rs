@@ -101,7 +101,8 @@ impl<S: Storage> Replica<S> {
         holdups.retain(|it, _| all.contains(&it.0) && sets().any(|set| set.serial == it.1));
         for (set, &namespace) in sets().flat_map(|set| due.iter().map(move |it| (set, it))) {
             let Some(progress) = set.passes.progress(now, self, &namespace) else { continue };
-            let Progress { watermark, cause, lowest_claim, .. } = progress;
+            let Progress { watermark, cause, lowest_claim, is_merging, .. } = progress;
+            let cause = cause.filter(|_| is_merging || set.duty.role == Role::Owner);
             let own =
                 cause.filter(|it| !matches!(it, Cause::Unclaimed(_))).map(|it| (watermark, it));
             let claim = lowest_claim.map(|(ballot, members)| (ballot, Cause::Unclaimed(members)));

@@ -39,6 +39,9 @@ impl Pass {
             self.advance(cx);
             self.endorse(now, cx.view, out);
             wake = self.receipts.next_wake(cx.view).min(self.endorser.next_wake(cx.now, cx.view));
+            if self.books.is_merging() {
+                wake = wake.min(cx.now + cx.view.settings.lateness);
+            }
             if cx.view.is_overridden {
                 wake = wake.min(cx.now + cx.view.settings.comparison_pause);
             }
@@ -77,7 +80,8 @@ impl Pass {
     fn covers(&self, view: &View) -> Vec<Cover> {
         let (checked, ceiling) = (self.checked(view), self.books.acceptor.staged_ceiling());
         let counts = |it: &Stance| self.can_count(it) && Some(it.bounds.horizon.ballot) <= checked;
-        let cover = |(member, Source { session, .. }): (usize, &Source)| {
+        let cover = |(member, Source { session, is_ceiling_ignored, .. }): (usize, &Source)| {
+            let ceiling = if *is_ceiling_ignored { Ballot::MAX } else { ceiling };
             if view.allowances.declared.contains(&member) {
                 return Some(Cover::declared(member));
             }
@@ -105,7 +109,10 @@ impl Pass {
 
     fn advance(&mut self, cx: Context) {
         let (view, faults) = (cx.view, cx.view.faults());
-        (0..view.size()).for_each(|member| self.take_evidence(cx, member));
+        for member in 0..view.size() {
+            self.take_evidence(cx, member);
+            self.sources[member].is_ceiling_ignored = self.ignores_ceiling(cx, member);
+        }
         self.follow_ceilings(view);
         self.follow_horizons(view);
         match self.books.is_merging() {
@@ -295,7 +302,10 @@ impl Pass {
         let lacks_ceiling = ahead().next().is_some();
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
+        // A copy that lacks a key would stop the switch, and with it every namespace.
+        let merged = covers.iter().filter(|it| it.is_merged).map(|it| it.member);
         self.moved_at + 2 * view.settings.lateness <= now
+            && (view.me().is_some() || faults.is_quorum(merged))
             && faults.is_quorum(others.chain(ahead()))
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())
     }

@@ -177,10 +177,14 @@ impl Pass {
         &mut self,
         cx: Context,
         member: usize,
-        new: (Id, Hint),
+        mut new: (Id, Hint),
         at: Option<Micros>,
         most: usize,
     ) {
+        if self.ignores_ceiling(cx, member) {
+            let highest = self.books.acceptor.staged_ceiling().previous();
+            new.1.latest.ballot = new.1.latest.ballot.min(highest);
+        }
         let session = &mut self.sources[member].session;
         // A hint that no ceiling covers could never be dismissed.
         let is_covered = new.1.is_below(self.books.acceptor.staged_ceiling());

@@ -13,7 +13,7 @@ use super::hints::Hints;
 use super::receipts::Receipts;
 use super::source::{Session, Source};
 use super::view::{Context, View};
-use crate::crypto::Signature;
+use crate::crypto::{PublicKey, Signature};
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Horizon;
 use crate::formats::pass::{Evidence, Report, Stance};
@@ -203,6 +203,20 @@ impl Pass {
     fn shares_history(&self, stance: &Stance) -> bool {
         let own = self.books.latest().restored;
         stance.restored == own || stance.bounds.horizon.ballot >= stance.restored.max(own)
+    }
+
+    /// Whether its merge [ignores](super::api::Host::may_ignore) a signature. It first waits for any later charter.
+    pub(super) fn ignores(&self, cx: Context, signer: &PublicKey, era: Era) -> bool {
+        self.books.is_merging()
+            && cx.view.is_informed
+            && self.moved_at + 2 * cx.view.settings.lateness <= cx.now
+            && cx.host.may_ignore(&self.books.namespace(), signer, era)
+    }
+
+    /// The same for a member's ceiling.
+    fn ignores_ceiling(&self, cx: Context, member: usize) -> bool {
+        let ceiling = self.sources[member].evidence.ceiling.as_ref();
+        ceiling.is_some_and(|it| self.ignores(cx, &it.body.signer, it.body.era))
     }
 
     /// Whether its watermark vouches for no key, so that it lists and compares them all.
