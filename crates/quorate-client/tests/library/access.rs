@@ -142,7 +142,8 @@ fn files_are_private_and_their_mistakes_are_located() -> Result<(), Error> {
 #[test]
 fn a_restarted_client_begins_from_the_newest_map_that_it_learned() -> Result<(), Error> {
     let mut cluster = TestCluster::start(1);
-    cluster.client().put("k", "v").wait()?;
+    // This one has no cache. Its thread may outlast it, and hear of the next map.
+    cluster.client_with(&cluster.owner.own_access()).put("k", "v").wait()?;
     let second = Map::sign(cluster.map.draft_next(), &cluster.operator).unwrap();
     let answers = cluster.admin().offer_map(&second, PATIENCE).unwrap();
     assert_eq!(Vec::from_iter(answers.into_values()), vec![Ok(()); 4]);
