@@ -215,6 +215,51 @@ fn a_put_that_is_backing_off_when_it_hears_of_an_era_goes_on() {
     put.wait().unwrap();
 }
 
+/// Reports, for each offer, whether it went to a session that surveys. It withholds the first few.
+struct Offers {
+    surveyors: BTreeSet<SessionId>,
+    seen: std::sync::mpsc::Sender<bool>,
+    withheld: usize,
+}
+
+impl Meddler for Offers {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if let Event::Request(session, Request::Survey { .. }) = &event {
+            self.surveyors.insert(*session);
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        outputs.retain(|output| {
+            let Output::Reply(session, Reply::Offer(_)) = output else { return true };
+            _ = self.seen.send(self.surveyors.contains(session));
+            self.withheld += 1;
+            self.withheld > 4
+        });
+    }
+}
+
+#[test]
+fn undecided_keys_are_offered_to_no_session_that_only_surveys() {
+    let mut cluster = TestCluster::start(1);
+    let thief = cluster.owner.issue(Role::Writer, None);
+    cluster.client_with(&thief).put("earlier", "v").wait().unwrap();
+    cluster.servers[2..].iter_mut().for_each(|server| server.stop());
+    plant(&cluster, &thief, (Id([1; 16]), Ballot::at(Era::FIRST, Now::read().wall)), 2);
+    let (seen, offers) = channel();
+    for server in &mut cluster.servers[..3] {
+        let seen = seen.clone();
+        server.start(move |replica| {
+            Meddled(replica, Offers { surveyors: BTreeSet::new(), seen: seen.clone(), withheld: 0 })
+        });
+    }
+    open(&cluster).revoke(&[thief.key.public()]).unwrap();
+    let offers = Vec::from_iter(offers.try_iter());
+    assert!(!offers.is_empty() && !offers.contains(&true), "{offers:?}");
+}
+
 /// Keeps a replica from catching up.
 struct Deaf;
 

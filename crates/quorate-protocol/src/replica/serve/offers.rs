@@ -38,7 +38,7 @@ impl<S: Storage> Replica<S> {
     /// half the time any other does.
     fn choose_writer(&mut self, namespace: Namespace) -> Option<SessionId> {
         let charter = self.verifier.charter(&namespace);
-        let writers = self.sessions.writers_of(namespace);
+        let writers = self.sessions.writers_of(namespace).filter(|(_, open)| !open.is_tool);
         let able =
             writers.filter(|(_, open)| charter.is_none_or(|it| it.allows(&open.key, it.era)));
         let able = Vec::from_iter(able.map(|(session, open)| (open.heard, session)));

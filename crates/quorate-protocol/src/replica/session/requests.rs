@@ -54,6 +54,7 @@ impl<S: Storage> Replica<S> {
             return Err(Denial::Expired.into());
         }
         open.heard = self.now.steady;
+        open.is_tool |= is_costly(&request);
         let client = open.grant.as_ref().map(|grant| (grant.holder(), grant.role));
         match (open.epoch, request, client) {
             (None, Request::Hello { credential, epoch }, _) => {

@@ -43,6 +43,8 @@ pub(crate) struct Session {
     /// A ceiling that came before there was room for that. Its client does not send it again.
     pub(crate) early_ceiling: Option<Box<Signed<Ceiling>>>,
     pub(crate) told: Told,
+    /// Whether it has listed or surveyed. Tools do that on sessions of their own, which ignore offers.
+    pub(crate) is_tool: bool,
     /// The era certificates that it has been sent.
     pub(crate) eras_told: BTreeMap<Namespace, EraSummary>,
     /// How many of the evictions it has been sent.
@@ -134,6 +136,7 @@ impl Sessions {
             credential: None,
             is_admitted: false,
             early_ceiling: None,
+            is_tool: false,
             eras_told: BTreeMap::new(),
             evictions_told: 0,
             epoch: None,
