@@ -349,34 +349,6 @@ impl Lookup {
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
     }
 
-    /// Replaces an unreadable top by any member's copy of it, which takes no quorum. Until then nobody can
-    /// list this replica, so members that must merge from it could never make one.
-    fn mend(
-        &self,
-        cx: Context,
-        pass: &mut Pass,
-        (index, own): (usize, Own),
-        key: &Wanted,
-    ) -> Option<Stage> {
-        let Own { top, is_open, .. } = Some(own).filter(|_| pass.is_unreadable(&key.id))?;
-        let is_same = |rank: Rank| rank.fingerprint == top.rank.fingerprint;
-        let Some(copy) = key.fetched.iter().find(|it| is_same(it.rank())) else {
-            let holders =
-                self.heard.iter().filter(|it| is_same(it.tops[index].0)).map(|it| it.member);
-            let untried = Vec::from_iter(holders.filter(|it| !key.tried.contains(it)));
-            return (!untried.is_empty()).then_some(Stage::Fetching(untried, None));
-        };
-        let state = if top.state == State::Final { State::Final } else { State::Copied };
-        // The watermark would vouch for a new copy below it.
-        let is_vouched_for = state == State::Copied
-            && !is_open
-            && copy.rank().ballot < pass.books().latest().watermark;
-        let is_mended = !is_vouched_for
-            && cx.host.take_room(copy, true)
-            && pass.books_mut().install(key.id, Some(copy.clone()), state);
-        is_mended.then_some(Stage::Ended)
-    }
-
     /// Learns the exact ballot of a top that is not in the acceptor's table.
     fn read_own(
         cx: Context,
@@ -415,7 +387,7 @@ impl Lookup {
         }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
         let Some(mut evidence) = self.gather(cx, pass, (index, own), Basis::Voters) else {
-            return Ok(self.mend(cx, pass, (index, own), key).unwrap_or(waiting));
+            return Ok(waiting);
         };
         // One voter's orphan leaves the others no quorum.
         if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {

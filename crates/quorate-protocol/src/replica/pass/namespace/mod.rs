@@ -241,8 +241,7 @@ impl Pass {
 
     /// Whether the member's answers could count in a lookup.
     pub(super) fn would_ask(&self, member: usize) -> bool {
-        let asks_everyone = self.books.is_merging() || !self.unreadable.is_empty();
-        let is_of_use = |it: &Stance| asks_everyone || it.condition == Condition::Voting;
+        let is_of_use = |it: &Stance| self.books.is_merging() || it.condition == Condition::Voting;
         self.session(member).stance().is_some_and(is_of_use)
     }
 
