@@ -123,8 +123,8 @@ pub struct Nemesis {
     pub over: bool,
     /// Whether liars are honest with their peers, since a merge in the calm can't end without them.
     pub liars_help: bool,
-    /// When an honest replica last stopped or entered an epoch, on the history's clock.
-    pub last_upheaval: u64,
+    /// When an honest replica last stopped or entered an epoch, on the history's clock and in time.
+    pub last_upheaval: (u64, Micros),
     /// The seed that the liars share.
     pub conspiracy: Option<u64>,
     /// What liars do, if a schedule says.

@@ -245,7 +245,7 @@ impl World {
         if self.servers[&index].liar {
             return;
         }
-        self.nemesis.last_upheaval = self.oracle.tick();
+        self.nemesis.last_upheaval = (self.oracle.tick(), self.env.now);
         let status = machine.status();
         self.env.add("replica: records repaired", status.counters.repaired);
         for feed in status.feeds {
@@ -344,8 +344,7 @@ impl World {
         server.store.image.borrow().scrub();
         let faulty = || self.members(server.group).filter(|member| member.is_faulty());
         let lacks_voters = faulty().count() >= usize::from(self.plan.faults)
-            && faulty().any(|member| member.fate == Fate::Dead)
-            || self.members(server.group).any(|it| it.machine.is_some() && it.serves().is_none());
+            && faulty().any(|member| member.fate == Fate::Dead);
         let is_stuck = server.serves().is_some() && lacks_voters && !self.can_mend(server);
         let now = self.env.now;
         let since = &mut self.server(index).stuck_since;
@@ -356,13 +355,13 @@ impl World {
         }
     }
 
-    /// Whether an honest peer can read each of the server's damaged tops.
+    /// Whether an honest peer can read each of the server's damaged tops, or a later one.
     fn can_mend(&self, server: &Server) -> bool {
         let image = server.store.image.borrow();
         let is_elsewhere = |key: &Key| {
             self.honest_members().filter(|peer| peer.group == server.group).any(|peer| {
                 let theirs = peer.store.image.borrow();
-                !theirs.is_bad(key) && theirs.rank(key) == image.rank(key)
+                !theirs.is_bad(key) && theirs.rank(key) >= image.rank(key)
             })
         };
         image.rotten.is_none()
@@ -377,7 +376,7 @@ impl World {
         }
         self.env.trace(Host::Server(index), format_args!("is {}", trace::standing(&standing)));
         if !server.liar && server.standing.as_ref().is_none_or(|it| it.epoch != standing.epoch) {
-            self.nemesis.last_upheaval = self.oracle.tick();
+            self.nemesis.last_upheaval = (self.oracle.tick(), self.env.now);
         }
         if let Some(before) = &server.standing {
             match (before.condition, standing.condition) {

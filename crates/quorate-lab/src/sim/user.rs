@@ -454,8 +454,11 @@ impl World {
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
-        // Replaced headers are lost in a restart, and stay behind in a move.
-        let may_forget = self.plan.has_short_memory() || token < self.nemesis.last_upheaval;
+        // Replaced headers are lost in a restart, and stay behind in a move. A kept promise may be older.
+        let (tick, time) = self.nemesis.last_upheaval;
+        let is_recent = self.env.now < time + self.plan.replica.passes.acceptor.memory;
+        let may_forget =
+            self.plan.has_short_memory() || token < tick || is_recent && !self.plan.directed;
         let excused = failure.cause == Cause::Forgotten && may_forget;
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
