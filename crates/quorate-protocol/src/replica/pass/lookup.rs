@@ -349,34 +349,6 @@ impl Lookup {
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
     }
 
-    /// Replaces an unreadable top by any member's copy of it, which takes no quorum. Until then nobody can
-    /// list this replica, so members that must merge from it could never make one.
-    fn mend(
-        &self,
-        cx: Context,
-        pass: &mut Pass,
-        (index, own): (usize, Own),
-        key: &Wanted,
-    ) -> Option<Stage> {
-        let Own { top, is_open, .. } = Some(own).filter(|_| pass.is_unreadable(&key.id))?;
-        let is_same = |rank: Rank| rank.fingerprint == top.rank.fingerprint;
-        let Some(copy) = key.fetched.iter().find(|it| is_same(it.rank())) else {
-            let holders =
-                self.heard.iter().filter(|it| is_same(it.tops[index].0)).map(|it| it.member);
-            let untried = Vec::from_iter(holders.filter(|it| !key.tried.contains(it)));
-            return (!untried.is_empty()).then_some(Stage::Fetching(untried, None));
-        };
-        let state = if top.state == State::Final { State::Final } else { State::Copied };
-        // The watermark would vouch for a new copy below it.
-        let is_vouched_for = state == State::Copied
-            && !is_open
-            && copy.rank().ballot < pass.books().latest().watermark;
-        let is_mended = !is_vouched_for
-            && cx.host.take_room(copy, true)
-            && pass.books_mut().install(key.id, Some(copy.clone()), state);
-        is_mended.then_some(Stage::Ended)
-    }
-
     /// Learns the exact ballot of a top that is not in the acceptor's table.
     fn read_own(
         cx: Context,
@@ -415,13 +387,13 @@ impl Lookup {
         }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
         let Some(mut evidence) = self.gather(cx, pass, (index, own), Basis::Voters) else {
-            return Ok(self.mend(cx, pass, (index, own), key).unwrap_or(waiting));
+            return Ok(waiting);
         };
         // One voter's orphan leaves the others no quorum.
         if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {
             evidence = self.gather(cx, pass, (index, own), Basis::Everyone).unwrap_or(evidence);
         }
-        evidence.discount_orphans(cx, key);
+        evidence.discount_orphans(cx, pass, key);
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.adopt(cx, pass, key, rank, finding);
@@ -504,9 +476,9 @@ impl Evidence {
     }
 
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
-    /// if that leaves no more than f lost.
-    fn discount_orphans(&mut self, cx: Context, key: &Wanted) {
-        if self.basis == Basis::Voters || !cx.view.is_informed {
+    /// if that leaves no more than f lost. So do those of a write that the merge [ignores](Pass::ignores).
+    fn discount_orphans(&mut self, cx: Context, pass: &Pass, key: &Wanted) {
+        if key.tried.is_empty() || !cx.view.is_informed || !pass.books().is_merging() {
             return;
         }
         let (answers, orphans) = (self.tally.answers().iter().copied(), self.orphans(cx, key));
@@ -514,10 +486,14 @@ impl Evidence {
         let is_shown =
             |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
         let lost = orphans.iter().map(|it| it.member).chain(self.lost.iter().copied());
-        if key.fetched.iter().all(is_shown)
-            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)))
-        {
-            for Answer { member, .. } in orphans {
+        let are_few = self.basis == Basis::Everyone
+            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)));
+        let is_ignored = |top: Rank| {
+            let mut copies = key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
+            copies.any(|it| pass.ignores(cx, &it.signer(), it.rank().ballot.era))
+        };
+        if key.fetched.iter().all(is_shown) {
+            for Answer { member, .. } in orphans.into_iter().filter(|it| are_few || is_ignored(it.top)) {
                 let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
                 self.tally.add(Answer { member, top, state, bounds });
             }
