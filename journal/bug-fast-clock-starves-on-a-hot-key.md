@@ -35,3 +35,8 @@ Naming the present time only to those that the ballot passed still left 129 time
 ## Cost
 
 A line keeps a second ordered set. Everyone in it is outbid once when a fast clock joins.
+
+## Under ballots
+
+The new acceptor had lost this rule, which the ported test showed. It now preempts a new prepare that would overtake one which has waited for at least 250 ms. The latecomer learns the key's tail, and passes it.
+Nobody is served out of order, and those who already wait keep their places.

@@ -44,8 +44,9 @@ The first three rules ended the jam for 10 KB and 100 KB. With 1 MB both trigger
 
 ## What is left
 
-On a disk of under 128 MiB the part is smaller, and values near 1 MiB can still need more room than it has. The manual says so.
-The script `large_updates_jam_small_full_disks` showed that in one of two runs on disks of 32 MiB, and not in its one run on 48 MiB.
+On a disk of under 128 MiB the part is smaller, and values near 1 MiB could still need more room than it has. A script showed that in one of two runs on disks of 32 MiB.
+That ended with [ballots](serving-ballots.md), under which a write is stored once and needs no room to finish. `bursts_of_puts_do_not_jam_small_disks_as_those_fill` and
+`deletes_go_on_after_bursts_of_large_overwrites_on_small_full_disks` keep both scenarios.
 
 ## Cost
 

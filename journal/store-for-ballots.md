@@ -89,16 +89,15 @@ and drops keys on a full disk. `mutants/store.toml` has 26 mutants. No test foun
 
 Scylla's 21090 is tested only for the store's part, which is that a tombstone lasts until an update names it. The store takes any top, so it is the replica that must refuse the older value.
 
-## What the switch must do
+## What the switch did
 
-1. Put each namespace's `Update` in `Commit::updates`. Mark a commit essential if it has only states, erasures, notes or a `Dead`. The simulator's disk and the hostile tests' disk ignore that field.
-2. Treat `Opened::damaged` as an old disk. States may be missing, so that an open top reads as final, and dropped keys may be back.
-3. Call `open_tops` before anything else. If it fails with `Damaged::Store`, open the store again, which salvages it. `Damaged::Unread` must lead to `rescue` as `OpenError::Unread` does, or a bad sector under an open top stops every start.
-4. Give `Dead` again after each start, and seldom. Each one reads the summary of every segment with a top whose discard time has come, which with discard times spread over a grace is most of the last two days' segments. Once a minute or less
-   would do, for all namespaces in one commit. A top within a second of the ballot that can't be read is left for the next one.
-5. Delete `Commit::records`, `discard` and `record_refs`, `storage::Held`, and from `Storage` the records, the feed and `is_surely_below`. With them go `record` and `version` in `state.rs`, `State::discard`, `Frame::heights` and the
-   counters in `namespaces.rs`. Erase an unreadable top with `Change::Top(None, ..)`.
-6. Keep `notes`, `usage`, `size`, `space` and the retention rules, and move the fast reads to `WriteStore`. `Segment::try_value` and `State::fetch` already give writes. A column of fingerprints costs 100 ns a key, against `entry`'s 385.
-   `try_entries` does not use id lists, so a thinly spread namespace still needs `try_list`.
-7. Give `Retain::From` only to restart a namespace. It drops old records by their generation, and never a write.
-8. Rewrite "Updates" in docs/storage.md, which says that no replica sends one.
+The path of records is gone: `Commit::records`, the old feed, and the counters that bounded a namespace's versions. `Storage` now extends `WriteStore`, which is the part that passes need, and no read is in both.
+`storage::memory` is the one store in memory for the simulator and the hostile tests. Only tests still give `Retain::From`, but stores of earlier releases hold such rules.
+
+A transaction's lock holds two values, which is 5 kB more than the 21 bits of a value's length allow. A value that long is alone in its block, so its index there is zero, and the unused index 126 now stands for a 22nd bit.
+A new code among the forms would have needed three codes, for records, writes and void values. No stored file changes its meaning.
+
+A read in the background never reports a bad sector, since the page just stays out of the cache. Clients' reads fell back on a read that waits, but passes have none, and would have tried for ever.
+So the store itself now waits for a read that has been repeated for 500 ms. `a_read_in_the_background_that_never_ends_is_made_to_wait` hangs without that.
+
+A record that replaces another logs an erasure, so the two tests of room under steady overwrites now use writes, as replicas do.

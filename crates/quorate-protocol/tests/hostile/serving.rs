@@ -5,9 +5,8 @@ use std::sync::Arc;
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::messages::{Ask, Prepare, Verdict};
 use quorate_protocol::record::Fingerprint;
-use quorate_protocol::storage::Space;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Denial, Lookup, Refusal, Reply, Request};
+use quorate_protocol::wire::{Denial, Lookup, Reply, Request};
 
 use crate::group::{Caller, Group, id, key};
 use crate::passes::put;
@@ -95,18 +94,13 @@ fn a_forged_ceiling_or_a_readers_prepare_ends_the_session() {
     }
 }
 
-/// Its writer has signed, and so may not leave.
+/// Its writer may have died, or have had its write refused. Once it has signed, it may not leave.
 #[test]
-fn a_long_turn_ends_soon_after_its_write_is_refused() {
-    let (mut group, writer, caller) = called();
+fn a_long_turn_holds_up_a_rival_for_only_two_seconds() {
+    let (mut group, _, caller) = called();
     group.send(caller, writes::prepare(id(0), writes::ballot(5), 60 * SECOND));
-    let full = Space { is_full: true, free_bytes: 0, reserve_size: 1 << 20, reserve_left: 0 };
-    group.disks[0].set_space(full);
-    group.send(caller, writer.write(put(0, 5)));
-    let refusal = group.answers(caller).iter().find_map(writes::refused);
-    assert_eq!(refusal, Some(Refusal::DiskFull));
-    group.disks[0].set_space(Space::UNLIMITED);
-    group.run(SECOND / 2);
+    group.run(2 * SECOND);
+    group.heard(caller);
     group.send(caller, prepare(6));
     assert!(group.answers(caller).iter().any(is_promise));
 }

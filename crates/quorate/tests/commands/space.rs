@@ -227,6 +227,31 @@ fn bursts_of_puts_do_not_jam_small_disks_as_those_fill() {
 }
 
 #[test]
+fn deletes_go_on_after_bursts_of_large_overwrites_on_small_full_disks() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 32);
+        let client = open(&dev, "cluster/client/client.toml");
+        let keys = Vec::from_iter((0..20).map(|key| format!("k{key}")));
+        keys.iter().for_each(|key| drop(client.put(key, vec![0; 1_000_000]).wait().unwrap()));
+        dev.manifest().nodes.iter().for_each(|node| fill_disk(&node.data_dir));
+        let hasty = client.clone().with_timeout(Duration::from_millis(1500));
+        for burst in 1..=6 {
+            let puts = Vec::from_iter(keys.iter().map(|it| hasty.put(it, vec![burst; 1_000_000])));
+            puts.into_iter().for_each(|put| drop(put.wait()));
+        }
+        for key in &keys {
+            eventually("the key is deleted", || client.delete(key).wait().is_ok());
+        }
+    });
+}
+
+/// Another program takes the free space.
+fn fill_disk(dir: &Path) {
+    let mut ballast = File::options().create(true).append(true).open(dir.join("ballast")).unwrap();
+    while ballast.write_all(&[0; 4096]).is_ok() {}
+}
+
+#[test]
 fn reads_go_on_with_most_disks_full_and_after_a_reboot() {
     with_own_mounts(|| {
         let mut dev = with_small_disks(2, 32);
@@ -236,11 +261,7 @@ fn reads_go_on_with_most_disks_full_and_after_a_reboot() {
         // Another program takes whatever is left, and whatever compaction frees.
         let expect_full = |dev: &Dev| {
             eventually("status says so", || {
-                for node in &dev.manifest().nodes[..2] {
-                    let path = node.data_dir.join("ballast");
-                    let mut ballast = File::options().create(true).append(true).open(path).unwrap();
-                    while ballast.write_all(&[0; 4096]).is_ok() {}
-                }
+                dev.manifest().nodes[..2].iter().for_each(|node| fill_disk(&node.data_dir));
                 let status = dev.run("status");
                 status.code == 3 && status.exits(3).contains("The disk is full on node-0, node-1")
             });

@@ -23,7 +23,7 @@ pub struct Settings {
     pub minimum_lag: Micros,
     /// How long a turn lasts while others wait, unless its writer asks for longer.
     pub shortest_turn: Micros,
-    /// The longest turn, and the longest that turns can hold the minimum ballot back.
+    /// The longest turn while nobody waits, and the longest that turns can hold the minimum ballot back.
     pub longest_turn: Micros,
     /// How long batches and replaced headers are kept.
     pub memory: Micros,

@@ -381,14 +381,6 @@ impl Acceptor {
         self.change(id, |active, _, _| active.queue.leave(session, ballot));
     }
 
-    /// Notes that its owner has refused a write. The writer can't leave, since it has signed, but it no longer
-    /// needs the long turn that it may have asked for.
-    pub fn note_refusal(&mut self, now: Micros, session: SessionId, id: Id, ballot: Ballot) {
-        self.now = now;
-        let deadline = now + self.settings.shortest_turn;
-        self.change(id, |active, _, _| active.queue.cut_short(session, ballot, deadline));
-    }
-
     /// Takes in the `wanted` writes of a batch, from its writer's session or from a peer. Returns those
     /// that it accepts at once. A writer hears of each other one by a notice or a later vote.
     pub fn accept(

@@ -20,6 +20,8 @@ const PER_WAITER: Micros = 500;
 const FEW: usize = 64;
 /// The most that they add.
 const FOR_A_CROWD: Micros = SECOND;
+/// Of a longer turn, rivals wait only for this much. Its writer may be dead, or its write refused.
+const LONGEST_WAIT: Micros = 2 * SECOND;
 
 /// A prepare.
 #[derive(Clone, Copy, Debug)]
@@ -128,12 +130,15 @@ impl Queue {
 
     /// Whether `ballot` waits for the turn, or has it and its time is not up.
     pub(super) fn is_held_by(&self, ballot: Ballot, now: Micros) -> bool {
-        self.turn.is_some_and(|turn| turn.ballot == ballot && now < self.end_of(turn))
+        self.turn
+            .is_some_and(|turn| turn.ballot == ballot && now < self.end_of(turn).max(turn.ends))
             || self.waiters.contains_key(&ballot)
     }
 
     fn end_of(&self, turn: Turn) -> Micros {
-        turn.ends + FOR_A_CROWD.min(PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros)
+        let excess = turn.waiter.length.saturating_sub(LONGEST_WAIT);
+        turn.ends - excess
+            + FOR_A_CROWD.min(PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros)
     }
 
     /// Whether a prepare or a write waits.
@@ -238,13 +243,6 @@ impl Queue {
         if self.waiters.get(&ballot).is_some_and(|waiter| waiter.session == session) {
             self.waiters.remove(&ballot);
         }
-    }
-
-    /// Has that writer's turn end by `deadline`. Its promise stands.
-    pub(super) fn cut_short(&mut self, session: SessionId, ballot: Ballot, deadline: Micros) {
-        let own =
-            self.turn.as_mut().filter(|it| (it.waiter.session, it.ballot) == (session, ballot));
-        own.into_iter().for_each(|turn| turn.ends = turn.ends.min(deadline));
     }
 
     /// Keeps a write for when the turn ends, if it is the highest that waits.

@@ -3,7 +3,8 @@
 //! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
 //! of its key could not finish. So a full namespace has an *overdraft*, which limits how far it grows
-//! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve.
+//! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve,
+//! and half of it for identity writes.
 //!
 //! | A write that | Is stored |
 //! |---|---|
@@ -164,8 +165,10 @@ impl Overdrafts {
         if !keeps(16) {
             return Err(Refusal::DiskFull);
         }
+        // Members with room may have accepted a whole burst, and reads need each of those writes repeated.
+        let part = if (source, change) == (Source::Identity, Change::Grows) { 2 } else { 4 };
         let of_disk =
-            if is_on_reserve { reserve_size / 4 / self.namespaces.max(1) } else { u64::MAX };
+            if is_on_reserve { reserve_size / part / self.namespaces.max(1) } else { u64::MAX };
         let (drawn, limit, why) = match (change, occupancy.quota) {
             (Change::Grows, Some(quota)) if shortage == Refusal::OverQuota => {
                 (&mut self.grown, of_disk.min(least_overdraft.max(quota / 8)), shortage)

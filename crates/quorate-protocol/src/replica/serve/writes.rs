@@ -5,11 +5,10 @@ use std::sync::Arc;
 use crate::certificate::{VoteRoot, VoteTree};
 use crate::credential::Holder;
 use crate::crypto::{Claim, Verified};
-use crate::formats::ballot::Ballot;
 use crate::formats::batch::{Batch, HashedBatch};
 use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
 use crate::formats::write::HashedWrite;
-use crate::record::{Id, Key, Namespace};
+use crate::record::Namespace;
 use crate::replica::acceptor::{Acceptance, CheckedBatch};
 use crate::replica::log::staging::Charge;
 use crate::replica::session::budget::{Account, Budget, Level};
@@ -69,12 +68,8 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let account = Account { session, namespace: writer.namespace };
         self.admit_with_ceiling(session, writer)?;
-        if let Err(why) = self.check_informed().and_then(|()| self.check_write_budget(account)) {
-            for (id, write) in &batch.writes {
-                self.note_refusal(account, *id, write.header.ballot);
-            }
-            return Err(why.into());
-        }
+        self.check_informed()?;
+        self.check_write_budget(account)?;
         let batch =
             HashedBatch::new(writer, Arc::unwrap_or_clone(batch)).ok_or(Denial::Violation)?;
         self.answer_held_prepares(session, batch.writes()[0].header().ballot);
@@ -95,7 +90,7 @@ impl<S: Storage> Replica<S> {
         let verdicts = Claim::check_all(claims.collect(), &mut self.rng);
         for ((charge, batch), is_signed) in batches.into_iter().zip(verdicts) {
             let outcome = match is_signed {
-                true => self.stage_or_refuse(charge, &Arc::new(Verified(batch))),
+                true => self.stage_batch(charge, Arc::new(Verified(batch))),
                 false => Err(Denial::Violation.into()),
             };
             if outcome.is_err() {
@@ -103,21 +98,6 @@ impl<S: Storage> Replica<S> {
             }
             self.conclude(charge.account.session, charge.request, outcome);
         }
-    }
-
-    fn note_refusal(&mut self, Account { session, namespace }: Account, id: Id, ballot: Ballot) {
-        let (key, now) = (Key { namespace, id }, self.now.steady);
-        if let Ok(set) = self.sets.voter(&key) {
-            self.acceptor_mut(set, &key).note_refusal(now, session, id, ballot);
-        }
-    }
-
-    fn stage_or_refuse(&mut self, charge: Charge, batch: &CheckedBatch) -> Outcome {
-        self.stage_batch(charge, batch.clone()).inspect_err(|_| {
-            for write in batch.writes() {
-                self.note_refusal(charge.account, write.key().id, write.header().ballot);
-            }
-        })
     }
 
     /// The map and the era may have changed since the batch arrived, so it is judged only here.
@@ -154,11 +134,8 @@ impl<S: Storage> Replica<S> {
             return Err(why.into());
         }
         for (write, voter) in writes.iter().zip(voters) {
-            if let Err(why) = voter {
-                let (id, ballot) = (write.key().id, write.header().ballot);
-                self.note_refusal(charge.account, id, ballot);
-                self.decline(session, id, Some(ballot), Err(why.into()));
-            }
+            let (id, ballot) = (write.key().id, Some(write.header().ballot));
+            self.decline(session, id, ballot, voter.map(drop).map_err(Into::into));
         }
         self.staging.batch(charge, stored);
         Ok(())
