@@ -3,40 +3,23 @@
 This is the current list, for anyone who tests Quorate. Each fixed bug has a file here named `bug-*.md`. A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
 script still fails, or only a part of it is fixed, it is below. The scripts are [expected to fail](../tests/known-issues/README.md).
 
-## Writes that can be lost
-
-| | Bug | Shown by | Tried so far |
-|---|---|---|---|
-| Old puts | A put or delete that a client of 0.3.0 or earlier never finished can replace later writes of its key, if a liar has kept it. That ends once the namespace's data key is rotated. | [known_issue_a_put_that_a_liar_kept_from_before_the_upgrade_replaces_later_writes](../crates/quorate-protocol/tests/hostile/stray_puts.rs) | [no-blind-puts](no-blind-puts.md#puts-from-before-the-upgrade) |
-| K11 | A gateway or client that is not stopped for the restore of a whole group can replace later writes, and its `WATCH` can miss one. | [update_in_flight_replaces_writes_after_a_restore](../tests/known-issues/update_in_flight_replaces_writes_after_a_restore.py), [watch_misses_a_write_after_a_restore](../tests/known-issues/watch_misses_a_write_after_a_restore.py) | [client-outlives-a-restore](bug-client-outlives-a-restore.md) |
-
-## Wrong answers and access
-
-| | Bug | Shown by | Tried so far |
-|---|---|---|---|
-| C2 | A running replica that is cut off from its peers during a revocation still takes the revoked writer's put, and later spreads it. | [known_issue_a_replica_that_is_cut_off_takes_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/returns.rs) | [returning-replica-admits-a-revoked-writer](bug-returning-replica-admits-a-revoked-writer.md) |
-
 ## Stalls and limits that don't hold
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| K26 | Thousands of transactions in flight in one client or gateway time out together, some as unknown. | [known_issue_an_overload_of_transactions_times_out_together](../crates/quorate-protocol/tests/transactions/floods.rs) | [transactions-time-out-together](bug-transactions-time-out-together.md) |
 | Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bug-repeated-flush-never-ends.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
-| Large writes | A write can fetch three copies of the large value that it replaces. | [known_issue_a_prepare_that_leaves_its_lookup_fetches_a_large_value_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Three rounds | A put takes three round trips where 0.3.0's took two. So an overloaded group saves fewer, a burst that 0.3.0 saved can be partly refused, and one that was given up holds a slow link for longer. | [known_issue_a_put_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_of_two_rounds](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_overloaded_group_saves_fewer_puts_than_two_rounds_allow](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_burst_that_fits_its_deadline_is_partly_refused](../crates/quorate-protocol/tests/hostile/overload.rs), [known_issue_a_put_that_was_given_up_takes_the_link_again](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Open writes | A lying server that has a writer's key can make a recovering server copy any number of unfinished writes. Each takes memory until a writer finishes it. | [known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes](../crates/quorate-protocol/tests/hostile/open_writes.rs) | [porting-the-hostile-tests](porting-the-hostile-tests.md) |
+| Slow functions | A transaction whose function takes over 250 ms can time out while another client keeps writing its keys. 0.3.0 allowed about a second. | [known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn](../crates/quorate-protocol/tests/transactions/hot_reads.rs) | [commits](commits.md) |
+| Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
+| Lost before a move | An update that loses a race just before its key moves to another group ends as unknown. | [known_issue_an_update_that_lost_before_a_move_does_not_learn_so](../crates/quorate-lab/src/sim/directed.rs) | Nothing. New owners do not take over the kept headers that a trail needs |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Kept value | An update that keeps a key's value no longer ends its own client's put of unknown outcome. | [known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put](../crates/quorate-client/tests/library/unknown.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Past the quota | A write that begins below a quota may pass it. | [known_issue_a_put_that_begins_below_the_quota_may_pass_it](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Jam by puts | Bursts of puts of 100 KB can jam disks of 32 MiB as those fill. | [known_issue_bursts_of_puts_jam_small_disks_as_those_fill](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Orphan | A server whose disk loses a credential while its group is gaining keys can refuse one of those keys' writes until its next merge. | [known_issue_an_orphan_stays_in_a_slot_that_its_replica_was_gaining](../crates/quorate-lab/src/sim/directed/damage.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#the-seed-that-did-not-converge) |
-| D10 | A transaction of large values can take a gateway 100 to 250 MiB, where a connection may hold 64. | [transaction_on_large_values_passes_the_memory_limit](../tests/known-issues/transaction_on_large_values_passes_the_memory_limit.py) | [gateway-passes-its-memory-limits](bug-gateway-passes-its-memory-limits.md) |
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
-| Half-locked keys | A reader's get waits for a writer or a sweep if a transaction crashed while it had locked only some of its keys. | [known_issue_a_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys](../crates/quorate-protocol/tests/transactions/limits.rs) | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/by-hand/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
-| Replaced record | While f members are down, a key with a bad sector on another member waits for them, if the others hold a different record of it. | [known_issue_a_replaced_record_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bug-replaced-record-stays-unreadable.md) |
+| Replaced record | While f members are down, a key with a bad sector on another member may wait for them, if the others replaced its value some time ago. | Nothing yet. The test passes while the peers still have the batch in memory, and the later case is untried | [replaced-record-stays-unreadable](bug-replaced-record-stays-unreadable.md) |
 | Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bug-rotation-jams-upgraded-full-disks.md) |
-| Distant backups | A distant backup can fail if transactions keep locking keys just as those expire. | [known_issue_a_distant_copy_misses_the_decision_on_a_key_that_has_just_expired](../crates/quorate-protocol/tests/transactions/deadlines.rs) | [snapshot-drops-a-key-that-is-being-renewed](bug-snapshot-drops-a-key-that-is-being-renewed.md#cost) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as a script or the `EXEC` of a caller that is not named. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
@@ -59,34 +42,30 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bug-false-override-loses-writes.md) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K10 | After a rotation, f liars, a member that missed its end and one lost disk or map change make calls fail on a key whose old record was never saved, until the owner says whether disks were restored. With members down in place of the liars, those calls and the next rotation wait for them | [lost-checkpoint-fails-a-key](bug-lost-checkpoint-fails-a-key.md). The schedule [thief-reaches-a-laggard](../crates/quorate-lab/src/sim/rotation/restores.rs) expects that failure, and a `known_issue` test beside it the wait |
-| K11 | If clients start before the rotation that ends a restore, their transactions and updates can fail, and a record that a liar kept can outrank their writes | [calls-fail-before-a-restore-is-repaired](bug-calls-fail-before-a-restore-is-repaired.md). The test is [known_issue_an_erased_record_outranks_an_update_that_precedes_the_restores_rotation](../crates/quorate/tests/commands/restored.rs) |
-| A16 | A liar can void intact keys if a whole group is restored one server after another | [restore-voids-intact-keys](bug-restore-voids-intact-keys.md). The test is [known_issue_a_liar_voids_a_key_while_its_group_is_restored_in_turn](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
-| A4 | An owner that signs rival decrees can make merges pass over its own namespace's records, proposals and ceilings | [merge-passes-over-a-record](bug-merge-passes-over-a-record.md). The test is [known_issue_a_rival_decree_makes_a_merge_pass_over_a_proposal](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
-| K19 | A revoked or expired writer can plant values through one liar until a rotation | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md). The test is [known_issue_a_liar_plants_a_revoked_writers_record](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) |
+| K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, it can do so on any key | [eras](eras.md) |
+| K19 | An expired credential's signatures count until it is revoked, so its holder can plant values through a liar | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
 | D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
-| K24 | Servers see a lasting id for each key, the credential, the kind of request, and a version that counts updates | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
-|  | If disks of a generation that a rotation skipped are restored while that rotation is unfinished, merges pass over their records until it is complete | [second-restore-loses-a-skipped-generation](bug-second-restore-loses-a-skipped-generation.md). It has no test |
-| K29 | A liar with a writer's key can leave so many proposals on an honest replica that a later merge waits for a restart, an eviction or an honest writer. [A test](../crates/quorate-protocol/tests/hostile/proposals.rs) shows it | [outdated-offers-jam-a-namespace](bug-outdated-offers-jam-a-namespace.md#a-merge-that-waits-on-an-overfilled-peer) |
+| K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads, and for a reader while a crashed transaction is undecided. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
+| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
-| K27 | Nothing mends a status record that a stolen writer has corrupted | [status-record-is-never-mended](bug-status-record-is-never-mended.md). The test is [known_issue_nothing_mends_the_status_record_of_a_lock](../crates/quorate-protocol/tests/transactions/limits.rs) |
+| K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
-| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open writes. So may disks of 32 MiB with values of 100 KB | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/by-hand/large_updates_jam_small_full_disks.py), which depends on timing |
-| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_records_of_the_proposals_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
-| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The tests are [known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk](../crates/quorate-protocol/tests/hostile/space.rs) and [known_issue_a_spent_overdraft_refuses_the_write_back_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
+| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open writes | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/by-hand/large_updates_jam_small_full_disks.py), which depends on timing |
+| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
+| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The tests are [known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk](../crates/quorate-protocol/tests/hostile/space.rs) and [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
 ## Leads that nobody has tried
 
-- The CPU that a liar's standings and `Superseded` requests cost.
+- The CPU that a liar's standings cost.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
-- Clocks near the year 2106 could use up the generations.
+- Clocks near the year 2106 could use up the eras.
 - A vote may name another incarnation than that of its commit.
 - An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.

@@ -66,7 +66,7 @@ pub struct Settings {
     ///
     /// It gains the memory and disk of deleted and expired keys. It is off because this is the only code that
     /// destroys records on purpose. Turn it on once the core has passed an independent record of faults, and
-    /// the simulator finds the mutant of each rule for drops. See journal/replica-and-passes.md.
+    /// the simulator finds the mutant of each rule for drops. See journal/switching-cores.md.
     pub drops_dead_keys: bool,
     /// How long a hurried era waits for all members' claims.
     pub hurried_wait: Micros,
