@@ -45,3 +45,14 @@ New certificates, log lines and proofs have new kinds, so no decoder guesses. `v
 ## Tests
 
 `tests/register/audits.rs`, the tables in `admin/tops.rs`, and the mutants of `mutants/audits.toml`.
+
+No committed test drops keys on real processes, since the library rounds discard times to a day. One run with that rounding set to a second dropped 15 of 20 keys under repeated audits and checkups, and blamed nobody.
+
+## Cost
+
+Three runs each at f = 3, in a test build, with the command and ten replicas on three cores of a busy machine. Every finding was `KEPT`. Release 0.3.0 was not timed.
+
+| Keys written | Testimonies | `audit` | `status` |
+|---|---|---|---|
+| 1 | 7 | 25 to 34 ms | 63 to 85 ms |
+| 20,001 | 36,330 | 7.6 to 12.6 s | 135 to 236 ms |
