@@ -434,8 +434,11 @@ impl Lookup {
         if evidence.basis == Basis::Voters && evidence.tally.is_decided(own) {
             pass.books_mut().acceptor.make_final(key.id, own);
         }
-        // A write that members may still accept needs no writer yet.
-        let mut current = known.iter().chain(&rumoured);
+        // A write that members may still accept needs no writer yet, unless a liar may have made it up.
+        let exists = |(rank, _): &&(Rank, Finding)| {
+            cx.view.faults().include_honest(evidence.tally.holders(rank.fingerprint, State::Copied))
+        };
+        let mut current = known.iter().chain(rumoured.iter().filter(exists));
         if is_exact
             && !cx.view.has_switched()
             && current.all(|(rank, it)| !it.is_decided && rank.ballot < it.through)
