@@ -211,7 +211,8 @@ impl World {
         let is_lost = |server: &&Server| {
             !server.liar
                 && server.unmounted.is_none()
-                && server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
+                && (server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
+                    || server.is_unmerged && server.amnesia == Amnesia::Evident)
         };
         let lost = self.listed(group).filter(is_lost).count();
         let map = self.operator.map();

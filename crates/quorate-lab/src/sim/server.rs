@@ -95,7 +95,7 @@ pub struct Server {
     /// As of its last poll, while it is up.
     pub standing: Option<Standing>,
     /// Whether it then had yet to merge the users' namespace, though it may vote in others.
-    is_unmerged: bool,
+    pub is_unmerged: bool,
     pub in_flight: Option<InFlight>,
     commits: u64,
     checks: Vec<replica::Check>,
