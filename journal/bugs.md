@@ -77,3 +77,4 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
+- Without a seal before its last sweeps, 5 of 20,000 seeds of the bank's model leave an entry in a status record. It may only be an undecided write that surfaces late.

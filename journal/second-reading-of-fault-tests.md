@@ -111,3 +111,21 @@ It takes a member that already votes on other slots, and whose merge ends before
 
 No write is lost, and no answer is wrong. Nobody can check the orphan, so no get returns it. The replica refuses that key's writes, so they are saved on 2f+1 others. The checks of quorums count an orphan as no copy, and they held.
 The key has one member fewer until that replica next merges. It also needs a record whose credential no server has. It was left open, since the new register replaces this repair.
+
+## A partial reading of the switch to ballots
+
+The author of the client's driver, a model, read these changes by others: every changed test of the lab's clusters and of the server, the copies in `transactions/cuts.rs`, and the names of all tests that went from the other crates.
+The hostile tests were judged only by [their author's table](porting-the-hostile-tests.md#verdicts-that-changed). Nobody has yet read the simulator's new oracles and excuses, the bodies of the rotations' tests, or the reader's own two changes.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `a_follower_in_mid_pass_gets_a_record…` | Two other members stay up, where they were killed | Needed, since one peer can no longer repair anybody. The follower may now get the write from those two, so the test is weaker |
+| `a_rotation_from_a_partial_view…` | Repair is no longer turned off | As strict, since one holder decides nothing |
+| `a_pipelines_scripts_on_one_key…` | It counts all writes, and allows 200 for each key | As strict for one key. For two it is no measure of the hot key alone |
+| `the_library_updates_again…` | Its gets may now decide the abandoned writes themselves | It no longer shows that offers work. `a_client_decides_every_key_of_copies_of_different_ages` is the nearest that does |
+| Three copies whose transaction read a key after its locks | Removed | Every read now precedes the locks. Waiting at a lock, at the validation and at the commit each has a case |
+| A reader's copy beside a crashed transaction | It succeeds without the transaction, where it failed | A consistent copy, since the transaction has not committed |
+| `the_owner_repairs_a_restore_that_the_checkpoints_deny` | All four disks return at once | Weaker, as its author says. Returned one by one, each now merges from the live group, like any old disk |
+| The bank's model | It seals before the calm's sweeps, after 5 of 20,000 seeds failed `Drained` | Unchecked. Those seeds were not traced, and are a lead in [the list of bugs](bugs.md) |
+| `a_distant_client…` | The rival has one prepare at a time | The reader's own. The port had it prepare in every step, which made a queue without end |
+| `from_afar_flapping_liars…` | Two round trips, and three at p99, where it had three and four | The reader's own, and stricter |
