@@ -492,11 +492,14 @@ impl Evidence {
         let are_few = self.basis == Basis::Everyone
             && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)));
         let is_ignored = |top: Rank| {
-            let mut copies = key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
+            let mut copies =
+                key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
             copies.any(|it| pass.ignores(cx, &it.signer(), it.rank().ballot.era))
         };
         if key.fetched.iter().all(is_shown) {
-            for Answer { member, .. } in orphans.into_iter().filter(|it| are_few || is_ignored(it.top)) {
+            for Answer { member, .. } in
+                orphans.into_iter().filter(|it| are_few || is_ignored(it.top))
+            {
                 let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
                 self.tally.add(Answer { member, top, state, bounds });
             }

@@ -51,7 +51,13 @@ pub(super) struct Source {
 impl Source {
     pub(super) fn new(seed: u64) -> Self {
         let (session, evidence) = (Session::new(seed), Evidence::default());
-        Self { session, claim: Ballot::ZERO, endorsement: None, evidence, is_ceiling_ignored: false }
+        Self {
+            session,
+            claim: Ballot::ZERO,
+            endorsement: None,
+            evidence,
+            is_ceiling_ignored: false,
+        }
     }
 }
 
