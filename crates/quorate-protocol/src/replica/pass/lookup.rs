@@ -428,6 +428,9 @@ impl Lookup {
             {
                 // Nothing above that candidate was chosen, and the replica has what was below its watermark.
                 pass.excuse(cx.view, key.id);
+            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter()) {
+                // One that it may not copy still shows that nothing higher was chosen.
+                return Ok(fetch);
             }
         }
         let own = own.top.rank.fingerprint;
