@@ -129,7 +129,10 @@ impl Pass {
         let has_risen = self
             .books
             .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
-        if has_risen || self.books.latest().watermark >= self.books.acceptor.minimum() {
+        // A merge can be held back although its watermark has nowhere to go.
+        let is_unmerged = self.books.is_merging() && !self.has_merged;
+        let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
+        if has_risen || is_level && !is_unmerged {
             self.moved_at = cx.now;
         }
         if self.books.is_merging() {
