@@ -145,9 +145,10 @@ impl Store {
     /// A number below eight, if the cache can be cold.
     fn stir(&self) -> Option<u64> {
         let cache = self.cache.as_ref()?;
-        let stirred = (cache.get() ^ self.feed_end()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        cache.set(cache.get().wrapping_add(0x5851_f42d_4c95_7f2d));
-        Some(stirred >> 61)
+        cache.set(cache.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
+        // Successive numbers must be independent, or some keys would never load.
+        let mix = |it: u64| (it ^ it >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        Some(mix(mix(cache.get() ^ self.feed_end())) >> 61)
     }
 }
 
