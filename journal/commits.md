@@ -91,7 +91,7 @@ These are single runs of 5 s on three cores of a busy machine, with four members
 `tests/commits` has a table for each rule, and the mutants of `mutants/commits.toml` fail there. A bank also races the real modules on honest registers, with lost replies, late writes, crashes and sweeps that never wait.
 It passed 100,000 seeds with 437,000 commits, 56,000 aborted commits and 256,000 snapshots, and by itself catches 20 of the mutants. It has no deadlines, drops, undecided writes or liars.
 
-The driver runs in `tests/transactions`, which also counts its rounds, and in `quorate-lab sim --model`. Both use registers with turns, kept promises, undecided writes and drops. The model catches each of its 13 mutants within 2,000 seeds.
+The driver runs in `tests/transactions`, which also counts its rounds, and in `quorate-lab sim --model`. Both use registers with turns, kept promises, undecided writes and drops. The model passed 600,000 new seeds, and catches each of its 13 mutants within 2,000.
 Those registers merge no writes and recall no promise, so only runs of the whole cluster meet those.
 
 In a test build on a busy machine, with the stamp written out, encoding 100 bytes took 157 ns against envelope 2's 129, and 1 MiB took 44 µs against 46. Decoding took 250 ns at either size against 17, since it makes shared slices and not borrowed ones.
