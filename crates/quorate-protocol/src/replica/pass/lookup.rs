@@ -442,9 +442,11 @@ impl Lookup {
             cx.view.faults().include_honest(evidence.tally.holders(rank.fingerprint, State::Copied))
         };
         let mut current = known.iter().chain(rumoured.iter().filter(exists));
+        // It does if a merge has stalled, perhaps on a higher top that the write may not replace.
+        let is_awaited = pass.books().is_merging() && pass.is_stalled(cx.now, cx.view);
         if is_exact
             && !cx.view.has_switched()
-            && current.all(|(rank, it)| !it.is_decided && rank.ballot < it.through)
+            && current.all(|(rank, it)| !it.is_decided && (is_awaited || rank.ballot < it.through))
         {
             pass.note_offer(key.id);
             out.push(Output::Offer(pass.books().key(key.id)));

@@ -129,7 +129,8 @@ impl Pass {
         let has_risen = self
             .books
             .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
-        if has_risen || self.books.latest().watermark >= self.books.acceptor.minimum() {
+        let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
+        if has_risen || is_level && !self.books.is_merging() {
             self.moved_at = cx.now;
         }
         if self.books.is_merging() {
@@ -284,6 +285,11 @@ impl Pass {
         is_behind.then(|| (lowest, members.collect()))
     }
 
+    /// Whether its merge or its watermark has long stood still.
+    pub(in crate::replica::pass) fn is_stalled(&self, now: Micros, view: &View) -> bool {
+        self.moved_at + 2 * view.settings.lateness <= now
+    }
+
     /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key or
     /// a ceiling that takes a writer, or members that have not merged it for that reason.
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
@@ -300,12 +306,15 @@ impl Pass {
         let is_ahead =
             |at: &usize| self.session(*at).stance().is_some_and(|it| it.bounds.ceiling > ceiling);
         let ahead = || (0..view.size()).filter(is_ahead);
-        let lacks_ceiling = ahead().next().is_some();
+        let endorsed = covers.iter().map(|it| it.endorsed).max().unwrap_or_default();
+        let is_behind =
+            |at| self.session(at).stance().is_some_and(|it| it.bounds.ceiling < endorsed);
+        let lacks_ceiling = ahead().next().is_some() || (0..view.size()).any(is_behind);
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
         // A copy that lacks a key would stop the switch, and with it every namespace.
         let merged = covers.iter().filter(|it| it.is_merged).map(|it| it.member);
-        self.moved_at + 2 * view.settings.lateness <= now
+        self.is_stalled(now, view)
             && (view.me().is_some() || faults.is_quorum(merged))
             && faults.is_quorum(others.chain(ahead()))
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())

@@ -209,7 +209,7 @@ impl Pass {
     pub(super) fn ignores(&self, cx: Context, signer: &PublicKey, era: Era) -> bool {
         self.books.is_merging()
             && cx.view.is_informed
-            && self.moved_at + 2 * cx.view.settings.lateness <= cx.now
+            && self.is_stalled(cx.now, cx.view)
             && cx.host.may_ignore(&self.books.namespace(), signer, era)
     }
 
