@@ -16,7 +16,9 @@ const FIRST_AUDIT: RequestId = 1 << 48;
 impl World {
     /// Sometimes sends a challenge in one of the user's sessions.
     pub fn maybe_audit(&mut self, user: usize) {
-        if self.plan.directed || self.oracle.certificates.is_empty() || !self.env.chance(0.02) {
+        // A session that audits is offered no key, and the owner's must take offers.
+        let may_audit = !self.plan.directed && user != crate::sim::owner::OWNER;
+        if !may_audit || self.oracle.certificates.is_empty() || !self.env.chance(0.02) {
             return;
         }
         let index = self.env.below(self.oracle.certificates.len());

@@ -5,13 +5,13 @@ mod ballots;
 mod restores;
 mod tops;
 mod unknown;
-mod writes;
+pub mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
 use quorate_protocol::formats::write::HashedWrite;
@@ -97,6 +97,8 @@ pub struct Oracle {
     pub unknowns: unknown::Unknowns,
     pub restores: restores::Restores,
     pub certificates: Vec<Certificate>,
+    /// The value that gets have found under each origin. A watch relies on there being one.
+    pub origins: BTreeMap<(Key, Ballot), Option<Value>>,
     /// Who has accepted a write below each prepared ballot, in each epoch.
     undercutters: BTreeMap<(Key, Ballot, Epoch), BTreeSet<NodeId>>,
     ticks: u64,
@@ -143,7 +145,7 @@ impl Oracle {
     }
 }
 
-fn written(action: Action) -> Option<Value> {
+pub fn written(action: Action) -> Option<Value> {
     match action {
         Action::Put { value } => Some(value),
         Action::Update { wrote, .. } => wrote,
@@ -160,7 +162,8 @@ impl World {
 
     /// Whether a drop or a restore may have taken the key from a listing that began then.
     pub fn may_have_vanished(&self, key: &Key, start: u64) -> bool {
-        let mut signed = self.oracle.writes.signed_from(key, Rank::ABSENT);
+        let saved = self.oracle.writes.last_decided(key, |_, at| at < start);
+        let mut signed = self.oracle.writes.signed_from(key, saved);
         self.oracle.restores.overlap(start)
             || self.plan.drops() && signed.any(|it| it.write.header().discard.is_some())
     }

@@ -24,7 +24,8 @@ use rand::RngExt;
 
 use super::env::{Host, Task};
 use super::network::{Arrival, Packet};
-use super::oracle::Check;
+use super::oracle::writes::Signed;
+use super::oracle::{Check, written};
 use super::values::{Transparent, lineage, number, plaintext};
 use super::world::World;
 use crate::history::{Action, Entry, Outcome, Value};
@@ -414,8 +415,20 @@ impl World {
             return;
         }
         self.judge_unknowns(&entry, kind, &success);
+        let has_updated = matches!(entry.action, Action::Update { wrote: Some(_), .. });
+        if success.ballot.is_none() && (has_updated || kind == Kind::Settle) {
+            self.oracle
+                .fail(Check::Certified, format!("{entry:?} is no overwrite, and was absorbed"));
+        }
         self.judge_write(&entry, prepared, &success);
         if let Some(source) = success.source {
+            // A thief signs several writes at one ballot.
+            if !source.rank.is_absent()
+                && self.thief.is_none()
+                && *self.oracle.origins.entry((key, source.origin)).or_insert(found) != found
+            {
+                self.oracle.fail(Check::Descent, format!("{:?} has two values", source.origin));
+            }
             self.decide(key, source.rank);
             self.check_tops(key);
         }
@@ -430,7 +443,15 @@ impl World {
             "operation: saved through a descendant",
             certificate.ancestors.len().min(1) as u64,
         );
-        if certificate.subject().header.ballot != ballot {
+        // A later put or delete that was merged with the call hides its value.
+        let subject =
+            self.oracle.writes.get(&certificate.subject().rank(&certificate.key).fingerprint);
+        let has_value = subject.is_some_and(|Signed { values, .. }| {
+            written(entry.action).is_none_or(|own| {
+                values.contains(&own) || values.first().is_none_or(|it| *it > own)
+            })
+        });
+        if certificate.subject().header.ballot != ballot || !has_value {
             self.oracle
                 .fail(Check::Certified, format!("{entry:?} has another write's certificate"));
         }
