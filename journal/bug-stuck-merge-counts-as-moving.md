@@ -9,3 +9,6 @@ The simulator found it before the new core was released.
 **Fix.** That now counts only once the namespace has merged. The first guess was a deadlock between a newcomer and the members that stay, which was only how the wait spread to other namespaces.
 
 **Test and cost.** Two seeds stalled before the fix and passed with it. The mutant `level-merge-counts-as-moving` undoes it. It adds no work.
+
+**Another stall with the same symptom.** In two more seeds a peer listed two tops that were lower than the merger's, and the simulator had left room for one hint. Each listing shed one, and began again.
+A session with no hints now takes a whole page. The product's bound of 65,536 hints is far above a page, so only the simulator met this.

@@ -149,6 +149,10 @@ impl Peer {
         for Entries { namespace, bound, tops } in entries {
             let Some(pass) = namespaces.get_mut(&namespace) else { continue };
             listed += tops.len();
+            // Lower tops come again in each listing, so one would never end if no page of them could fit.
+            let has_room =
+                most_hints == cx.view.settings.hints && pass.session(member).hints.len() == 0;
+            let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
             for tops in tops.chunks(PREFETCHED) {
                 let keys = Vec::from_iter(tops.iter().map(|&(id, _)| Key { namespace, id }));
                 cx.host.store().prefetch(&keys);
