@@ -6,7 +6,7 @@ When [every write is a ballot](ballots.md), a replica can't repair itself by tak
 below which it is sure to have everything, or no key could ever be dropped. That point is its *watermark*, and the repair that raises it is a *pass*. A *merge* is the pass of a replica that does not vote yet.
 [experiments/ballots](../experiments/ballots) models these for one key, and [experiments/passes](../experiments/passes) for many.
 
-The modules are `replica/pass/`, `rules/pass.rs`, `rules/endorse.rs`, `formats/{pass,horizon,ledger}.rs` and `storage/writes.rs`. They were written beside the old core, which does not use them.
+The modules are `replica/pass/`, `rules/pass.rs`, `rules/endorse.rs`, `formats/{pass,horizon,ledger}.rs` and `storage/writes.rs`.
 `Passes` serves one set of slots. It owns their acceptors, so one part decides what a replica may show of a key, and when it votes.
 
 ## Where it differs from the models
@@ -74,33 +74,7 @@ A lookup is of one namespace, so 5,000 that each lack one key take 23 virtual se
 That is far fewer than the models' millions, since a seed takes 0.2 s. The storms have no thief, salvage, declaration or vouch, no lost disk during a move, no move of only some slots, and one namespace with calls.
 After a restore only the oracle judges, and not the check of linearizability.
 
-## What the switch must do
+## In the replica
 
-`tests/register/group/member.rs` does the first five for a member in memory.
-
-1. **Start.** Make one `Passes` for each set of slots, and `open` each namespace with its `Ledger`, certificates and open tops. Use `Ledger::of_unproven_tops` for old records, and for damage set `suspect_below` to the ceiling and the watermark to zero.
-   Apply `Ledger::restore` first, and format a disk that turns up after a restore. Repeat `enter_era` and `set_overridden`. If the marker does not prove the disk, call `begin_merge` before the first poll.
-2. **Commits.** `poll` after every event, and commit by `commit_by`. Each `Part` goes in one commit with its two notes, and with every incarnation that `learn_incarnation` or `begin_merge` was given. `landed` returns the votes to sign.
-   A `Dead` comes with each new horizon, a few times in an eighth of the grace, and with each rise of a watermark that is below its horizon.
-3. **Clients.** Answer a namespace only while it `votes`, and drop its notices otherwise. Take tops from `top`, bounds from `bounds`, and give ceilings to `raise_ceiling`. Send prepares and batches to `acceptor_mut`, and a merging member's batches with
-   no write wanted. Pass on `learn_votes` and `note_clients`. Send `Offer` and `WantClock` to a connected writer.
-4. **Peers.** Put `formats::pass::{Request, Reply}` on the wire, and let only servers that may follow send requests. Signed incarnations must precede a reply, as standings do today, and a reply that names an unknown one waits.
-   Keep today's allowance on them, since each one touches every namespace. Run `Check` on other threads. A reply with one batch is a little longer than that batch was.
-5. **Moves.** `regroup` once a map is on disk: `Closing` for the last merge, then `Switched`, and a newcomer joins its next group once it `has_merged`. One that is late may join when 2f+1 there vote, and merge as a lost disk. It must if a
-   hurried horizon of that group has passed the old one.
-6. **Facts come first.** Open a namespace as merging unless the replica has merged its peers' credentials, charters and recoveries, and still lacked it. Keep today's listing of facts for that, and before taking writes after a start.
-   `Host::may_sign` must be false for an era that has not begun. Every member must hear of an override, and of its end.
-7. **Incarnations.** Keep the marker and today's choice of numbers. A lost disk merges first with `is_provisional`, and takes an ordinary incarnation once it `has_merged`. Check an override's ticket and signature before `apply_override`.
-   Numbers go back in a restore, so clients must then forget theirs.
-8. **Status.** `progress` gives the cause. Alert on the age of `moved_at`, and on `Unclaimed` that lasts.
-
-These are not built.
-
-- **Slot sets never join.** Moved slots keep their own `Passes` for good, which is safe. To split a set, make two from the same ledgers, as after a restart. The switch must route by slot, and keep the scopes that horizons name.
-- **Merging in both layouts.** A member that loses its disk while the map switches merges from one group. Today it merges from both, and a member that is swapped in counts as lost.
-- **Giving up an unreadable top.** A lookup mends one from any peer, or replaces it with a current write. If nobody else has it, the key waits. Today's loss for single keys is gone, so giving one up means damage to the whole namespace.
-- **Telling clients to read elsewhere** while a member is behind. `Progress::unsettled_keys` could drive that.
-- **Resuming a listing.** A session that ends lists again from the watermark, at 40 B a key.
-
-Orphans need no rule. A decided write is taken on its fingerprint, and an undecided one whose signer is unknown is not copied, so the merge waits or takes another. Nothing is passed over. The price is that a liar can hand over a decided
-write under its own signature, which then proves nothing to a third party.
+[The replica on passes](replica-and-passes.md) says how they are driven, and where moves, orphans and salvages have since changed. A session that ends still lists again from the watermark, at 40 B a key.
+A decided write is taken on its fingerprint. So a liar can hand one over under its own signature, which then proves nothing to a third party.
