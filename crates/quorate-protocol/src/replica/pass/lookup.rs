@@ -113,7 +113,17 @@ struct Wanted {
     fetched: Vec<Held>,
     /// The members that have answered a fetch.
     tried: Vec<usize>,
+    /// Those of them that gave no write.
+    gave_none: Vec<usize>,
     stage: Stage,
+}
+
+impl Wanted {
+    fn take(&mut self, member: usize, write: Option<Held>) {
+        self.tried.push(member);
+        self.gave_none.extend(write.is_none().then_some(member));
+        self.fetched.extend(write);
+    }
 }
 
 /// What a key's answers come to.
@@ -149,8 +159,9 @@ impl Lookup {
     pub(super) fn begin(cx: Context, pass: &mut Pass) -> Option<Self> {
         let (ids, tries) = Some(pass.take_keys(cx)).filter(|(ids, _)| !ids.is_empty())?;
         let wanted = |&id: &Id| {
-            let (before, fetched, tried) = (Own::of(cx, pass, id), Vec::new(), Vec::new());
-            Wanted { id, before, stored: None, fetched, tried, stage: Stage::Asking }
+            let before = Own::of(cx, pass, id);
+            let (fetched, tried, gave_none) = Default::default();
+            Wanted { id, before, stored: None, fetched, tried, gave_none, stage: Stage::Asking }
         };
         let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
         Some(Self {
@@ -222,8 +233,7 @@ impl Lookup {
     ) {
         let key = &mut self.keys[index];
         if !matches!(key.stage, Stage::Ended) {
-            key.tried.push(member);
-            key.fetched.extend(write);
+            key.take(member, write);
             (key.stage, self.heard_at, self.stale_at) = (Stage::Asking, now, 0);
         }
     }
@@ -385,6 +395,12 @@ impl Lookup {
             self.stale_at = cx.now + DISK_WAIT;
             return Ok(Stage::Asking);
         }
+        let is_awaited = pass.is_merge_stalled(cx);
+        if let Some(me) = cx.view.me().filter(|me| is_awaited && !key.tried.contains(me))
+            && pass.is_unreadable(&key.id)
+        {
+            key.take(me, None);
+        }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
         let Some(mut evidence) = self.gather(cx, pass, (index, own), Basis::Voters) else {
             return Ok(waiting);
@@ -443,7 +459,6 @@ impl Lookup {
         };
         let mut current = known.iter().chain(rumoured.iter().filter(exists));
         // It does if a merge has stalled, perhaps on a higher top that the write may not replace.
-        let is_awaited = pass.books().is_merging() && pass.is_stalled(cx.now, cx.view);
         if is_exact
             && !cx.view.has_switched()
             && current.all(|(rank, it)| !it.is_decided && (is_awaited || rank.ballot < it.through))
@@ -480,7 +495,15 @@ impl Evidence {
             holders.all(|holder| key.tried.contains(&holder)) && !key.fetched.iter().any(is_copy)
         };
         let answers = self.tally.answers().iter().copied();
-        answers.filter(|it| !key.tried.is_empty() && is_orphan(it.top)).collect()
+        // The same value at a lower ballot is no substitute.
+        let is_withheld = |top: Rank| {
+            let reaches = |it: Rank| it.fingerprint == top.fingerprint && it.ballot >= top.ballot;
+            let mut holders = self.tally.answers().iter().filter(|it| reaches(it.top));
+            holders.all(|it| key.gave_none.contains(&it.member))
+                && !key.fetched.iter().any(|it| reaches(it.rank()))
+        };
+        let answers = answers.filter(|_| !key.tried.is_empty());
+        answers.filter(|it| is_orphan(it.top) || is_withheld(it.top)).collect()
     }
 
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
@@ -522,7 +545,6 @@ impl Evidence {
         }
         let mut rumoured = Vec::from_iter(self.tally.answers().iter().map(|answer| answer.top));
         known.extend(rumoured.iter().any(Rank::is_absent).then_some(Rank::ABSENT));
-        rumoured.retain(|top| known.iter().all(|rank| rank.fingerprint != top.fingerprint));
         rumoured.sort_unstable_by_key(|top| (top.fingerprint, std::cmp::Reverse(top.ballot)));
         rumoured.dedup_by_key(|top| top.fingerprint);
         // Under an override its own top may be a write's last copy, so only a horizon lets that fall.
@@ -537,12 +559,20 @@ impl Evidence {
             finding.is_decided |= is_known_final && !cx.view.is_overridden;
             (!is_kept || is_held(&rank) || self.own.top.rank < rank).then_some((rank, finding))
         };
-        let judge_all = |mut ranks: Vec<Rank>| {
+        let judge_all = |mut ranks: Vec<Rank>| -> Candidates {
             ranks.sort_unstable();
             ranks.dedup();
             ranks.into_iter().filter_map(judge).collect()
         };
-        (judge_all(known), judge_all(rumoured))
+        // A value that it has may be current only at a higher ballot, which another holder can give.
+        let is_awaited = pass.is_merge_stalled(cx);
+        let current = judge_all(known.clone());
+        rumoured.retain(|top| {
+            let is_same = |it: &Rank| it.fingerprint == top.fingerprint;
+            !current.iter().any(|it| is_same(&it.0))
+                && !known.iter().any(|it| is_same(it) && (!is_awaited || it.ballot >= top.ballot))
+        });
+        (current, judge_all(rumoured))
     }
 
     fn fetch<'a>(

@@ -286,8 +286,12 @@ impl Pass {
     }
 
     /// Whether its merge or its watermark has long stood still.
-    pub(in crate::replica::pass) fn is_stalled(&self, now: Micros, view: &View) -> bool {
+    pub(super) fn is_stalled(&self, now: Micros, view: &View) -> bool {
         self.moved_at + 2 * view.settings.lateness <= now
+    }
+
+    pub(in crate::replica::pass) fn is_merge_stalled(&self, cx: Context) -> bool {
+        self.books.is_merging() && self.is_stalled(cx.now, cx.view)
     }
 
     /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key or
