@@ -259,21 +259,25 @@ fn a_saved_write_outlives_a_record_whose_credential_is_lost() {
     let later = put_as_a_new_writer(&dev);
     dev.stop();
     let open = |node: &NodeEntry| quorate_store::open(&node.data_dir, Default::default()).unwrap();
-    let held =
-        |node: &NodeEntry| open(node).reader.write(&saved.key).unwrap().map(|it| it.write.header);
+    let write = |node: &NodeEntry| open(node).reader.write(&saved.key).unwrap().map(|it| it.write);
+    let held = |node: &NodeEntry| write(node).map(|it| it.header);
     let mut nodes = dev.manifest().nodes;
     let damaged = nodes
         .remove(nodes.iter().position(|it| held(it) == Some(later.chosen.header.clone())).unwrap());
     nodes.iter().for_each(restore_disk);
+    let value = nodes.iter().find_map(write).filter(|it| it.header == saved.chosen.header).unwrap();
     let mut store = open(&damaged);
     let notes = store.reader.notes().unwrap().into_iter().map(|(name, _)| (name, None)).collect();
     store.writer.commit(&Commit { notes, ..Commit::default() }, || Ok(())).unwrap();
     drop(store);
 
     dev.resume("");
+    // If the other three vote first, the key may need a writer, who proposes it again.
+    let writer = client(&dev);
+    writer.get("other").wait().unwrap();
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     dev.stop();
-    assert_eq!(held(&damaged), Some(saved.chosen.header));
+    assert_eq!(write(&damaged).unwrap().ciphertext, value.ciphertext);
 }
 
 fn update_all(dev: &Dev, value: &'static str) {
