@@ -503,8 +503,7 @@ fn known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read() {
 }
 
 #[test]
-#[should_panic(expected = "the merge waits")]
-fn known_issue_a_writer_with_no_quota_blocks_the_merge_of_a_smaller_disk() {
+fn a_smaller_disk_votes_although_a_writer_with_no_quota_has_filled_the_others() {
     let mut group = group();
     group.disks[0].set_space(FULL);
     let hostile = group.writer(1);
