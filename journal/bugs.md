@@ -57,7 +57,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
 |  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
-| D1 | With values near 1 MiB, full disks of under 128 MiB may lack the room to finish open writes | [open-proposals-jam-full-disks](bug-open-proposals-jam-full-disks.md). The test is [large_updates_jam_small_full_disks](../tests/known-issues/by-hand/large_updates_jam_small_full_disks.py), which depends on timing |
 | D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
 | K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
