@@ -47,6 +47,7 @@ fn a_carry_that_lost_does_not_come_back_in_the_next_rotation() {
     dev.run(&format!("namespace rotate {OWNER}")).ok();
     let client = super::open(&dev, "kept");
     let found = client.get("balance").wait().unwrap();
+    assert!(matches!(found.as_deref(), Some(b"100" | b"unsaved")), "{found:?}");
     assert!(
         client.compare_and_swap("balance", found.as_deref(), Some(b"115")).wait().unwrap().wrote()
     );

@@ -222,6 +222,27 @@ fn disks_of_another_history_are_restored_together() {
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
 }
 
+/// That is no restore, since each merges from a live group. So the history that they missed stands whole.
+#[test]
+fn disks_of_another_history_that_return_one_by_one_change_no_key() {
+    let mut dev = Dev::start("");
+    issue(&dev, "kept", "writer");
+    take_back(&mut dev, "--config kept.toml put key erased");
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    let names = fill(&open(&dev, "kept"), 10);
+    let nodes = dev.manifest().nodes;
+    let _servers = Vec::from_iter(nodes.iter().map(|node| bring_back(&dev, node)));
+
+    let check_all = || {
+        let client = open(&dev, "kept");
+        assert_eq!(client.get("key").wait(), Ok(None));
+        check(&client, &names);
+    };
+    check_all();
+    dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+    check_all();
+}
+
 #[test]
 fn a_restore_that_the_operator_never_ends_loses_no_key() {
     let mut dev = Dev::start("");
