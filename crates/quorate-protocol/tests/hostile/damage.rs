@@ -126,9 +126,7 @@ fn peers_that_lacked_an_unreadable_record_are_asked_again() {
 }
 
 /// Member 3 is down. Member 0 has lost its top's ballot with the top.
-#[test]
-fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
-    let mut group = Group::new();
+fn mends_a_replaced_write(mut group: Group) {
     let writer = group.writer(1);
     (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
     group.set_script(|_, _, _| NEVER);
@@ -142,4 +140,16 @@ fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
         0,
         "the key waits for the member that is down"
     );
+}
+
+#[test]
+fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
+    mends_a_replaced_write(Group::new());
+}
+
+/// The peers no longer have the batch in memory, so member 0 can't accept it.
+#[test]
+#[should_panic(expected = "the key waits for the member that is down")]
+fn known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down() {
+    mends_a_replaced_write(Group::with(|it| it.passes.acceptor.batch_bytes = 0));
 }

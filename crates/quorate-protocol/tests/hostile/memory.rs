@@ -24,30 +24,36 @@ fn prepare(counter: u64, turn: Micros) -> Request {
     writes::prepare(id(1), writes::ballot(counter), turn)
 }
 
-/// Each of the crowd is answered, but few with a large value.
+/// Gives every member the largest value, since a lone write is erased. Returns the session with member 0.
+fn save_large_value(group: &mut Group) -> Caller {
+    let writer = group.writer(1);
+    let callers = [0, 1, 2, 3].map(|member| writer.call(group, member));
+    callers.iter().for_each(|&caller| group.send(caller, put(&writer, 1, MAX_VALUE)));
+    callers[0]
+}
+
+/// Checks that each of the crowd is answered, and returns how many got a large value.
 #[track_caller]
-fn assert_few_values(group: &mut Group, caller: Caller) {
+fn values_shown(group: &mut Group, caller: Caller) -> u64 {
     group.run(SECOND);
     let answers = group.answers(caller);
     let values = answers.iter().filter(|it| borsh::object_length(it).unwrap() > MAX_VALUE).count();
-    let (values, answers) = (values as u64, answers.len() as u64);
-    assert!(answers >= CROWD && values < CROWD / 3, "{values} of {answers}");
+    assert!(answers.len() as u64 >= CROWD, "{} answers", answers.len());
+    values as u64
 }
 
 #[test]
-fn a_line_that_moves_all_at_once_is_shown_few_values() {
+fn a_line_that_moves_all_at_once_is_shown_no_large_value() {
     for is_final in [true, false] {
         let mut group = Group::new();
-        let writer = group.writer(1);
-        let caller = writer.call(&mut group, 0);
-        group.send(caller, put(&writer, 1, MAX_VALUE));
+        let caller = save_large_value(&mut group);
         group.run(if is_final { 2 * SECOND } else { 0 });
         group.replies(caller);
         group.send(caller, prepare(2, 100 * MILLISECOND));
         (0..CROWD).for_each(|place| group.send(caller, prepare(3 + place, 0)));
         let leave = |place| Request::Ask(id(1), Ask::Leave(writes::ballot(2 + place)));
         (0..CROWD).for_each(|place| group.send(caller, leave(place)));
-        assert_few_values(&mut group, caller);
+        assert_eq!(values_shown(&mut group, caller), 0);
     }
 }
 
@@ -55,12 +61,11 @@ fn a_line_that_moves_all_at_once_is_shown_few_values() {
 fn a_burst_of_reads_of_a_large_write_is_shown_few_values() {
     for age in [3 * MILLISECOND, LONG_AGO] {
         let mut group = Group::new();
-        let writer = group.writer(1);
-        let caller = writer.call(&mut group, 0);
-        group.send(caller, put(&writer, 3, MAX_VALUE));
+        let caller = save_large_value(&mut group);
         group.run(age);
         (0..CROWD).for_each(|round| group.send(caller, writes::read(round, id(1))));
-        assert_few_values(&mut group, caller);
+        let values = values_shown(&mut group, caller);
+        assert!((1..CROWD / 3).contains(&values), "{values} values");
     }
 }
 

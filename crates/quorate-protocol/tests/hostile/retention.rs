@@ -147,11 +147,7 @@ fn a_read_drops_the_values_of_a_member_whose_answers_stop_counting() {
     for _ in 0..10 {
         let request = scene.step()[0];
         (0..4).for_each(|_| scene.lie(request));
-        assert!(
-            (MAX_VALUE..=4 * MAX_VALUE).contains(&scene.kept_bytes()),
-            "{}",
-            scene.kept_bytes()
-        );
+        assert_eq!(scene.kept_bytes(), 4 * MAX_VALUE);
         scene.stand(LIAR, Condition::Unproven);
         scene.stand(LIAR, Condition::Voting);
     }

@@ -388,6 +388,7 @@ impl Call {
     ) -> Need {
         self.sync(cx);
         if self.alone.is_some() && self.column.is_none() {
+            cx.counters.reviews += 1;
             self.proposer.act(&mut cx.evidence(self.group), &mut self.steps);
         }
         let mut ended = self.take_steps(cx);
