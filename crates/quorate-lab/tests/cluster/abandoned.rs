@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::sync::{Arc, Barrier, Once};
+use std::time::Duration;
 use std::{env, fs, io};
 
 use quorate::dev::NodeEntry;
@@ -62,8 +63,8 @@ fn logged_bytes(node: &NodeEntry) -> usize {
     contents.map(|bytes| bytes.chunks(4096).filter(|page| page != &[0; 4096]).count() * 4096).sum()
 }
 
-/// A cluster whose replicas are full of writes whose writers never heard a vote.
-fn jammed(gateways: u16) -> Fixture {
+/// A cluster with writes whose writers never heard a vote. Those reach only the first `holders` replicas.
+fn jammed(gateways: u16, holders: usize) -> Fixture {
     let mut cluster = Fixture::start(1, |args| {
         (args.rtt, args.dev.gateways) = (Some(0), Some(gateways));
         // However long the last writer takes to prepare, the first one's promise must still hold.
@@ -84,6 +85,9 @@ fn jammed(gateways: u16) -> Fixture {
         cluster.nodes().iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(cut)).unwrap());
     };
     cut(&cluster, Cut { outbound: 1.0, ..Cut::default() });
+    let missed = cluster.nodes().split_off(holders);
+    let both_ways = Cut { inbound: 1.0, outbound: 1.0, ..Cut::default() };
+    missed.iter().for_each(|node| cluster.relay(&node.name, |r| r.cut(both_ways)).unwrap());
     assert!(ABANDONED.is_multiple_of(WAVE));
     for sent in (WAVE..=ABANDONED).step_by(WAVE) {
         write!(writers.stdin.as_ref().unwrap(), "{}", "\n".repeat(WAVE)).unwrap();
@@ -94,25 +98,47 @@ fn jammed(gateways: u16) -> Fixture {
     }
     writers.kill().unwrap();
     writers.wait().unwrap();
+    missed.iter().for_each(|node| cluster.relay(&node.name, |r| r.reset()).unwrap());
+    if !missed.is_empty() {
+        // The others would accept the batches that the holders have in memory.
+        let holders = crate::fixture::names(&cluster.nodes()[..holders]);
+        cluster.kill(&holders).unwrap();
+        holders.iter().for_each(|name| cluster.revive(name).unwrap());
+    }
     cut(&cluster, Cut::default());
     cluster
 }
 
+fn reader(cluster: &Fixture) -> Client {
+    let mut issue = Command::new(&PROGRAMS.quorate);
+    issue.args("namespace issue reader --owner client/dev.owner --role reader".split(' '));
+    let issued = issue.current_dir(cluster.dir.path()).output().unwrap();
+    assert!(issued.status.success(), "{issued:?}");
+    let config = cluster.dir.path().join("reader.toml");
+    fs::write(&config, "map_file = 'operator/cluster.map'\ncredential_file = 'reader'").unwrap();
+    Client::open(config).unwrap().with_timeout(PATIENCE)
+}
+
 #[test]
 fn the_library_updates_again_and_finishes_what_was_abandoned() {
-    let mut cluster = jammed(0);
+    let mut cluster = jammed(0, 2);
+    cluster.wait_until_voting(PATIENCE).unwrap();
+    // Two accepts decide nothing and a reader signs nothing, so only an offer can finish these writes.
+    let reader = reader(&cluster);
+    let early = reader.clone().with_timeout(Duration::from_secs(3)).get(name(0)).wait();
+    assert!(!matches!(early, Ok(Some(_))), "the write needed no writer");
     let client = cluster.client();
     assert!(client.create("fresh", "value").wait().unwrap().wrote());
     for key in 0..ABANDONED as u32 {
-        let stored = || client.get(name(key)).wait().unwrap();
-        cluster.eventually("the write is decided", |_| stored().is_some());
-        assert!(stored() == Some(vec![7; MAX_VALUE]));
+        let stored = || reader.get(name(key)).wait();
+        cluster.eventually("the write is decided", |_| matches!(stored(), Ok(Some(_))));
+        assert!(stored() == Ok(Some(vec![7; MAX_VALUE])));
     }
 }
 
 #[test]
 fn a_lone_command_updates_after_the_replicas_have_restarted() {
-    let mut cluster = jammed(0);
+    let mut cluster = jammed(0, 4);
     let all = crate::fixture::names(&cluster.nodes());
     cluster.kill(&all).unwrap();
     all.iter().for_each(|name| cluster.revive(name).unwrap());
@@ -132,7 +158,7 @@ fn a_lone_command_updates_after_the_replicas_have_restarted() {
 
 #[test]
 fn a_gateway_counts_again_and_leaves_no_outcome_unknown() {
-    let mut cluster = jammed(1);
+    let mut cluster = jammed(1, 4);
     let mut gateway =
         BufReader::new(TcpStream::connect(cluster.manifest().gateways[0].address).unwrap());
     cluster.eventually("an increment succeeds", |_| {
