@@ -3,6 +3,7 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::pass::{self, Body, Page};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::replica::Event;
@@ -179,4 +180,38 @@ fn a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits() {
     group.disks[3].set_space(Space::UNLIMITED);
     group.run_until(5 * SECOND, |group| group.is_voting(3));
     assert_eq!(held(&group, 3, 0), Some(1));
+}
+
+/// Member 3 misses a write that the others know to be final. Then member 1 restarts, and member 0 loses its disk.
+fn restart_and_wipe_the_holders() -> (Group, Writer) {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+    (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.run(SECOND / 2);
+    let caller = writer.connect(&mut group, 1);
+    group.send(caller, writes::read(1, id(0)));
+    assert_eq!(writes::shown(&group.answers(caller)[0]).unwrap().state, State::Final);
+    group.hang_up(caller);
+    group.restart(1);
+    group.wipe(0);
+    group.restart(3);
+    group.set_script(|_, _, _| MILLISECOND);
+    (group, writer)
+}
+
+#[test]
+fn a_saved_write_spreads_after_a_restart_and_a_lost_disk_if_a_writer_is_connected() {
+    let (group, writer) = restart_and_wipe_the_holders();
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.run(60 * SECOND);
+    assert!((0..4).all(|member| held(&wired.group, member, 0) == Some(1)));
+}
+
+#[test]
+#[should_panic(expected = "repair waits for a writer")]
+fn known_issue_a_saved_write_needs_a_writer_to_spread_after_a_restart_and_a_lost_disk() {
+    let (mut group, _) = restart_and_wipe_the_holders();
+    group.run(60 * SECOND);
+    assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
 }
