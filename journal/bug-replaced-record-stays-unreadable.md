@@ -24,3 +24,4 @@ The operator can replace a dead member. While the map changes, 2f answers are en
 
 A member takes a missed batch from its peers as an ordinary accept, which needs no read of the damaged top. A put needs none either. `a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down` in `tests/hostile/damage.rs` now passes.
 If the peers have forgotten that batch, gets of the key may still have to wait for a put or for the member that is down, by the argument above.
+`known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down` shows that the top then stays unreadable.

@@ -45,7 +45,7 @@ On the first run 53 of 235 failed. About half were mistakes of the port. The oth
 | A store that is ahead of its replica | Every answer shows the new record | All answers agree, none calls it final, and no promise is given |
 | A column of prepares | Skips a key with a proposal | Promises it, and shows the open write |
 | A line that stands still | Each unused turn passes in order | The first lapse empties it, so the rivals in `lines.rs` now use their turns |
-| A liar's notices | One review of the round | At most four, for three kinds of tell |
+| A liar's notices | One review of the round | One for each burst. The old verdict is a known issue |
 | A rebuilt replica says that it is behind | Until it has 8,000 of 10,000 records, and at most 200 ms more | Until it has all, and at most 200 ms more. Its last merge lists every recent write again |
 | A replica over its quota | Says that it is behind | Does not, since it lacks only undecided writes |
 

@@ -134,7 +134,7 @@ the upgrade. The rest of these have only their tests.
 |---|---|---|
 | Overload is refused, and a flood starves no other client | | `lab/resources.rs`: `overload_is_shed_and_a_flood_starves_nobody` |
 | Input past a limit is refused, with the cause | | `client/operations.rs`: `the_limits_are_exact`; `replica/server/bad_input.rs`: `strangers_and_malformed_frames_harm_nothing` |
-| Memory for a session, a turn's replies and a client's operations is [bounded](../docs/limits.md) | [A merge takes what peers show](../docs/threat-model.md#limits) | `protocol/hostile/memory.rs`: `a_line_that_moves_all_at_once_is_shown_few_values`, `ceilings_do_not_pile_up_while_the_disk_is_full`; `client/operations.rs`: `bytes_in_flight_are_bounded`; `quorate-gateway/src/tests/limits.rs`: `a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped` |
+| Memory for a session, a turn's replies and a client's operations is [bounded](../docs/limits.md) | [A merge takes what peers show](../docs/threat-model.md#limits) | `protocol/hostile/memory.rs`: `a_line_that_moves_all_at_once_is_shown_no_large_value`, `ceilings_do_not_pile_up_while_the_disk_is_full`; `client/operations.rs`: `bytes_in_flight_are_bounded`; `quorate-gateway/src/tests/limits.rs`: `a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped` |
 | No namespace takes another's share of a replica's memory | It can slow the others | `protocol/hostile/shares.rs`: `a_crowd_of_writers_leaves_room_for_the_writes_of_another_namespace`, `audits_read_little_in_a_turn_and_hold_up_no_other_namespace` |
 | Credentials and revocations are [bounded](../docs/keys.md#how-many-credentials), and no merge loses one that is needed | A merge takes every writer's credential | `protocol/hostile/credentials.rs`: `a_merge_keeps_out_everyone_whom_any_replica_revoked`, `a_merge_takes_the_records_of_writers_that_repair_had_no_room_for` |
 | A [quota](../docs/quotas.md) refuses growth as not applied, and an eviction frees a namespace's space for good | A namespace may pass its quota by its overdraft | `cli/commands/space.rs`: `a_quota_refuses_growth_as_not_applied_until_keys_are_deleted`, `an_eviction_needs_confirming_and_gives_the_disk_back_for_good` |

@@ -112,20 +112,63 @@ It takes a member that already votes on other slots, and whose merge ends before
 No write is lost, and no answer is wrong. Nobody can check the orphan, so no get returns it. The replica refuses that key's writes, so they are saved on 2f+1 others. The checks of quorums count an orphan as no copy, and they held.
 The key has one member fewer until that replica next merges. It also needs a record whose credential no server has. It was left open, since the new register replaces this repair.
 
-## A partial reading of the switch to ballots
+## The switch to ballots
 
-The author of the client's driver, a model, read these changes by others: every changed test of the lab's clusters and of the server, the copies in `transactions/cuts.rs`, and the names of all tests that went from the other crates.
-The hostile tests were judged only by [their author's table](porting-the-hostile-tests.md#verdicts-that-changed). Nobody has yet read the simulator's new oracles and excuses, the bodies of the rotations' tests, or the reader's own two changes.
+Two models read the changes since `cce88aa`. The author of the client's driver read the lab's clusters, the server and `transactions/cuts.rs`. A second, which wrote none of the switch, read the simulator's checks,
+the commands' tests of rotations and restores, the first one's own two changes, and 23 files of hostile tests, chosen for verdicts on lost writes and wrong answers.
+
+Nobody has read the other hostile files, the library's tests of rotations, the other tests of transactions, the bank's model, or the bodies of the simulator's schedules of eras and restores. No mutant was run for this reading.
+
+### The simulator
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `Listed` | In runs that drop dead keys, it excused any key that had ever had a delete signed | Too wide. Its author has narrowed it to deletes from the last saved write up |
+| `Certified` | It compared two fields that the client gives, and not the value. Any call could skip it and `Settled` by saying that it was absorbed | Loosened, and both are checked again. A later put's value is allowed, since calls merge |
+| A version has one value | It went with versions, though a watch now rests on origins | It is back for origins, in runs with no thief |
+| The seeds of `cargo test` | 2,000 became 1,000, and 600 with rotations became 300 | **Loosened, and still so.** Its author reports that seeds 1,000 to 2,000 do not all pass |
+| The excuse for `Forgotten` | It needed an honest replica's word, and liars or a short memory. It now needs a short memory, a restart or a new epoch | No reply says so any more. Liars excuse nothing now, but a restart of any server does. The schedule of a move lost its verdict, which is a known issue |
+| Merges end, and replicas converge | Both get a connected writer. A merge gets it after 40 s, and its liars turn honest if it needs them | A weaker promise, which the design makes. It hides the first bug below |
+| `Drained` | Liars may keep the entries of passes filled until they stop | Sound, since they can invent hints |
+| The bank | It is closed in runs with room for under 16 waiters, and in those with restores | Less is covered. No seed has a transaction meet a restore |
+| Calls and audits that overlap a restore | They are not judged | The manual allows old writes then. But an audit that blames an honest copy also passes |
+| `Ballots` | Every minimum ballot that is shown adds 2 s, and a thief's era has no bound | Looser in long runs, since minimums now always advance |
+| `PromiseKept` | It counts accepts, and no longer promises | Sound, since only an accept can choose a write |
+| `Repaired`, the count of a merge's feeds, and values left behind | They watched messages that are gone | `Watermark`, `Merged`, `Chosen` and `Descent` judge states. A merge from too few peers now shows only if it misses a write |
+| `Settled`, convergence, and the longest wait | A blind parent is no excuse, tops must be final, and 600 s became 120 s | Stricter |
+
+### Looser, and repaired
+
+| Test | What had changed | Now |
+|---|---|---|
+| `the_library_updates_again…` | Its own gets could decide the writes, and four accepts need no writer anyway | The writes reach two replicas, which restart, and a reader looks. It fails if no writer stays connected. 64 MiB still fills no room, which only tests in memory do |
+| `disks_of_another_history…` | All four return at once | A twin returns them one by one. The old verdict, that the erased key comes back, can't hold. It must stay absent, and every later write must stand |
+| `a_carry_that_lost…` | Its swap took any value | It takes only the two that were written |
+| `a_burst_of_reads_of_a_large_write…` | It allowed no value at all, and half of it read a key whose lone write had been erased | The write is saved, and some values must come |
+| `a_line_that_moves_all_at_once…` | It allowed none too | A promise carries no large value, so it demands none |
+| `stray_replies…` | No reply reached the round, and it allowed no review | One does, and the old bounds are back |
+| `tells_do_not_make…` | It asserted nothing: a lone prepare counted no review, the client was never polled, and the prepare was still in its column | A burst costs exactly one. The old verdict is a known issue |
+| `a_read_drops_the_values…` | It kept one to four values | Exactly four, as before |
+
+### What the strict forms found
+
+- **Repair of a saved write can need a writer.** The lab's `a_follower_in_mid_pass…` leaves two members up that it used to kill. With one of them killed until the peer was rolled back, the follower did not get its keys within 60 s, in four of four runs.
+  The log of one named an unfinished write, though every put had succeeded. The likely cause is that a restart forgets which writes are final, so that two holders decide nothing. Two tests in memory show the stall, and that a writer ends it.
+  The lab's test stays as weak as it was. Its twin in memory keeps the old verdict, since two members hide the key there. Liars that list nothing were tried too, but made more than f faults, and stalled.
+- **Repeated tells each cost a review.** With a poll after each, 3,000 tells made 2,000 reviews in 3.7 ms. `Writes::hear` does not tell news from a repeat. No fix was tried.
+- **A replaced write stays unreadable** once the peers have forgotten its batch. That had been suspected, and now has its test.
+
+### The others
 
 | Test | What changed | Verdict |
 |---|---|---|
-| `a_follower_in_mid_pass_gets_a_record…` | Two other members stay up, where they were killed | Needed, since one peer can no longer repair anybody. The follower may now get the write from those two, so the test is weaker |
 | `a_rotation_from_a_partial_view…` | Repair is no longer turned off | As strict, since one holder decides nothing |
 | `a_pipelines_scripts_on_one_key…` | It counts all writes, and allows 200 for each key | As strict for one key. For two it is no measure of the hot key alone |
-| `the_library_updates_again…` | Its gets may now decide the abandoned writes themselves | It no longer shows that offers work. `a_client_decides_every_key_of_copies_of_different_ages` is the nearest that does |
 | Three copies whose transaction read a key after its locks | Removed | Every read now precedes the locks. Waiting at a lock, at the validation and at the commit each has a case |
 | A reader's copy beside a crashed transaction | It succeeds without the transaction, where it failed | A consistent copy, since the transaction has not committed |
-| `the_owner_repairs_a_restore_that_the_checkpoints_deny` | All four disks return at once | Weaker, as its author says. Returned one by one, each now merges from the live group, like any old disk |
 | The bank's model | It seals before the calm's sweeps, after 5 of 20,000 seeds failed `Drained` | Unchecked. Those seeds were not traced, and are a lead in [the list of bugs](bugs.md) |
-| `a_distant_client…` | The rival has one prepare at a time | The reader's own. The port had it prepare in every step, which made a queue without end |
-| `from_afar_flapping_liars…` | Two round trips, and three at p99, where it had three and four | The reader's own, and stricter |
+| `a_distant_client…` | The rival has one prepare at a time, and writes in each turn | Sound, since a real client waits too. Both verdicts are the same |
+| `from_afar_flapping_liars…` | Two round trips, and three at p99, where it had three and four | Stricter |
+| The rotations' restores | Keys must read right at once, where they had to fail until a repair | Stricter, given the new step `cluster restore` |
+| A rotation under writes | An update may end as `Forgotten`, where it might as `Rotated` | As strict. The counter's bounds are the same |
+| `mutual_merges.rs` | A writer is connected, and members recover where they waited for a salvage | The values are checked as before. That they need a writer is the weaker promise above |
