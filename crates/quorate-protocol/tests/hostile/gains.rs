@@ -22,7 +22,7 @@ fn install(group: &mut Group, body: MapBody) {
 }
 
 /// The group, while it copies the one slot of a group that is being removed.
-fn copying() -> Group {
+pub fn copying() -> Group {
     let mut group = Group::in_map(Tuning::default(), |body| {
         body.nodes.extend((4..8).map(|i| (NodeId(i.into()), server(i))));
         body.layout.groups.insert(1, (4..8).map(NodeId).collect());

@@ -7,7 +7,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Reply;
 
 use super::{as_owner, holds, put, rotate, writer};
-use crate::eras::{self, revoke_for_good, second_era};
+use crate::eras::{self, bounds, revoke_for_good, second_era};
 use crate::group::{Group, LONG_AGO, NEVER, id};
 use crate::passes::{page, write};
 use crate::writes;
@@ -40,6 +40,34 @@ fn a_rival_charter_makes_no_merge_pass_over_a_chosen_write() {
     group.wipe(0);
     group.run(3 * SECOND);
     assert!(group.is_voting(0) && holds(&group, 0, 1));
+}
+
+/// Members 1 and 2 and the liar save a write. Then the owner signs a rival charter that leaves its writer out,
+/// and member 1 loses its disk. The liar has kept nothing. Returns whether member 1 votes without the write.
+fn passes_over_a_disowned_write(mut group: Group) -> bool {
+    let writer = group.writer(1);
+    let charter = second_era(&group, 0, &[writer.key.public()]);
+    eras::tell(&mut group, 0..4, &charter);
+    group.set_script(|_, _, _| NEVER);
+    let item = writes::item(id(1), Ballot::at(Era(2), 10), "v");
+    (1..3).for_each(|member| assert!(write(&mut group, &writer, member, item.clone())));
+    let rival = second_era(&group, 1, &[]);
+    eras::tell(&mut group, 0..3, &rival);
+    group.wipe(1);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(20 * SECOND);
+    bounds(&mut group, 1).is_some() && !holds(&group, 1, 1)
+}
+
+#[test]
+fn a_rival_charter_and_a_liar_make_no_merge_pass_over_a_saved_write() {
+    assert!(!passes_over_a_disowned_write(Group::new()));
+}
+
+#[test]
+#[should_panic(expected = "it votes without the write")]
+fn known_issue_in_a_change_a_rival_charter_and_a_liar_make_a_merge_pass_over_a_saved_write() {
+    assert!(!passes_over_a_disowned_write(crate::gains::copying()), "it votes without the write");
 }
 
 /// Member 0 has missed the write that encrypts the key again. The liar hides that write while the other two
