@@ -7,6 +7,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
+| Rival charters | During a change of the map, a merge ignores a write that the owner's charter rules out. With rival charters and a liar, that loses a saved write of the owner's namespace. | [known_issue_in_a_change_a_rival_charter_and_a_liar_make_a_merge_pass_over_a_saved_write](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) | [replica-and-passes](replica-and-passes.md). Waiting instead lets one owner stop a change for all |
 | Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bug-repeated-flush-never-ends.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | Open writes | A lying server that has a writer's key can make a recovering server copy any number of unfinished writes. Each takes memory until a writer finishes it. | [known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes](../crates/quorate-protocol/tests/hostile/open_writes.rs) | [porting-the-hostile-tests](porting-the-hostile-tests.md) |
