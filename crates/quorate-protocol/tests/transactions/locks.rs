@@ -85,6 +85,22 @@ fn a_wrong_clock_fails_only_the_members_that_meet_a_deadline() {
 }
 
 #[test]
+fn a_wrong_clock_fails_only_the_members_that_read_a_deadline() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.wait(world.set(&client, "lease", (1, Some(Micros::MAX)))).unwrap();
+    world.pass(SECOND);
+    world.is_skewed = true;
+    let mut keys = declare("hot lease");
+    keys[1].may_write = false;
+    let _first = world.set(&client, "hot", (2, None));
+    let timed = client.transact_declared(world.deadline(), keys, |_| ());
+    let plain = world.set(&client, "hot a", (2, None));
+    assert_eq!(world.wait(timed).unwrap_err().kind(), ErrorKind::Clock);
+    world.wait(plain).unwrap();
+}
+
+#[test]
 fn a_status_write_that_is_made_twice_leaves_no_entry() {
     for repeated in [Ask::Open, Ask::Commit] {
         let mut world = World::new();

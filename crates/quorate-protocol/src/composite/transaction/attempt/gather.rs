@@ -122,6 +122,7 @@ impl Owner {
                         .map_err(Halt::TooLarge)?;
                 }
                 Err(error) if self.is_merged && error.kind() == ErrorKind::BadRecord => {}
+                Err(error) if self.is_merged && error.kind() == ErrorKind::Clock => {}
                 Err(error) if self.is_merged && error.kind() == ErrorKind::Unavailable => {}
                 Err(error) => return Err(error.clone().into()),
             }
