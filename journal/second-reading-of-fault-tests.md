@@ -115,7 +115,7 @@ The key has one member fewer until that replica next merges. It also needs a rec
 ## The switch to ballots
 
 Two models read the changes since `cce88aa`. The author of the client's driver read the lab's clusters, the server and `transactions/cuts.rs`. A second, which wrote none of the switch, read the simulator's checks,
-the commands' tests of rotations and restores, the first one's own two changes, and 23 files of hostile tests, chosen for verdicts on lost writes and wrong answers.
+the commands' tests of rotations and restores, the first one's own two changes, and 24 files of hostile tests, chosen for verdicts on lost writes and wrong answers.
 
 Nobody has read the other hostile files, the library's tests of rotations, the other tests of transactions, the bank's model, or the bodies of the simulator's schedules of eras and restores. No mutant was run for this reading.
 
@@ -126,7 +126,7 @@ Nobody has read the other hostile files, the library's tests of rotations, the o
 | `Listed` | In runs that drop dead keys, it excused any key that had ever had a delete signed | Too wide. Its author has narrowed it to deletes from the last saved write up |
 | `Certified` | It compared two fields that the client gives, and not the value. Any call could skip it and `Settled` by saying that it was absorbed | Loosened, and both are checked again. A later put's value is allowed, since calls merge |
 | A version has one value | It went with versions, though a watch now rests on origins | It is back for origins, in runs with no thief |
-| The seeds of `cargo test` | 2,000 became 1,000, and 600 with rotations became 300 | **Loosened, and still so.** Its author reports that seeds 1,000 to 2,000 do not all pass |
+| The seeds of `cargo test` | 2,000 became 1,000, and 600 with rotations became 300 | Loosened, and it hid failures: its author reports that seeds 1,000 to 2,000 do not all pass. The switch must pass the old counts |
 | The excuse for `Forgotten` | It needed an honest replica's word, and liars or a short memory. It now needs a short memory, a restart or a new epoch | No reply says so any more. Liars excuse nothing now, but a restart of any server does. The schedule of a move lost its verdict, which is a known issue |
 | Merges end, and replicas converge | Both get a connected writer. A merge gets it after 40 s, and its liars turn honest if it needs them | A weaker promise, which the design makes. It hides the first bug below |
 | `Drained` | Liars may keep the entries of passes filled until they stop | Sound, since they can invent hints |
