@@ -29,7 +29,7 @@ const BURST_KEYS: usize = 8;
 /// What replicas keep for some seconds, so that only some runs wait for it.
 const REMEMBERED: [&str; 2] = ["entries of acceptors", "entries of passes"];
 /// What liars can refill without end.
-const CHURNED: [&str; 2] = ["staged bytes", "entries of passes"];
+const CHURNED: [&str; 3] = ["entries of acceptors", "staged bytes", "entries of passes"];
 const LONGEST_DRAIN: Micros = 2 * PATIENCE + 20 * SECOND;
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.

@@ -75,6 +75,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("offers-outlive-a-restart", offers::offers_outlive_a_restart),
     on_four("base-that-nobody-holds", offers::base_that_nobody_holds),
     on_four("chosen-long-ago", offers::chosen_long_ago),
+    on_four("liar-shows-a-newer-write", offers::liar_shows_a_newer_write),
     on_four("invented-offer", offers::invented_offer),
     on_four("offer-that-has-lost", offers::offer_that_has_lost),
     on_four("offer-that-lost-long-ago", offers::offer_that_lost_long_ago),

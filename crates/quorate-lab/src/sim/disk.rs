@@ -160,12 +160,8 @@ impl WriteStore for Store {
     fn try_write(&self, key: &Key) -> Result<Poll<Option<SignedWrite>>, Damaged> {
         let write = self.write(key)?;
         // Some keys are so slow to load that later messages often overtake.
-        let (cold_in_eight, tries) = match key.id.0[15] % 16 {
-            0 => (7, 2),
-            1..4 => (7, 1),
-            _ => (2, 1),
-        };
-        let is_cold = (0..tries).any(|_| self.stir().is_some_and(|eighth| eighth < cold_in_eight));
+        let cold_in_eight = if key.id.0[15] % 16 < 4 { 7 } else { 2 };
+        let is_cold = self.stir().is_some_and(|eighth| eighth < cold_in_eight);
         Ok(if is_cold && write.is_some() { Poll::Pending } else { Poll::Ready(write) })
     }
 

@@ -257,3 +257,11 @@ pub fn offer_that_lost_long_ago(world: &mut World) {
     world.offer(L, 0);
     world.pause();
 }
+
+/// A liar shows its peers a write far above an abandoned one, which still needs a writer.
+pub fn liar_shows_a_newer_write(world: &mut World) {
+    world.turn_liar(L, "inflated-versions");
+    world.abandon(&[(0, &[A])]);
+    world.with_passes(|world| world.run_for(20 * SECOND));
+    world.expect(!world.has_open_writes(&[A, B, C]), "the write is still open");
+}
