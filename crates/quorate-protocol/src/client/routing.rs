@@ -29,6 +29,8 @@ impl<C: Cipher> Client<C> {
                 let hello = Request::Hello { credential, epoch: links.map.epoch() };
                 links.outputs.push(Output::Send(node, hello));
                 self.cx.offer_eras(node);
+                // Its disk may have been restored, and a kept promise would build on an erased write.
+                self.cx.kept = Default::default();
             }
             Event::Disconnected(node, why) => {
                 links.reset(node, None, Some(Obstacle::Unreachable(why)))

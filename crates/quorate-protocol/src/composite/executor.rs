@@ -32,6 +32,7 @@ use crate::map::{GroupId, Layout};
 use crate::record::Id;
 use crate::table::SerialTable;
 use crate::time::{Micros, Now};
+use crate::wire::Request;
 
 /// Set in the tokens of the tasks' own operations. A driver's tokens must have it clear.
 const OWN: Token = 1 << 31;
@@ -295,6 +296,8 @@ impl Executor {
                     self.handle.shared.calls.borrow_mut().set_layout(&map.layout)
                 }
                 Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
+                // Restored servers answer before any era says so, but only on new sessions.
+                Output::Send(_, Request::Hello { .. }) => self.handle.with(|it| it.forget_copies()),
                 _ => {}
             }
             let Output::Done(token, result) = output else { return true };

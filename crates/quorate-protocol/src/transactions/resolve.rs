@@ -68,7 +68,7 @@ impl Resolver {
     /// Judges by a copy of the attempt's status record from after the call began. An owner whose commit
     /// found no open entry asks this too, since an earlier try of that commit may have been saved.
     pub fn by_status(&self, id: AttemptId, copy: &StatusCopy) -> ResolveStep {
-        if self.has_lost_track(id) || !copy.covers(id.serial) {
+        if self.has_lost_track(id) || !copy.covers(id.serial) || copy.status.is_erased(id.serial) {
             return ResolveStep::Done(Resolution::Unknown);
         }
         match copy.status.state(id.serial) {

@@ -16,6 +16,9 @@ use crate::time::{Micros, SECOND};
 /// How far ahead an entry's limit is.
 pub const LIMIT_AHEAD: Micros = 10 * SECOND;
 
+/// For how many eras a record knows which entries were erased.
+const RECENT_ERAS: usize = 8;
+
 /// Orders the attempts of one status record.
 #[derive(
     Clone,
@@ -85,6 +88,11 @@ pub struct Full;
 pub struct Status {
     /// The highest serial whose entry was removed without a commit.
     last_abort: Serial,
+    /// For each recent era in which an entry was added, the ballot of the last. An attempt that these
+    /// don't reach had its entry *erased*, by a restore or a salvage.
+    added: Vec<Ballot>,
+    /// `added` says nothing of attempts up to this ballot.
+    forgotten: Ballot,
     /// In the order of their serials.
     entries: Vec<Entry>,
 }
@@ -97,7 +105,8 @@ impl Status {
 
     /// What a write counts as if it can't be decrypted or read. Any attempt before it may have aborted.
     pub fn corrupted(origin: Ballot) -> Self {
-        Self { last_abort: Serial { ballot: origin, place: u16::MAX }, entries: Vec::new() }
+        let last_abort = Serial { ballot: origin, place: u16::MAX };
+        Self { last_abort, forgotten: origin, ..Self::default() }
     }
 
     /// Reads a record that was encrypted at `origin`.
@@ -135,9 +144,18 @@ impl Status {
         Some(&self.entries[self.position(serial)?])
     }
 
+    /// Whether this record's history never had the attempt's entry.
+    pub fn is_erased(&self, Serial { ballot, .. }: Serial) -> bool {
+        ballot > self.forgotten
+            && !self.added.iter().any(|it| it.era == ballot.era && *it >= ballot)
+    }
+
     /// An attempt's state. `None` means that it is *gone*: it has committed, or has been rolled back on
-    /// every key.
+    /// every key. One whose entry was erased may have locked only some keys, so it counts as aborted.
     pub fn state(&self, serial: Serial) -> Option<State> {
+        if self.is_erased(serial) {
+            return Some(State::Aborted);
+        }
         let unlisted = (serial > self.last_abort).then_some(State::Committed);
         self.entry(serial).map(|entry| entry.state).or(unlisted)
     }
@@ -160,8 +178,14 @@ impl Status {
         let limit = Ballot::at(ballot.era, ballot.counter.max(latest).saturating_add(LIMIT_AHEAD));
         let entry =
             Entry { serial: Serial { ballot, place }, state: State::Open, limit, patience, keys };
-        if !borsh::object_length(&(&*self, &entry)).is_ok_and(|length| length <= MAX_VALUE) {
+        if !borsh::object_length(&(&*self, &entry, ballot)).is_ok_and(|length| length <= MAX_VALUE)
+        {
             return Err(Full);
+        }
+        self.added.pop_if(|last| last.era == ballot.era);
+        self.added.push(ballot);
+        if self.added.len() > RECENT_ERAS {
+            self.forgotten = self.added.remove(0);
         }
         self.entries.push(entry);
         Ok(&self.entries[self.entries.len() - 1])

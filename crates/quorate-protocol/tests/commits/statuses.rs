@@ -39,6 +39,21 @@ fn a_removed_entry_reads_as_committed_only_above_the_last_abort() {
 }
 
 #[test]
+fn an_entry_that_was_never_added_reads_as_aborted_for_eight_eras() {
+    let mut status = Status::default();
+    let mut commit = |ballot| {
+        let serial = status.open(ballot, (0, 0), vec![]).unwrap().serial;
+        status.commit(serial);
+        status.remove(serial);
+        [1, 2].map(|counter| status.state(Serial { ballot: Ballot::at(Era(1), counter), place: 0 }))
+    };
+    for era in 1..=9 {
+        assert_eq!(commit(Ballot::at(Era(era), 1)), [Some(Committed), Some(Aborted)]);
+    }
+    assert_eq!(commit(Ballot::at(Era(10), 1)), [Some(Committed); 2]);
+}
+
+#[test]
 fn a_limit_is_ahead_of_the_ballot_and_the_owners_clock() {
     let limit = |ballot, now| Status::default().open(at(ballot), (now, 0), vec![]).unwrap().limit;
     assert_eq!([limit(5, 9), limit(9, 5)], [at(9 + LIMIT_AHEAD); 2]);

@@ -36,7 +36,32 @@ fn restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_c
     assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
 }
 
-/// The same, after the writer has crashed and a thief has spoiled the transaction's status record.
+/// The status records stand for a group whose disks were copied before a transaction that locked only `a`.
+#[test]
+fn a_transaction_whose_entry_a_restore_has_erased_takes_no_effect() {
+    for later_transactions in [0, 600] {
+        let (mut world, writer) = pair();
+        let records =
+            Vec::from_iter(world.registers.tops().map(|it| it.0).filter(|it| is_status(*it)));
+        let copies = Vec::from_iter(records.into_iter().map(|record| (record, world.top(record))));
+        world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
+        drop(world.set(&writer, "a b", (2, None)));
+        world.pass(20 * MILLISECOND);
+        world.crash();
+        for (record, copy) in copies {
+            world.registers.plant(record, copy.origin, copy.plaintext.unwrap());
+        }
+        assert!(world.is_locked("a") && world.entries().is_empty());
+        let writer = world.client(true, PATIENCE);
+        for _ in 0..later_transactions {
+            world.wait(world.set(&writer, "c d", (3, None))).unwrap();
+        }
+        let seen = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
+        assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
+    }
+}
+
+/// An answered transaction, after the writer has crashed and a thief has spoiled the transaction's status record.
 fn spoiled() -> World {
     let (mut world, _) = answered();
     world.crash();

@@ -91,9 +91,7 @@ impl Gateway {
     }
 
     fn freeze(&self) {
-        signal(self.process.0.id(), Signal::STOP);
-        let state = format!("/proc/{}/status", self.process.0.id());
-        eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
+        crate::harness::freeze(self.process.0.id());
     }
 
     fn metric(&self, name: &str) -> u64 {

@@ -83,6 +83,12 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
+pub fn freeze(pid: u32) {
+    signal(pid, Signal::STOP);
+    let state = format!("/proc/{pid}/status");
+    eventually("it has stopped", || fs::read_to_string(&state).unwrap().contains("(stopped)"));
+}
+
 pub fn is_alive(pid: u32) -> bool {
     test_kill_process(Pid::from_raw(pid as i32).unwrap()).is_ok()
 }

@@ -83,3 +83,24 @@ fn a_new_server_refuses_to_be_vouched_for() {
     });
     dev.run("vouch node-4 --only-copy").fails(2, "refused");
 }
+
+/// No member has yet noted that the put is final, and a merge turns their accepts into copies.
+#[test]
+#[should_panic(expected = "unfinished")]
+fn known_issue_a_reader_waits_for_a_writer_after_a_power_cut_that_closely_follows_a_put() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.run("namespace issue reader --owner cluster/client/dev.owner --role reader").ok();
+    let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = 'reader'";
+    std::fs::write(dev.path("reader.toml"), config).unwrap();
+    // A busy machine may miss the moment.
+    for _ in 0..20 {
+        let nodes = dev.manifest().nodes;
+        kill(nodes[0].pid);
+        dev.run("put k saved").ok();
+        nodes[1..].iter().for_each(|node| kill(node.pid));
+        dev.stop();
+        nodes.iter().for_each(|node| empty(&node.runtime_dir));
+        dev.resume("");
+        assert_eq!(dev.run("--config reader.toml get k").ok(), "saved");
+    }
+}

@@ -79,6 +79,8 @@ pub(super) struct Transactions {
     sightings: Sightings,
     /// The era that the last restore or salvage began.
     recovered: Era,
+    /// How often it has [forgotten its copies](Self::forget_copies).
+    copies_forgotten: u64,
     /// Who waits for a status record, and for the gets of an attempt's unlocked keys.
     reads: Waiters<u8, StatusCopy>,
     checks: Waiters<(u8, Serial), Checks>,
@@ -100,6 +102,7 @@ impl Transactions {
             rivals_until: 0,
             sightings: Sightings::new(),
             recovered: Era(0),
+            copies_forgotten: 0,
             reads: Waiters::new(),
             checks: Waiters::new(),
             old_reads: Waiters::new(),
@@ -109,9 +112,15 @@ impl Transactions {
     }
 
     /// A restore or a salvage may have erased the writes of which it has copies.
+    pub(super) fn forget_copies(&mut self) {
+        self.statuses.copies = Copies::default();
+        self.copies_forgotten += 1;
+    }
+
     pub(super) fn learn_eras(&mut self, eras: &Eras) {
         if let Some(recovered) = eras.last_recovery().filter(|era| *era > self.recovered) {
-            (self.recovered, self.statuses.copies) = (recovered, Copies::default());
+            self.recovered = recovered;
+            self.forget_copies();
         }
     }
 }

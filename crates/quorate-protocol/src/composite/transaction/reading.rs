@@ -141,10 +141,11 @@ async fn glance(
     mut first: Option<Success>,
     earlier: Micros,
 ) -> Result<Glance, Error> {
-    let copies = handle.with(|it| it.statuses.copies.clone());
+    let (copies, mut forgotten) =
+        handle.with(|it| (it.statuses.copies.clone(), it.copies_forgotten));
     let copies = if first.is_some() { Copies::default() } else { copies };
-    let mut reader =
-        if role == Role::Nested { Reader::nested(&copies) } else { Reader::new(&copies) };
+    let new_reader = if role == Role::Nested { Reader::nested } else { Reader::new };
+    let mut reader = new_reader(&copies);
     drop(copies);
     let mut unlisted = None;
     loop {
@@ -164,6 +165,10 @@ async fn glance(
         let (version, judged) = match body {
             Body::Plain(version) => (version, None),
             Body::Intent(intent) => {
+                let since = handle.with(|it| it.copies_forgotten);
+                if std::mem::replace(&mut forgotten, since) != since {
+                    reader = new_reader(&Copies::default());
+                }
                 match Box::pin(pass(handle, (key, &intent), &mut reader, &mut clock)).await? {
                     (ReadStep::Found(version), times) => (version.clone(), times),
                     (ReadStep::Wait, _) => return Ok(Glance::Locked(intent.id)),

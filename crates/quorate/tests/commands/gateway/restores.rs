@@ -1,5 +1,5 @@
-//! Gateways that run on while their group's disks are restored. Nobody runs `cluster restore`, since they
-//! may get there first.
+//! Gateways that run on while their group's disks are restored. They get there before
+//! `cluster restore` does.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -7,8 +7,8 @@ use std::thread;
 use rustix::process::Signal;
 
 use super::{Gateway, Peer};
-use crate::harness::{Dev, eventually, signal};
-use crate::rotation::restores::{copy, restore, with_each_disk};
+use crate::harness::{Dev, eventually, freeze, signal};
+use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
 
 /// Repeats a command that is harmless to apply twice, until it succeeds.
 fn insist(peer: &mut Peer, command: &str) -> String {
@@ -66,4 +66,51 @@ fn an_update_that_was_in_flight_at_a_restore_replaces_no_later_write() {
         signal(first.process.0.id(), Signal::CONT);
     });
     assert_eq!(keys.filter(|key| value(&mut peer, *key) < MILLION).count(), 0);
+}
+
+/// The gateway saw these transactions end, in the history that the restore erased.
+#[test]
+fn a_gateway_splits_no_transaction_that_was_open_in_a_restored_copy() {
+    const PAIRS: usize = 32;
+    let mut dev = Dev::start("--gateways 0");
+    let old = Gateway::with(&dev, "old.log", "");
+    let (mut peer, stop) = (Peer::connect(old.address), AtomicBool::new(false));
+    let value = |peer: &mut Peer, key: String| -> u64 {
+        insist(peer, &format!("INCRBY {key} 0"))[1..].parse().unwrap()
+    };
+    thread::scope(|scope| {
+        for pair in 0..PAIRS {
+            let (mut payer, stop) = (Peer::connect(old.address), &stop);
+            let commands = ["MULTI", &format!("INCR a{pair}"), &format!("INCR b{pair}"), "EXEC"]
+                .map(String::from);
+            scope.spawn(move || {
+                payer.ask("CLIENT SETINFO LIB-NAME test");
+                for _ in (0..100_000).take_while(|_| !stop.load(Relaxed)) {
+                    commands.iter().for_each(|command| drop(payer.ask(command)));
+                    // Otherwise they would all share one attempt, which may be between its locks.
+                    thread::sleep(std::time::Duration::from_micros(300 * pair as u64));
+                }
+            });
+        }
+        let mut go_on = || {
+            let before = value(&mut peer, "a0".into());
+            eventually("they go on", || value(&mut peer, "a0".into()) > before + 100);
+        };
+        go_on();
+        dev.pids().into_iter().for_each(freeze);
+        dev.manifest().nodes.iter().for_each(copy);
+        dev.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        go_on();
+        stop.store(true, Relaxed);
+    });
+
+    // No cleanup may be under way.
+    for key in (0..PAIRS).flat_map(|pair| [format!("a{pair}"), format!("b{pair}")]) {
+        insist(&mut peer, &format!("SETTLE {key}"));
+    }
+    thread::sleep(std::time::Duration::from_secs(1));
+    with_each_disk(&mut dev, restore);
+    let firsts = Vec::from_iter((0..PAIRS).map(|pair| value(&mut peer, format!("a{pair}"))));
+    end_restore(&dev, 0);
+    assert_eq!(firsts, Vec::from_iter((0..PAIRS).map(|pair| value(&mut peer, format!("b{pair}")))));
 }

@@ -1,0 +1,16 @@
+# A transaction whose entry was erased reads as committed
+
+**Found by** an independent tester, a model, on the new core before its release. Release 0.3.0 passes the same script.
+
+**How it showed.** One of two groups died under `MSET`s, and was restored or salvaged. Some that had been answered `NOTAPPLIED` then took effect by half.
+
+**The cause.** Their entries were on the lost group, and their intents on the other. An attempt that its status record does not list reads as committed, since a committed entry may be removed while intents are left. Only `resolve` heeded a restore.
+
+**Options.** Calling every unlisted attempt from before a restore aborted would split those that had committed, if it is the keys' group that was restored. The record's origin shows that it never had the entry, but only until its next write, or a rotation.
+
+**The fix.** A record keeps the ballot of the last entry that was added in each of its last eight eras. An attempt that those don't reach counts as aborted, and `resolve` says that it is unknown. That costs each record about 50 B, and at most about 200.
+
+**What is left.** An entry that is added before `cluster restore` has begun its era hides the erased ones. So do entries in nine later eras, if nothing has written the locked key by then.
+A transaction that had committed and was partly tidied is still left in halves, as the manual says.
+
+**The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`. The model in `experiments` has no restores, and was not changed.
