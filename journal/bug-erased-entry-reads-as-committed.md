@@ -13,4 +13,4 @@
 **What is left.** An entry that is added before `cluster restore` has begun its era hides the erased ones. So do entries in nine later eras, if nothing has written the locked key by then.
 A transaction that had committed and was partly tidied is still left in halves, as the manual says.
 
-**The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`. The model in `experiments` has no restores, and was not changed.
+**The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`. The rule has not been added to the model in `experiments`.

@@ -9,7 +9,7 @@ use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Error, ErrorKind, Provenance, Rewrite};
+use quorate_client::{Client, Error, ErrorKind, Provenance, Reason, Rewrite};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -99,7 +99,12 @@ impl Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let advice = error.transaction().map(|id| format!("{RESOLVE} {id}")).unwrap_or_default();
-        let cause = format!("{}{advice}", error.reason()).into();
+        // A long cause is cut short, and part of an id can be another transaction's.
+        let reason = match error.reason() {
+            Reason::Undecided(undecided) => &undecided.1,
+            reason => reason,
+        };
+        let cause = format!("{reason}{advice}").into();
         let is_outage = error.kind() == ErrorKind::Unavailable;
         let is_overload = error.kind() == ErrorKind::Overloaded;
         Self { outcome_unknown: error.is_outcome_unknown(), is_outage, is_overload, cause }

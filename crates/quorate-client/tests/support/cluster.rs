@@ -145,6 +145,10 @@ impl Server {
         let flag = stop.clone();
         let serve = move || quorate_replica::serve_until(&config, &flag, wrap).unwrap();
         self.running = Some((stop, std::thread::spawn(serve)));
+        while TcpStream::connect(self.config.listen).is_err() {
+            assert!(started.elapsed() < PATIENCE, "it does not listen");
+            std::thread::sleep(Duration::from_millis(5));
+        }
     }
 
     pub fn stop(&mut self) {

@@ -87,6 +87,16 @@ fn a_long_error_fits_the_buffer_of_phpredis_and_keeps_its_code_and_advice() {
     }
 }
 
+/// A cause may be cut short, and part of an id can be another transaction's.
+#[test]
+fn an_error_gives_its_transactions_id_only_at_its_end() {
+    use quorate_client::{Error, Reason};
+    let id = "0".repeat(80);
+    let reason = Reason::Undecided(Box::new((id.parse().unwrap(), Reason::TransactionTooLarge)));
+    let cause = Failure::from(Error::OutcomeUnknown(reason)).cause;
+    assert_eq!(cause.find(&id), Some(cause.len() - id.len()), "{cause}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn redis_rs_gets_the_error_of_a_limit_for_each_command_too() {
     let gateway = Gateway::new();

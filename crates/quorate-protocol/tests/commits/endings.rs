@@ -83,11 +83,12 @@ fn resolve_goes_by_the_entry_and_then_by_the_receipt() {
         (listed(Open), Abort),
         (listed(Committed), Done(Resolution::Committed)),
         (listed(Aborted), Done(Resolution::Aborted)),
-        (saved(400, Status::default()), Done(Resolution::Committed)),
+        (tidied(), Done(Resolution::Committed)),
         (gone(Aborted), ReadReceipt),
         (saved(400, Status::corrupted(at(400))), ReadReceipt),
         // This record has never issued the id.
         (saved(99, Status::default()), Done(Resolution::Unknown)),
+        (saved(400, Status::default()), Done(Resolution::Unknown)),
     ] {
         assert_eq!(RESOLVER.by_status(ID, &copy), expected, "{copy:?}");
     }
@@ -109,7 +110,7 @@ fn an_id_of_another_namespace_or_from_before_a_restore_is_unknown() {
         (Resolver { recovered: Era(2), ..RESOLVER }, Resolution::Unknown),
         (Resolver { recovered: Era(1), ..RESOLVER }, Resolution::Committed),
     ] {
-        assert_eq!(resolver.by_status(ID, &saved(400, Status::default())), Done(expected));
+        assert_eq!(resolver.by_status(ID, &tidied()), Done(expected));
         assert_eq!(resolver.by_receipt(ID, Stamp::Missing(horizon(0, 0))), expected);
     }
 }

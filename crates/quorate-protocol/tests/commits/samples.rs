@@ -89,6 +89,13 @@ pub fn listed(state: State) -> StatusCopy {
     saved(200, status)
 }
 
+/// The record after that entry was committed and removed.
+pub fn tidied() -> StatusCopy {
+    let mut status = Status::clone(&listed(State::Committed).status);
+    status.remove(SERIAL);
+    saved(400, status)
+}
+
 /// The record after that entry was removed, and then a later attempt's aborted one.
 pub fn gone(state: State) -> StatusCopy {
     let mut status = Status::clone(&listed(state).status);

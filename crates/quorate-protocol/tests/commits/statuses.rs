@@ -77,7 +77,8 @@ fn the_format_is_pinned() {
     let ballot =
         |counter: u64| format!("0100000001{}{:032}", hex::encode(counter.to_le_bytes()), 0);
     let keys = format!("{:016}02000000{X}{Y}", 0);
-    let pinned = format!("{:062}01000000{}000002{}{keys}", 0, ballot(100), ballot(LIMIT));
+    let added = format!("01000000{}{:058}", ballot(100), 0);
+    let pinned = format!("{:062}{added}01000000{}000002{}{keys}", 0, ballot(100), ballot(LIMIT));
     assert_eq!(hex::encode(encode(&*listed(Aborted).status)), pinned);
 }
 
@@ -86,7 +87,9 @@ fn the_format_is_pinned() {
 fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
     let stored =
         |value: &[u8]| old_envelope((Space::Status, &Status::name(RECORD)), value, (0, &[]));
-    let with = |entries: &[Entry]| stored(&encode(&(Serial::default(), entries)));
+    let with = |entries: &[Entry]| {
+        stored(&encode(&(Serial::default(), vec![at(100)], Ballot::ZERO, entries)))
+    };
     let honest = listed(Open).status.entries()[0].clone();
     assert_eq!(
         Status::decode(RECORD, &with(listed(Open).status.entries()), at(100)),
