@@ -36,7 +36,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Limits that stay
 
-The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26, K27, K38 and D1, a fix would be a new
+The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26, K27 and K38, a fix would be a new
 mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and the README lists those.
 
 | | Limit | The argument |
