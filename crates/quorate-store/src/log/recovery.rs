@@ -11,6 +11,7 @@ use std::thread;
 use parking_lot::Mutex;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::record::Key;
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Damaged, Position, Storage};
 
 use super::bitmap::Bitmap;
@@ -115,6 +116,9 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         directory.raise_flag()?;
     }
     state.erase(&erasures);
+    // No replica starts without these, and only an open that fails leads to a rescue. Wrong bytes are
+    // reported when the replica reads them.
+    if_sound(state.open_tops())?;
     Ok((state, retired))
 }
 

@@ -180,3 +180,53 @@ fn a_bitmap_that_the_disk_cannot_read_is_no_damage_until_it_is_rescued() {
         assert_eq!(owns_up(&Image::of(dir.path()), &model), rescues);
     }
 }
+
+/// A closed store whose 600 tops are all open, and its first segment.
+fn with_sealed_open_tops() -> (tempfile::TempDir, Tops, PathBuf) {
+    let (dir, mut model) = (tempfile::tempdir().unwrap(), Tops::default());
+    let mut store = open(dir.path());
+    for first in (0..600).step_by(60) {
+        model.commit(&mut store, &storing(values(first..first + 60, 1), State::Accepted));
+    }
+    drop(reopen(store, dir.path(), &model));
+    let sealed = dir.path().join(&segments(dir.path())[0]);
+    (dir, model, sealed)
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn an_open_top_that_the_disk_cannot_read_fails_the_open_until_it_is_rescued() {
+    const GOOD_READS: usize = 50;
+    if let Some(dir) = child_dir() {
+        // This thread uses up its good reads. Those that load the summaries have their own.
+        let segment = File::open(dir.join(&segments(&dir)[0])).unwrap();
+        (0..GOOD_READS).for_each(|_| segment.read_exact_at(&mut [0], 0).unwrap());
+        let opened = quorate_store::open(&dir, options()).map(|store| store.reader.open_tops());
+        assert!(matches!(opened, Err(OpenError::Unread { .. })), "{opened:?}");
+        if dir.join("rescue").exists() {
+            quorate_store::rescue(&dir, options()).unwrap();
+        }
+        return;
+    }
+    let (dir, model, sealed) = with_sealed_open_tops();
+    let fault = format!("pread64:error=EIO:when={}+", GOOD_READS + 1);
+
+    assert!(matches!(inject(dir.path(), [&sealed], &fault), (true, 1..)));
+    drop(reopen(open(dir.path()), dir.path(), &model));
+
+    File::create(dir.path().join("rescue")).unwrap();
+    assert!(matches!(inject(dir.path(), [&sealed], &fault), (true, 1..)));
+    let store = open(dir.path());
+    assert!(store.damaged);
+    assert!((1..600).contains(&store.reader.open_tops().unwrap().len()));
+}
+
+#[test]
+fn the_zeros_that_a_rescue_leaves_under_open_tops_are_damage() {
+    let (dir, _, sealed) = with_sealed_open_tops();
+    File::options().write(true).open(sealed).unwrap().write_all_at(&[0; 4096], 4096).unwrap();
+    assert!(matches!(open(dir.path()).reader.open_tops(), Err(Damaged::Store(_))));
+    let store = open(dir.path());
+    assert!(store.damaged);
+    assert!((540..600).contains(&store.reader.open_tops().unwrap().len()));
+}
