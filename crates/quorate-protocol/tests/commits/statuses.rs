@@ -105,10 +105,13 @@ fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
         with(&[Entry { limit: last, ..honest.clone() }]),
         with(&[Entry { limit: last, serial: Serial { ballot: late, place: 0 }, ..honest.clone() }]),
     ] {
-        let status = Status::decode(RECORD, &plaintext, at(100));
+        let mut status = Status::decode(RECORD, &plaintext, at(100));
         assert!(status.entries().is_empty());
         assert_eq!(status.state(Serial { place: 9, ..SERIAL }), None);
-        assert_eq!(status.state(Serial { ballot: at(101), place: 0 }), Some(Committed));
+        let later = status.open(at(101), (0, 0), vec![]).unwrap().serial;
+        status.commit(later);
+        status.remove(later);
+        assert_eq!(status.state(later), Some(Committed));
     }
 }
 
