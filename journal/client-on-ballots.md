@@ -29,6 +29,18 @@ A member's promise must not be counted in a column while its call may hand it ba
 - **A crowd's increments timed out in a moving queue.** A waiter learns that its queue moves from the answer to a reminder. That waited for at least four of its usual round trips, which the crowd had stretched past the timeout.
 - **Merged puts could come back after a settle.** A preempted blind write was sent again although the put whose value it held had already been answered as unknown. This was found by reading.
 
+## Costs
+
+These are single runs on a busy machine, with three liars.
+
+| Case | Result | Target |
+|---|---|---|
+| 5,000 separate clients put one key | 1.13 s | 1 s |
+| They increment it | 6.64 s, with no error | 30 s |
+| A put's CPU in the client | 22 µs, where 0.3.0 took 9 | |
+
+A profile of the client under puts has `memmove` at 14%, the curve at about 9%, the allocator at 7% and SHA-256 at 3%. Nothing else is above 4%. The copies were not traced, and may be moves of calls and futures, which are large.
+
 ## Left as it is
 
 - An update that lost to later ones just before its slots moved ends as unknown, since headers don't move. Release 0.3.0 ran it again.
