@@ -174,6 +174,8 @@ fn any_revocation_also_voids_those_of_earlier_releases() {
     assert!(!is_planted(|cluster, thief| {
         end_sessions(cluster, thief);
         open(cluster).revoke(&[cluster.owner.issue(Role::Reader, None).key.public()]).unwrap();
+        // Otherwise it could sign in the new era.
+        assert!(open(cluster).latest().unwrap().has_revoked(&thief));
     }));
 }
 
