@@ -137,9 +137,13 @@ impl<S: Storage> Replica<S> {
     /// How the merge of a new set's facts stands, unless that is over.
     fn uninformed(&self, set: &Set) -> Option<Tally> {
         let is_open = !self.peers.merge.informed.contains(&set.serial);
+        // Lost disks may have held every trace of a namespace, whose own merge then can't refuse.
+        let has_lost_too_many = |it: &Tally| {
+            it.lost.len() > self.state.map.faults() && !self.peers.overrides.is_salvage
+        };
         is_open
             .then(|| self.tally(set.duty.members()))
-            .filter(|it| it.needed > 0 && !it.has_everyone)
+            .filter(|it| it.needed > 0 && (!it.has_everyone || has_lost_too_many(it)))
     }
 
     /// Lets each merge end that may, and stages what follows from those that have.
