@@ -12,6 +12,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bug-repeated-flush-never-ends.md) |
 | Distant copy | Under thousands of writes a second, a change of the map may never finish copying between servers that are tens of milliseconds apart. The old core did. | No test in this repository. The entry has the steps | [distant-copy-never-catches-up](bug-distant-copy-never-catches-up.md) |
 | Dropped sessions | Under load, a rebooted server may never finish its merge while f liars keep dropping their sessions. The old core did. | The stages `transactions` and `unknown-outcomes` of [the promises](../tests/promises/run) | [merge-restarts-with-a-liars-session](bug-merge-restarts-with-a-liars-session.md) |
+| Old segments | After an upgrade in the middle of a rotation, some segments of the earlier release stay on disk although later rotations have ended. | The stage `upgrade-mid-rotation` of [the promises](../tests/promises/run) | Nothing. See [checks-after-the-switch](checks-after-the-switch.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
 | Open writes | A lying server that has a writer's key can make a recovering server copy any number of unfinished writes. Each takes memory until a writer finishes it. | [known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes](../crates/quorate-protocol/tests/hostile/open_writes.rs) | [porting-the-hostile-tests](porting-the-hostile-tests.md) |
 | Repair needs a writer | If one server missed a saved write, a second restarts soon after it and a third loses its disk, repair of that key waits until a writer connects. | [known_issue_a_saved_write_needs_a_writer_to_spread_after_a_restart_and_a_lost_disk](../crates/quorate-protocol/tests/hostile/passes.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#what-the-strict-forms-found) |

@@ -10,6 +10,7 @@ No check showed a lost write or a wrong value. But five of the 14 stages fail, a
 |---|---|
 | [A merge under load does not end beside f liars that drop their sessions](bug-merge-restarts-with-a-liars-session.md) | Open |
 | [A distant newcomer's copy does not catch up with steady writes](bug-distant-copy-never-catches-up.md) | Open |
+| Old segments remain after an upgrade in the middle of a rotation | Open, and not diagnosed |
 | [A wrong clock fails merged transactions that meet no deadline](bug-wrong-clock-fails-merged-transactions.md#again-on-the-core-of-ballots) | Fixed, and its script passes |
 
 ## The promises
@@ -24,8 +25,8 @@ No stage was changed.
 | `careless` | 62bbe5e9 | Passed in 303 s. A run on 9fbea0ea was stopped after 480 s, at its 19th mistake |
 | `transactions`, `unknown-outcomes` | 9fbea0ea, 6c6e47a8 | **Failed on both,** after waiting 90 s until every honest replica votes. The old core passes each in under 70 s |
 | `storm` | 9fbea0ea, 6c6e47a8 | **Failed on both.** A lost member had not merged by the end of the wait. The old core was not run |
-| `upgrade-mid-rotation` from 0.3.0 | 9fbea0ea, 6c6e47a8 | **Failed on both,** in its last step: segments from before the upgrade remain 90 s after the last rotation. Every key was right in the three checks before that. The cause is not known |
-| `unsettled` | 9fbea0ea | **Failed.** This control uses `GET` in place of `SETTLE` and `ERASE`, and must show both kinds of fault. It showed 5,250 erased keys that came back, but no wrong count. So that run does not show that `unknown-outcomes` would catch a broken `SETTLE` |
+| `upgrade-mid-rotation` from 0.3.0 | 9fbea0ea, 6c6e47a8 | **Failed on both,** in its last step: segments from before the upgrade remain 90 s after the last rotation. Every key was right in the three checks before that. The cause is not known. The old core passes |
+| `unsettled` | 9fbea0ea | **Failed.** This control uses `GET` in place of `SETTLE` and `ERASE`, and must show both kinds of fault. It showed 5,250 erased keys that came back, but no wrong count. So that run does not show that `unknown-outcomes` would catch a broken `SETTLE`. The old core showed 24 wrong counts |
 
 To reach their checkers, `transactions.py` and `unknown_outcomes.py` also ran on 6c6e47a8 with `--attack amnesiac`. Both passed. That is a weaker attack than `mixed`, so it does not replace the stages.
 
