@@ -11,10 +11,12 @@ After 100 s the newcomers are still copying, and their estimates are minutes to 
 | 6c6e47a8 | None added | Four changes ended in 129 s |
 | 6c6e47a8 | 60 ms | The first did not end in 100 s |
 | The same, with fetches of 512 keys and 1 MiB in place of 128 keys and 128 KiB | 60 ms | The first did not end in 100 s |
+| 6c6e47a8, with every other request of a session given to its listing | 60 ms | The first did not end in 100 s |
+| Both of those changes, and listings that do not wait for fresh keys | 60 ms | The first did not end in 100 s |
 | A later commit, with lookups and fetches of 1,024 keys, replies of 512 KiB and listed pages of 2,048 | 60 ms | The first had not ended 70 s after the script began, in one run on a busy machine |
 
 So round trips limit it, and the size of a fetch alone does not. A session has one request under way. `Follower::next_request` gives that to missed batches, receipts and lookups before a listing,
-and `may_list` holds back a listing that brings news while any fresh key awaits a lookup. Live writes keep supplying all of those, so the listing probably starves.
+and `may_list` holds back a listing that brings news while any fresh key awaits a lookup. Live writes keep supplying all of those, so the guess was that the listing starves. But giving it more turns did not help, and none of those changes was kept.
 
 Reading the code suggests why larger requests don't help. None of this has been measured.
 
