@@ -353,6 +353,8 @@ impl Model {
 
 #[cfg(test)]
 mod tests {
+    use quorate_protocol::transactions::status::{Serial, State};
+
     use quorate_protocol::composite::PATIENCE;
     use quorate_protocol::transactions::version::Body;
 
@@ -417,7 +419,9 @@ mod tests {
             model.begin(1, Kind::Update, 60 * SECOND);
             model.drain();
             // One status record, with no abort and no entry.
-            assert_eq!(Vec::from_iter(model.statuses()), [Status::default()]);
+            let first = Serial { place: 1, ..Serial::default() };
+            let found = model.statuses().map(|it| (it.state(first), it.entries().len()));
+            assert_eq!(Vec::from_iter(found), [(Some(State::Committed), 0)]);
             assert_eq!(
                 (model.bank.failures.len(), model.bank.judge(Drift::default())),
                 (0, Ok(()))
