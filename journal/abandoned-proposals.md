@@ -48,7 +48,7 @@ The design had been checked in a small model, in which all proposals had one siz
 - **A batch that is sent again drops the shares of offers that have lapsed.**
 
 One gap was left. A client may reconnect to one replica before it notices that another has restarted, and so put an outdated offer in that one's share. If
-that happens for every honest member at once, and the liars don't help, the jam lasted until a restart or a rotation. It was [later shown, and fixed](bug-outdated-offers-jam-a-namespace.md).
+that happens for every honest member at once, and the liars don't help, the jam lasted until a restart or a rotation. It was [later shown, and fixed](bugs/outdated-offers-jam-a-namespace.md).
 
 ## What the first version got wrong
 

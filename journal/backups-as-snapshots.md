@@ -1,6 +1,6 @@
 # Backups as snapshots: the first design
 
-This entry has the first design, and what the code lacked for it in 0.2.0. [What was built](bug-backup-holds-half-of-a-transaction.md) keeps its rounds and its hold, and has no marks.
+This entry has the first design, and what the code lacked for it in 0.2.0. [What was built](bugs/backup-holds-half-of-a-transaction.md) keeps its rounds and its hold, and has no marks.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The list of bugs
 
-This is the current list, for anyone who tests Quorate. Each fixed bug has a file here named `bug-*.md`. A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
+This is the current list, for anyone who tests Quorate. Each bug has a file in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
 script still fails, or only a part of it is fixed, it is below. The scripts are [expected to fail](../tests/known-issues/README.md).
 
 ## Stalls and limits that don't hold
@@ -9,11 +9,11 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Rival charters | During a change of the map, a merge ignores a write that the owner's charter rules out. With rival charters and a liar, that loses a saved write of the owner's namespace. | [known_issue_in_a_change_a_rival_charter_and_a_liar_make_a_merge_pass_over_a_saved_write](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) | [replica-and-passes](replica-and-passes.md). Waiting instead lets one owner stop a change for all |
 | Stalled merges | After several faults at once, a merge or a change of the map can stall for good. | The simulator's two tests of seeds, which fail | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
-| Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bug-repeated-flush-never-ends.md) |
-| Distant copy | Under thousands of writes a second, a change of the map may never finish copying between servers that are tens of milliseconds apart. The old core did. | No test in this repository. The entry has the steps | [distant-copy-never-catches-up](bug-distant-copy-never-catches-up.md) |
-| Dropped sessions | Under load, a rebooted server may never finish its merge while f liars keep dropping their sessions. The old core did. | The stages `transactions` and `unknown-outcomes` of [the promises](../tests/promises/run) | [merge-restarts-with-a-liars-session](bug-merge-restarts-with-a-liars-session.md) |
+| Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bugs/repeated-flush-never-ends.md) |
+| Distant copy | Under thousands of writes a second, a change of the map may never finish copying between servers that are tens of milliseconds apart. The old core did. | No test in this repository. The entry has the steps | [distant-copy-never-catches-up](bugs/distant-copy-never-catches-up.md) |
+| Dropped sessions | Under load, a rebooted server may never finish its merge while f liars keep dropping their sessions. The old core did. | The stages `transactions` and `unknown-outcomes` of [the promises](../tests/promises/run) | [merge-restarts-with-a-liars-session](bugs/merge-restarts-with-a-liars-session.md) |
 | Old segments | After an upgrade in the middle of a rotation, some segments of the earlier release stay on disk although later rotations have ended. | The stage `upgrade-mid-rotation` of [the promises](../tests/promises/run) | Nothing. See [checks-after-the-switch](checks-after-the-switch.md) |
-| Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bug-burst-of-large-gets-times-out.md) |
+| Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
 | Open writes | A lying server that has a writer's key can make a recovering server copy any number of unfinished writes. Each takes memory until a writer finishes it. | [known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes](../crates/quorate-protocol/tests/hostile/open_writes.rs) | [porting-the-hostile-tests](porting-the-hostile-tests.md) |
 | Repair needs a writer | If one server missed a saved write, a second restarts soon after it and a third loses its disk, repair of that key waits until a writer connects. | [known_issue_a_saved_write_needs_a_writer_to_spread_after_a_restart_and_a_lost_disk](../crates/quorate-protocol/tests/hostile/passes.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#what-the-strict-forms-found) |
 | Slow functions | A transaction whose function takes over 250 ms can time out while another client keeps writing its keys. 0.3.0 allowed about a second. | [known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn](../crates/quorate-protocol/tests/transactions/hot_reads.rs) | [commits](commits.md) |
@@ -23,20 +23,20 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Kept value | An update that keeps a key's value no longer ends its own client's put of unknown outcome. | [known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put](../crates/quorate-client/tests/library/unknown.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Past the quota | A write that begins below a quota may pass it. | [known_issue_a_put_that_begins_below_the_quota_may_pass_it](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bug-large-values-jam-a-slow-link.md) |
-| Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/by-hand/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bug-full-disk-of-the-first-release.md) |
-| Replaced record | While f members are down, a key with a bad sector on another member may wait for them, if the others replaced its value some time ago. | [known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bug-replaced-record-stays-unreadable.md) |
+| D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bugs/large-values-jam-a-slow-link.md) |
+| Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/by-hand/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
+| Replaced record | While f members are down, a key with a bad sector on another member may wait for them, if the others replaced its value some time ago. | [known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bugs/replaced-record-stays-unreadable.md) |
 | Repeated tells | A lying server can make a client spend about a microsecond on each copy of a message that it repeats. | [known_issue_repeated_tells_make_a_client_go_over_a_prepare_again](../crates/quorate-protocol/tests/hostile/chatter.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#what-the-strict-forms-found) |
-| Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bug-rotation-jams-upgraded-full-disks.md) |
-| Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bug-burst-at-the-quota-stops-transactions.md) |
+| Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bugs/rotation-jams-upgraded-full-disks.md) |
+| Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bugs/burst-at-the-quota-stops-transactions.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as a script or the `EXEC` of a caller that is not named. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 
 ## Seen once or twice, with no script
 
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
-- One of 33 recorded loads had a cycle in its order. It is [probably fixed](bug-merged-script-overtakes-its-pipeline.md).
-- K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bug-rotation-outlasts-the-check.md).
+- One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
+- K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bugs/rotation-outlasts-the-check.md).
 
 ## Limits that stay
 
@@ -45,28 +45,28 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 
 | | Limit | The argument |
 |---|---|---|
-| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bug-read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
-| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bug-two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bug-false-override-loses-writes.md) |
-| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bug-handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
-| K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bug-forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
+| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
+| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
+| K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bugs/false-override-loses-writes.md) |
+| K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
+| K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, it can do so on any key | [eras](eras.md) |
-| K19 | An expired credential's signatures count until it is revoked, so its holder can plant values through a liar | [revoked-writer-plants-through-a-liar](bug-revoked-writer-plants-through-a-liar.md) |
-| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bug-merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
-| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bug-set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
-|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bug-long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
-|  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bug-small-differences-from-redis.md) |
-| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bug-overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
-|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bug-empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
-| K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bug-servers-see-more-than-sizes.md) |
-| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bug-lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bug-backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
-| K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bug-transactions-time-out-together.md) |
-| K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bug-status-record-is-never-mended.md) |
-|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bug-reader-waits-for-a-half-locked-transaction.md) |
-| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bug-deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
-| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bug-full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
-| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bug-spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
+| K19 | An expired credential's signatures count until it is revoked, so its holder can plant values through a liar | [revoked-writer-plants-through-a-liar](bugs/revoked-writer-plants-through-a-liar.md) |
+| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
+| E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
+|  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
+|  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bugs/small-differences-from-redis.md) |
+| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
+|  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
+| K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bugs/servers-see-more-than-sizes.md) |
+| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
+| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
+| K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bugs/status-record-is-never-mended.md) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
+| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bugs/deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
+| D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
+| K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
 ## Leads that nobody has tried
 

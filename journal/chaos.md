@@ -113,4 +113,4 @@ So chaos is much weaker than the simulator at the protocol's rules. Its worth is
 - Deleting a store's format file keeps the server from starting. That is meant: it won't salvage a directory that may
   not be its own. Chaos no longer deletes that file.
 - In one early run a paused replica ended with nothing in its log. Its exit status was not recorded, and it did not
-  recur. The status is now reported. [SIGHUP is the likely cause](bug-paused-replica-dies-silently.md).
+  recur. The status is now reported. [SIGHUP is the likely cause](bugs/paused-replica-dies-silently.md).

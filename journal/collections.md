@@ -34,7 +34,7 @@ The fuzzer ran 2.3 million cases of any bytes and any commands, and found nothin
 One connection's burst shared a cell from the start. But the client's thread merges the updates of different callers as functions from bytes to bytes, so each of 50 callers copied, indexed and encoded the whole value.
 That was the worst gap to Valkey, and a burst of 500 library calls on a large list failed as overloaded.
 
-A cache of the last decoded collection would have saved only the indexing, and none of the copies. So `collections/combiner.rs` makes one update of the commands that wait, with one cell. Its first version [gave stale answers](bug-command-joins-an-update-that-has-begun.md).
+A cache of the last decoded collection would have saved only the indexing, and none of the copies. So `collections/combiner.rs` makes one update of the commands that wait, with one cell. Its first version [gave stale answers](bugs/command-joins-an-update-that-has-begun.md).
 Merged transactions and scripts still decode once each.
 
 These are writes a second by 50 callers on one key, with f = 3 and three liars, on a quiet 32-core machine. Each cell is the median of three runs, and their range.

@@ -64,7 +64,7 @@ So one turn of a client's loop began only about two transactions. It now runs al
 **What became worse.** A function that runs again holds turns where it held locks, and a turn lapses after 250 ms. In 0.3.0 it could keep its keys for up to a second.
 `known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn` shows it. Saving intents that change nothing before such a run would end it, and was not built.
 
-Overload has [its own entry](bug-transactions-time-out-together.md).
+Overload has [its own entry](bugs/transactions-time-out-together.md).
 
 ## Cost
 

@@ -7,13 +7,13 @@ A cell has every run in order, with the median in bold. The ratio is the later b
 
 | What | Cost | Cause |
 |---|---|---|
-| A gateway's `SET` of 300 B | 0.38 of the rate at saturation, and 3.7 ms alone where it took 1.9 | [It is an update](bug-unknown-set-outlives-settle.md) |
+| A gateway's `SET` of 300 B | 0.38 of the rate at saturation, and 3.7 ms alone where it took 1.9 | [It is an update](bugs/unknown-set-outlives-settle.md) |
 | The wallet mix through gateways | 0.68 of the rate | The same |
-| A gateway's `SET` of 1 MiB | 0.43 of the rate, and 0.23 in a run of one second | The same. The short run is probably slowed by [the limit on large writes](bug-overload-of-large-values-ends-as-unknown.md), which starts low |
+| A gateway's `SET` of 1 MiB | 0.43 of the rate, and 0.23 in a run of one second | The same. The short run is probably slowed by [the limit on large writes](bugs/overload-of-large-values-ends-as-unknown.md), which starts low |
 | The library's puts of 1 MiB | 0.60 of the rate in a client's first second, and none after two | Probably that limit |
-| `import` | 1.7 times as long | [It reads each key first](bug-resumed-import-overwrites-later-writes.md) |
-| `export` and `backup` | 1.4 and 1.6 times as long. One run of each took about four times as long, which is not traced | [They are snapshots](bug-backup-holds-half-of-a-transaction.md) |
-| `rotate` | 1.2 times as long, within 0.2.0's range | [Its sweep](bug-key-appears-after-its-rotation.md) |
+| `import` | 1.7 times as long | [It reads each key first](bugs/resumed-import-overwrites-later-writes.md) |
+| `export` and `backup` | 1.4 and 1.6 times as long. One run of each took about four times as long, which is not traced | [They are snapshots](bugs/backup-holds-half-of-a-transaction.md) |
+| `rotate` | 1.2 times as long, within 0.2.0's range | [Its sweep](bugs/key-appears-after-its-rotation.md) |
 | One process's small puts through the library, and small gets through one gateway | 0.76 and 0.80 of the rate in runs of one second, and a lone put takes 1.2 times as long. The ranges just overlap. Two processes at saturation show no cost | Not traced |
 | The library at saturation, gets through two gateways, transfers, a hot key and `restore` | None beyond the runs' spread | |
 

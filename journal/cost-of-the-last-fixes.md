@@ -1,7 +1,7 @@
 # What the fixes of the admitted limits cost together
 
 The fixes between cc6a91f and 76b2aa7 that touch the data path were mostly not timed alone. Among them are the queues for small and large writes, the gateway's ordering of a key's writes, the waits around a deadline,
-the head start of a distant client's ballots, and the bound on a transaction's values. The later build also had [a bound on attempts](bug-transactions-time-out-together.md), which was then undone.
+the head start of a distant client's ballots, and the bound on a transaction's values. The later build also had [a bound on attempts](bugs/transactions-time-out-together.md), which was then undone.
 
 These are three alternating runs of `quorate-lab bench --keys 10000 --duration 3`, with f = 1 on one machine with 32 AMD EPYC cores. Cells are thousands of operations a second, in the order of the runs. No run had an error.
 

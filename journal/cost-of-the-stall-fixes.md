@@ -14,4 +14,4 @@ These are three alternating runs of `quorate-lab bench --keys 10000 --duration 3
 | `put-uniform` | The library | 72, 70, 66 | 78, 70, 68 |
 | `put-uniform` | A gateway | 34, 31, 31 | 31, 32, 29 |
 
-Every pair of ranges overlaps. Gets alone were not run here, and [an earlier comparison](bug-backup-holds-half-of-a-transaction.md) showed them about a tenth slower, which is not traced.
+Every pair of ranges overlaps. Gets alone were not run here, and [an earlier comparison](bugs/backup-holds-half-of-a-transaction.md) showed them about a tenth slower, which is not traced.

@@ -68,7 +68,7 @@ In the model every member learns of a restore before it starts. A real one can't
 | **The members merge and serve, and take the recovery while they run** | Chosen |
 
 Until then each is an undetected old disk. Ballots follow the clock, so new writes outrank erased ones and no version recurs. What is left open is an erased write on a key that nobody has written since, which the design allows until the era is complete.
-If the restore erased an era, that write [outranks later ones too](bug-erased-era-outranks-later-writes.md).
+If the restore erased an era, that write [outranks later ones too](bugs/erased-era-outranks-later-writes.md).
 The members have usually merged by the time that the command asks, so the floor is high and no consent is needed. The design formats a disk that turns up later. Here it takes the recovery like the others, and the manual says to empty it.
 
 Members counted each other only if they had the same last restore. That stalls a rebuild once slots have moved between groups with different restores, since the old members' ledgers name a restore of which the new one has no certificate.

@@ -46,7 +46,7 @@ The last script is `record_under_faults`. Beside four others, one command took 2
 
 | Stage | What failed | Why |
 |---|---|---|
-| `power-cuts` | The rotation did not end within 90 s, so that run's history was never checked | [It was slow, and not stuck](bug-rotation-outlasts-the-check.md#a-second-case). A build shared its cores. One more run, alone, recovered in 47 s and was linearizable |
+| `power-cuts` | The rotation did not end within 90 s, so that run's history was never checked | [It was slow, and not stuck](bugs/rotation-outlasts-the-check.md#a-second-case). A build shared its cores. One more run, alone, recovered in 47 s and was linearizable |
 | `damage` | Some flipped bytes never came back | The check was wrong |
 
 `damage` takes bytes that a replica has exactly once for part of a record. Since `SET` became an update, they may belong to a closed proposal, which nothing mends. Other runs found too few such bytes to begin.

@@ -24,12 +24,12 @@ Seeds from 200000000 ran on `d227d39`, those from 300000000 on `d706c1b`, and th
 
 | Seeds | Check | Cause | Now |
 |---|---|---|---|
-| 200043112, 200063132 | `Liveness` | [A peer was asked only once for an unreadable record](bug-unreadable-record-is-asked-for-once.md) | Fixed |
-| 4821, 200081317, 200094988, 200096021, 200098897, 200130976, 200151543, 200175372, 210007053, 210007931, 300029163, 300036669, 300121994, 300133917, 310005452, 400040768, 400117522, 400148865, 400196255, 410014534 | `Liveness` | [A replaced record stays unreadable while f members are down](bug-replaced-record-stays-unreadable.md) | Open |
+| 200043112, 200063132 | `Liveness` | [A peer was asked only once for an unreadable record](bugs/unreadable-record-is-asked-for-once.md) | Fixed |
+| 4821, 200081317, 200094988, 200096021, 200098897, 200130976, 200151543, 200175372, 210007053, 210007931, 300029163, 300036669, 300121994, 300133917, 310005452, 400040768, 400117522, 400148865, 400196255, 410014534 | `Liveness` | [A replaced record stays unreadable while f members are down](bugs/replaced-record-stays-unreadable.md) | Open |
 | 200149377, 210003056, 300048114, 400002072 | `Liveness` | The same wait, for a record of the hostile namespace. The replica does not take its peers' record, probably because of that owner's rival decrees | Open |
-| 210000401 | `Liveness` | [A lost checkpoint](bug-lost-checkpoint-fails-a-key.md), with a liar, a laggard and a damaged disk | A known limit |
+| 210000401 | `Liveness` | [A lost checkpoint](bugs/lost-checkpoint-fails-a-key.md), with a liar, a laggard and a damaged disk | A known limit |
 | 210008613, 310001967, 410014386 | `Liveness` | The same, with a dead member for the liar, so that calls wait | Open, and now listed |
-| 210009803, 310011751, 410009336, 210010165 | `Liveness`, and `Drained` for the last | [A late carry after a rotation with no sweep](bug-key-appears-after-its-rotation.md#what-is-left), beside a dead member | A known limit |
+| 210009803, 310011751, 410009336, 210010165 | `Liveness`, and `Drained` for the last | [A late carry after a rotation with no sweep](bugs/key-appears-after-its-rotation.md#what-is-left), beside a dead member | A known limit |
 | 200021559, 400047687 | `Liveness` | A put was refused as overloaded for a second, and ended as not applied. Its session had room for one or two [requests that wait for a record](../docs/limits.md), where the default is 4,096, and its client's adoptions seem to have taken that room | The bound works as documented |
 | 200138731, 200154779, 300107561, 400096365, 400151826 | `Serializable` | The search ran out of steps, in histories of 34 to 48 operations | Each has a serial order |
 | 200137870 | `Contract` | The check's fault | Fixed |

@@ -4,8 +4,8 @@
 
 A caller stops waiting for a write, and sends `SET`, `ERASE` or `SETTLE` on another connection. The first write must not take effect after that.
 
-Release 0.3.0 listed every unanswered write of a gateway, and had the later command wait for it, refuse it, leave a mark for it or run in its place. That took 936 lines and [three rounds of fixes](bug-write-of-a-closed-connection-lands-late.md).
-It was safe only if every route from a socket to the cluster passed the table. It still lost a confirmed `SET` behind a long `MGET`, it could not see another gateway, and it [refused crowds](bug-overwrites-refuse-each-other.md).
+Release 0.3.0 listed every unanswered write of a gateway, and had the later command wait for it, refuse it, leave a mark for it or run in its place. That took 936 lines and [three rounds of fixes](bugs/write-of-a-closed-connection-lands-late.md).
+It was safe only if every route from a socket to the cluster passed the table. It still lost a confirmed `SET` behind a long `MGET`, it could not see another gateway, and it [refused crowds](bugs/overwrites-refuse-each-other.md).
 
 ## The rule
 

@@ -77,5 +77,5 @@ That is one run, with everything on six cores of a busy machine, so the latencie
 
 ## What is left
 
-A batch of writes is refused whole if one of its records must be compared with an unreadable one, and [its client then splits it](bug-unreadable-record-fails-its-batch.md). A put whose clock is past
+A batch of writes is refused whole if one of its records must be compared with an unreadable one, and [its client then splits it](bugs/unreadable-record-fails-its-batch.md). A put whose clock is past
 the segment's bound needs no comparison, and mends the key.

@@ -3,8 +3,8 @@
 ## The problem
 
 Up to 0.3.0 a put took two rounds and no consensus. Its version was its client's clock, and no replica could refuse it. So one that ended as unknown could surface at any time, and
-outrank every update made since. A liar could keep it for a year. Independent testers, all models, showed that it [replaces later updates](bug-unknown-put-known-to-one-client.md),
-[undoes a delete](bug-unknown-put-outranks-a-later-delete.md), [starves a transaction](bug-hot-key-starves-its-readers.md) and tears a multi-get. Those files weigh each fix that keeps two rounds, and none works.
+outrank every update made since. A liar could keep it for a year. Independent testers, all models, showed that it [replaces later updates](bugs/unknown-put-known-to-one-client.md),
+[undoes a delete](bugs/unknown-put-outranks-a-later-delete.md), [starves a transaction](bugs/hot-key-starves-its-readers.md) and tears a multi-get. Those files weigh each fix that keeps two rounds, and none works.
 
 ## The decision
 
@@ -45,7 +45,7 @@ One seed did not converge. An orphan was planted on a replica, in a slot that it
 - A put that was given up on a slow link holds the link for 27 s in the test, where 20 s were enough before.
 - A burst is shed by an estimate of five trips in place of three. One that needs 3 s of a 5 s timeout has 2.5% refused unsigned, and one of 2.7 s has none.
 - A writer with a fast clock raises the namespace's ballots by a put. Others may then wait two seconds while f members are silent.
-- Open proposals can [jam small full disks](bug-open-proposals-jam-full-disks.md), and puts now leave those too. Ten puts of 100 KB at a time jammed four disks of 32 MiB in two of five runs. Deletes then timed out, and an eviction ended it. Probes used to pace such puts.
+- Open proposals can [jam small full disks](bugs/open-proposals-jam-full-disks.md), and puts now leave those too. Ten puts of 100 KB at a time jammed four disks of 32 MiB in two of five runs. Deletes then timed out, and an eviction ended it. Probes used to pace such puts.
   Telling writers of a shortage while a quarter of the reserve's size is still free might leave room to finish them. That was not tried.
 - A put that begins below a quota may pass it.
 - A process no longer ends its own unknown put by a comparison that writes nothing.

@@ -7,10 +7,10 @@ It also kept four bugs open, because safe behaviour had to be switched off while
 
 | Bug | What the old program forced |
 |---|---|
-| [A forgotten decree undoes a rotation](bug-forgotten-decree-undoes-a-rotation.md) | Generations were counted by one, so a restore could repeat a data key |
-| [A key appears after its rotation](bug-key-appears-after-its-rotation.md) | The rotation had no sweep |
-| [An expired key comes back](bug-expired-key-comes-back.md) | Old clients renewed without a lock |
-| [A paused crowd blocks a key](bug-paused-crowd-blocks-a-key.md) | Old clients kept their places without answering |
+| [A forgotten decree undoes a rotation](bugs/forgotten-decree-undoes-a-rotation.md) | Generations were counted by one, so a restore could repeat a data key |
+| [A key appears after its rotation](bugs/key-appears-after-its-rotation.md) | The rotation had no sweep |
+| [An expired key comes back](bugs/expired-key-comes-back.md) | Old clients renewed without a lock |
+| [A paused crowd blocks a key](bugs/paused-crowd-blocks-a-key.md) | Old clients kept their places without answering |
 
 Old servers also made no reservation of a map, and no hold for a backup.
 

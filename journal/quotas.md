@@ -84,7 +84,7 @@ room. The simulator does not shrink the limits on writers and revocations, which
 | Its quota | An eighth of the quota, and at least 32 MiB |
 | The disk | An equal share, for each namespace on the server, of a quarter of the reserve |
 
-Writers may use a quarter of it, and up to seven sixteenths for [smaller records](bug-burst-at-the-quota-stops-transactions.md), repair up to half, and reads' write-backs all of it. A namespace that
+Writers may use a quarter of it, and up to seven sixteenths for [smaller records](bugs/burst-at-the-quota-stops-transactions.md), repair up to half, and reads' write-backs all of it. A namespace that
 uses its overdraft up harms only itself: a read of a key on which its replicas disagree fails until
 it has room, or until that key is deleted with `quorate del`.
 

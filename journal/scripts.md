@@ -18,7 +18,7 @@ Luau is close to Lua 5.1, and each difference is dangerous: a script that fails 
 |---|---|---|
 | Numbers become text with 17 digits, not 14. Replacing `tostring` misses `..`, which has no hook | Reading its source | Each `..` is compiled with one more operand, whose metamethod joins. The price is that scripts can't have `__concat` |
 | A zero byte ends the source, also inside a comment | Valkey's tests | It is escaped in a string, and refused elsewhere |
-| `-fee` was sent as `-0` when the fee was 0. `HINCRBY` refused that, and a payment lost its money | An independent tester, a model | [It is sent as `0`](bug-negative-zero-halves-a-script.md) |
+| `-fee` was sent as `-0` when the fee was 0. `HINCRBY` refused that, and a payment lost its money | An independent tester, a model | [It is sent as `0`](bugs/negative-zero-halves-a-script.md) |
 | `%-` in a replacement, positions past 32 bits, overflow in `struct` | The same | As in Redis |
 | Tail calls, `arg`, `loadstring`, parts of `cjson` | The same, and reading | Nothing is applied |
 
@@ -43,7 +43,7 @@ A run that lacks a key, a lock or the time changes nothing, and the next is give
 - **Wrong guess:** that reruns are invisible. A lock changes a version, so a discarded run failed its own `WATCH`. The comparison with Valkey found that. Such a transaction now locks nothing until a run has had all that it needs.
 - **Undeclared keys have no lanes,** so a pipeline's order is at risk. Making every script a barrier would have given a shared connection one script at a time. A script is one on its first run, and for good once it has strayed.
 - **An unknown outcome.** django-redis answers any error reply with a get and a set, so its script is resolved first, and fails with a code that redis-py takes for a lost connection. That makes it a transaction. rate-limit-redis 6 and rate-limiter-flexible run a script again only after `NOSCRIPT`.
-- The tester also found [a lock that came back](bug-script-leaves-an-unknown-write-open.md), and [a discarded run that had an id](bug-discarded-run-resolves-as-committed.md).
+- The tester also found [a lock that came back](bugs/script-leaves-an-unknown-write-open.md), and [a discarded run that had an id](bugs/discarded-run-resolves-as-committed.md).
 - The README sends its source with `EVAL`. With `EVALSHA`, redis-py's retry through a restarted gateway raised `NOSCRIPT` for an order that was paid.
 
 ## Speed

@@ -18,7 +18,7 @@
 | Recent batches of many namespaces | Past 384 MiB, whichever keeps the most gives up half | Forty namespaces kept 640 MiB. Equal shares would starve one busy namespace among many idle ones |
 | Prepares that wait | They are bounded for a namespace, with extra room for short queues | The bound for each session is gone. Only a namespace's own writers can fill its queues |
 
-Two bugs have their own entries: [listings that never ended](bug-listings-never-gain-on-live-writes.md), and [a turn that held its key](bug-long-turn-blocks-a-key.md).
+Two bugs have their own entries: [listings that never ended](bugs/listings-never-gain-on-live-writes.md), and [a turn that held its key](bugs/long-turn-blocks-a-key.md).
 
 ## Cost
 

@@ -19,7 +19,7 @@ With these, 2,000 plain seeds and 800 rotating ones found no fault of the produc
 Seed 91002043 was the check's own fault. The calm gave a full disk its room back, and demanded a write 28 ms later. A replica tries a failed commit again every 200 ms, and refuses writes until then. The calm now
 demands that retry first, which must come.
 
-Rotating seed 92002441 is [the wait that a late carry causes](bug-key-appears-after-its-rotation.md#what-is-left). One member was dead and another held the carry. That seed's replicas have room for one proposal, so the carry also blocked another key's update.
+Rotating seed 92002441 is [the wait that a late carry causes](bugs/key-appears-after-its-rotation.md#what-is-left). One member was dead and another held the carry. That seed's replicas have room for one proposal, so the carry also blocked another key's update.
 
 ## A second pass
 
@@ -65,7 +65,7 @@ A rotating seed had failed in the same way, at f = 3 and beside such a liar. Nob
 The bank's values now get deadlines in about a tenth of all seeds. An expiry enters the history as a delete of that value, which may take effect at any time from the deadline on. So the search for a serial order needed no change.
 Two direct checks cover the rest: no call that begins after a deadline finds the value, and a transaction's values go together.
 
-The first 2,000 seeds had 201 such runs, and five failed for one reason. A transaction that was merged behind another saw what that had written, although its deadline had passed. That is [fixed](bug-expired-key-comes-back.md). With that fix, 2,456 more such runs passed.
+The first 2,000 seeds had 201 such runs, and five failed for one reason. A transaction that was merged behind another saw what that had written, although its deadline had passed. That is [fixed](bugs/expired-key-comes-back.md). With that fix, 2,456 more such runs passed.
 
 That first workload was too weak. It caught 2 of 12 mutants of expiry in a minute each, since few calls came near a deadline. Each deadline now draws further calls around it, and the model has deadlines too, with
 one slow clock and others that differ by 100 ms. Random seeds of the model then caught 9 of 14 within 20 s each. All have direct tests as well.

@@ -21,7 +21,7 @@ in 20,000. A seed's schedule changes with the code, so sweep again before using 
 | Another tenant's undecided key holds up a drain or a rebuild | 1233 | 72 | In 72 the sets can't be aligned until that tenant's writer comes |
 | The run uses up its steps, at f = 3 or while draining | 1017 | 19, 374 | It may be only slow |
 
-Of 1,000 new seeds, four stalled (900271, 900453, 900779 and 900884), and one found [a bug](bug-move-hides-a-lost-group.md). On the
+Of 1,000 new seeds, four stalled (900271, 900453, 900779 and 900884), and one found [a bug](bugs/move-hides-a-lost-group.md). On the
 last build, seeds 0 to 699 ran again: 194 passed, 231 and 393 failed as before, and in 66 a call now missed its deadline.
 
 The failure's report gives each member's wait and ledgers. Printing the covers in `end_merge`, and the candidates in `judge`,

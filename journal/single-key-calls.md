@@ -38,7 +38,7 @@ A copy takes any current write, even an undecided one, so a reader needs no writ
 
 - **Gets beside an unfinished write can alternate** between it and its parent, and each flip would be a change. A disputed key's copy therefore never goes back to an older write, unless a horizon may have dropped the newer.
 - **No feed lists a drop.** A member's list begins again once its horizon passes the watermark that it had when its feed last ended. A rotation no longer restarts a copy, since it changes no key without a write.
-- **An open attempt may have to precede the instant.** The design read every open intent as its old version. A session whose renewal had passed its check of the deadline would then be missing from the backup, though it never expired: [an old bug](bug-snapshot-drops-a-key-that-is-being-renewed.md).
+- **An open attempt may have to precede the instant.** The design read every open intent as its old version. A session whose renewal had passed its check of the deadline would then be missing from the backup, though it never expired: [an old bug](bugs/snapshot-drops-a-key-that-is-being-renewed.md).
   So the copy still follows an open attempt whose premises no longer hold in it. That is now short, since the intents have the new values and the premises, and no put erases one. An owner that stays silent counts as crashed, and a writer's copy aborts it.
 
 ## Cost

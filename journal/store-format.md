@@ -47,7 +47,7 @@ The first open now compares that key with the newest segment's. This also closes
 check of the notes. Fixtures from the released build, with equal lengths and both neighbours retired, opened as whole before the change.
 
 What remains is a segment from the same server's other store (a wiped disk, or a copy that ran elsewhere) with the same number and length. The key is the same,
-and the incarnation can't decide, since a salvage resets its lineage. Counting every lone segment as damage would stop a group whose members all upgrade. Such a replica [now merges](bug-upgrade-takes-a-stray-segment.md).
+and the incarnation can't decide, since a salvage resets its lineage. Counting every lone segment as damage would stop a group whose members all upgrade. Such a replica [now merges](bugs/upgrade-takes-a-stray-segment.md).
 
 Old segments were first left to ordinary compaction. An upgrade in the middle of a rotation then kept some for ever: records that the released build had already
 carried to the new generation stay current, and a log within its budget compacts nothing. One such segment had 48 of those among 3,268 entries. Now every old segment

@@ -148,14 +148,14 @@ All seven have hosts of a small capacity and a `turn_record_bytes` of 5,600 or 1
 a second and ends as not applied, which is true.
 
 They were traced much later. Eight still fail on release 0.2.0, and 30365659 on `c038202`. In each, a read is refused on every try by members that answer the client's other requests.
-Two fixes had been made for that shape since, [for members that answer between refusals](bug-get-gives-up-on-members-that-answer.md) and [for the end of a burst](bug-get-at-the-end-of-a-burst-fails.md).
+Two fixes had been made for that shape since, [for members that answer between refusals](bugs/get-gives-up-on-members-that-answer.md) and [for the end of a burst](bugs/get-at-the-end-of-a-burst-fails.md).
 New code draws other runs, so those two were added to the old sources, and the traces were compared line by line.
 
 | Seeds | With both fixes |
 |---|---|
 | 60412757, 60506053, 60797218, 60982779, 30365659, 70035655 and 70088377 | The run is the same up to the line where the get failed. The get goes on, and the seed passes |
 | 60611989 | It passes. The run parts earlier, at a call of the storm that had been refused in the same way, so this says less |
-| 30742701 | The run is the same up to that line, and the get then never ends. That was [another bug](bug-get-forgets-the-record-it-asked-for.md), and with its fix the seed passes |
+| 30742701 | The run is the same up to that line, and the get then never ends. That was [another bug](bugs/get-forgets-the-record-it-asked-for.md), and with its fix the seed passes |
 
 ## A failing seed hid an escaped mutant
 

@@ -30,7 +30,7 @@ Each of these was noticed by one part's author, and none is settled.
 | An intent holds two versions, so `MAX_CIPHERTEXT` must rise to about 2 MiB + 5 kB | The store's length field has 21 bits, which is 5 kB short |
 | [The rule for given-up writes](given-up-writes.md) keeps its cutoffs inside the record | A blind put would erase them, so a gateway's `SET` must be an update, and can't be absorbed. That costs a read of the old value. Such tombstones need over 12 hours, even in a hurried era |
 | Passes name the dead tops at every change | The store rereads every due summary each time, so once a minute is enough |
-| Old owners [keep moved keys](bug-restored-group-drops-moved-keys.md) for a salvage | Once tombstones are dropped, those could bring keys back |
+| Old owners [keep moved keys](bugs/restored-group-drops-moved-keys.md) for a salvage | Once tombstones are dropped, those could bring keys back |
 | A store shows a commit before the acceptor has heard of it | Answer clients through `Passes::top`, never from `Acceptor::durable_top` alone, or a new write reads as final |
 | A pass takes a decided write on its fingerprint | A liar can then attach a useless proof, which this replica would show to others |
 | A resumed import and snapshots need versions that never recur | An absent key's recurs after a drop, so they must heed the horizon |
