@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::envelope::Kind;
 use quorate_protocol::time::MILLISECOND;
@@ -10,7 +11,7 @@ use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
 
 /// One command's work on one key. The most used commands have variants of their own, which need no
 /// allocation, and show a caller which writes are blind.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the variants are named for their commands")]
 pub enum Action {
     Get,
@@ -44,7 +45,7 @@ pub enum Action {
 }
 
 /// What must hold for a write to be made.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Condition {
     /// Nothing.
     Always,
@@ -57,7 +58,7 @@ pub enum Condition {
 }
 
 /// What a write replies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     /// OK, or null if the condition failed.
     Status,

@@ -1,9 +1,11 @@
 //! A command's entry in the table, and a command that has been parsed.
 
 use std::borrow::Cow;
+use std::io;
 use std::ops::{Deref, Index, IndexMut};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::error::Reason;
 use quorate_protocol::record::MAX_NAME;
@@ -73,7 +75,7 @@ pub struct Command<'a> {
 }
 
 /// What a command does to its keys.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Effect {
     /// The same to each key, whatever the others hold.
     Each(Action, Gather),
@@ -82,7 +84,7 @@ pub enum Effect {
 }
 
 /// How the replies for a command's keys make its own.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Gather {
     /// There is one key.
     Only,
@@ -95,6 +97,7 @@ pub enum Gather {
 }
 
 /// A command's function and its arguments. As in Redis, the function checks those as it goes.
+#[derive(Clone)]
 pub struct Invocation {
     pub(crate) spec: &'static Spec,
     arguments: Box<[Bytes]>,
@@ -248,6 +251,20 @@ impl Deref for Invocation {
 
     fn deref(&self) -> &[Bytes] {
         &self.arguments
+    }
+}
+
+impl BorshSerialize for Invocation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.spec.name, &self.arguments, self.seed).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Invocation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (name, arguments, seed) = <(Vec<u8>, Box<[Bytes]>, u64)>::deserialize_reader(reader)?;
+        let spec = find(&name).filter(|spec| spec.accepts(arguments.len()));
+        Ok(Self { spec: spec.ok_or(io::ErrorKind::InvalidData)?, arguments, seed })
     }
 }
 

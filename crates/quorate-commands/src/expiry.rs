@@ -1,5 +1,6 @@
 //! The deadlines that commands give keys, and the syntax of those commands.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::client::Times;
 use quorate_protocol::time::{MILLISECOND, Micros};
@@ -14,7 +15,7 @@ const YEAR_2100: i64 = (2100 - 1970) * 31_556_952_000;
 
 /// What a write does to its key's deadline. Times are in milliseconds. A lifetime counts from the
 /// moment at which the write is applied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Expiry {
     /// A lifetime.
     After(i64),
@@ -36,7 +37,7 @@ pub(crate) enum Unit {
 }
 
 /// The options of `EXPIRE`. Each that is set must hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Guard {
     has_none: bool,
     has_one: bool,

@@ -1,7 +1,9 @@
 //! Replies, and their encoding in RESP2 and RESP3.
 
 use std::fmt::Display;
+use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_protocol::record::MAX_VALUE;
 
@@ -20,7 +22,7 @@ pub enum Protocol {
 }
 
 /// A reply in the terms of RESP3. In RESP2 each variant is sent as Redis sends it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
     /// Text with no line break in it.
     Status(Bytes),
@@ -29,7 +31,7 @@ pub enum Reply {
     /// A whole number.
     Integer(i64),
     /// In RESP2 a string, spelled by [`format_double`].
-    Double(f64),
+    Double(#[borsh(serialize_with = "write_bits", deserialize_with = "read_bits")] f64),
     /// In RESP2 the integer 1 or 0.
     Boolean(bool),
     /// Decimal digits, which in RESP2 are a string.
@@ -200,6 +202,15 @@ impl Reply {
             Self::Verbatim(text) => blob(b'$', text.as_bytes(), out),
         }
     }
+}
+
+/// Borsh refuses a NaN, which a script may return.
+fn write_bits(number: &f64, writer: &mut impl io::Write) -> io::Result<()> {
+    number.to_bits().serialize(writer)
+}
+
+fn read_bits(reader: &mut impl io::Read) -> io::Result<f64> {
+    u64::deserialize_reader(reader).map(f64::from_bits)
 }
 
 /// An error's text as it is sent. A long one loses its middle, since its end says how to go on.
