@@ -140,14 +140,7 @@ impl<C: Cipher> Client<C> {
         (clock, bytes): (Micros, usize),
     ) {
         let Self { cx, tasks, gets, writes, .. } = self;
-        let is_answer = matches!(tell, Tell::Shown(..));
-        let Some((bounds, tell)) = cx.screen(place, &id, tell) else {
-            // Its horizon may soon be backed, so it must be asked again.
-            if is_answer {
-                self.take_refusal(place, id, None, Refusal::Overloaded);
-            }
-            return;
-        };
+        let Some((bounds, tell)) = cx.screen(place, &id, tell) else { return };
         for request in gets.get(&id).into_iter().flatten() {
             let task = tasks.get_mut(request).expect("a listed get is running");
             task.sync(cx);

@@ -192,12 +192,18 @@ impl Known {
     }
 
     /// The writes that `tally` makes current, whoever signed them, highest first.
-    fn current(&self, tally: &Tally) -> Vec<Rank> {
+    ///
+    /// A liar's horizon would fail every watch of an absent key, so "absent" counts only under one that is
+    /// backed. A true one soon is, and the call asks everyone again meanwhile.
+    fn current(&self, cx: &mut impl Context, tally: &Tally) -> Vec<Rank> {
         let shown = tally.fingerprints().into_iter().map(|fingerprint| self.rank(fingerprint));
         let mut ranks: Vec<Rank> = shown.chain(self.claimed_certified()).collect();
         ranks.sort_unstable_by(|a, b| b.cmp(a));
         ranks.dedup();
-        ranks.retain(|rank| tally.is_current(*rank));
+        ranks.retain(|rank| {
+            tally.is_current(*rank)
+                && tally.missing_under(*rank).is_none_or(|it| cx.is_backed(&self.key, it))
+        });
         ranks
     }
 
@@ -209,7 +215,7 @@ impl Known {
         tally: &Tally,
         test: impl Fn(&Rank) -> bool,
     ) -> Option<Candidate> {
-        let mut current = self.current(tally);
+        let mut current = self.current(cx, tally);
         current.retain(test);
         current.sort_by_key(|rank| {
             let has_value = rank.is_absent() || self.value(rank.fingerprint).is_some();
@@ -228,7 +234,7 @@ impl Known {
         tally: &Tally,
         test: impl Fn(&Rank) -> bool,
     ) -> Option<Candidate> {
-        self.current(tally).into_iter().filter(test).find_map(|rank| {
+        self.current(cx, tally).into_iter().filter(test).find_map(|rank| {
             let of = rank.fingerprint;
             let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
             let is_authentic = is_decided || self.is_signed(cx, rank);

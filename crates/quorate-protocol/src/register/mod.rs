@@ -26,6 +26,7 @@ pub use proposer::{Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose,
 pub use votes::VoteCount;
 
 use crate::formats::ballot::Rank;
+use crate::formats::bounds::Horizon;
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::Round;
 use crate::formats::write::Mask;
@@ -45,6 +46,9 @@ pub trait Context: Mask {
 
     /// Whether a certificate that `member` showed verifies, and no restore or salvage can have erased its votes.
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool;
+
+    /// Whether f+1 members have shown a horizon of `key` as high as this, so that it is no liar's invention.
+    fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool;
 
     /// Whether an override or a salvage is in force, so that one member may hold a write's last copy.
     fn is_overridden(&self) -> bool;

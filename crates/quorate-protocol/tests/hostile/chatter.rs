@@ -3,7 +3,7 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Rank;
-use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::messages::{Round, Shown, Tell, Verdict};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{MAX_OFFER, Refusal, Reply, Request};
@@ -134,4 +134,27 @@ fn true_offers_of_many_keys_run_a_few_at_a_time() {
     wired.run(5 * SECOND);
     let prepares = wired.client.counters().prepares;
     assert!((1..=4 * 32).contains(&prepares), "{prepares} at once");
+}
+
+/// The horizon may be a liar's, or the first sight of a true one. Only the others' later answers can tell.
+#[test]
+fn an_absent_key_waits_until_its_horizon_is_backed_and_asks_the_others_meanwhile() {
+    let mut wired = Wired::new();
+    assert_eq!(wired.perform(1, Operation::Get), None);
+    let (map, horizon) = (wired.client.map(), Horizon { clock: 7, ..Horizon::default() });
+    let slots = map.layout.slots_of(*map.nodes.keys().next().unwrap());
+    let risen = Reply::Bounds([(slots, Bounds { horizon, ..Bounds::default() })].into());
+    wired.hear(0, risen.clone());
+    wired.is_lost = |member, _| member == 3;
+    wired.submit(1, Operation::Peek);
+    wired.run(SECOND / 2);
+    assert!(wired.ended.is_empty(), "it believed one member's horizon");
+
+    wired.last_lost = None;
+    wired.is_lost = |member, _| member == 1;
+    wired.run(SECOND / 2);
+    assert!(wired.last_lost.is_some(), "the others were not asked again");
+
+    wired.hear(2, risen);
+    assert_eq!(wired.finish(1).unwrap().source.unwrap().missing_under, Some(horizon));
 }

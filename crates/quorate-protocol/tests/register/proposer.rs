@@ -3,7 +3,7 @@
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::batch::Held;
-use quorate_protocol::formats::bounds::{Bounds, State};
+use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Body, Recall, Round, Shown, Tell, Verdict};
 use quorate_protocol::formats::write::{Flags, HashedWrite, Mask};
@@ -43,6 +43,10 @@ impl Context for Doubter {
 
     fn is_valid(&mut self, _: usize, _: &Certificate) -> bool {
         false
+    }
+
+    fn is_backed(&mut self, _: &Key, _: Horizon) -> bool {
+        true
     }
 
     fn is_overridden(&self) -> bool {

@@ -51,17 +51,6 @@ impl<C: Cipher> Context<C> {
         self.threshold().reached_by_quorum(watermarks).unwrap_or_default()
     }
 
-    /// Whether to count a member's "absent" under this horizon, which it does once f+1 have shown as much.
-    ///
-    /// A call that ends on 2f+1 answers takes the highest of their horizons. A liar's would otherwise fail
-    /// every watch of an absent key. A true horizon soon reaches all honest members.
-    pub(crate) fn is_backed(&mut self, id: &Id, horizon: Horizon) -> bool {
-        let backs = |(_, other): &(usize, Bounds)| other.horizon.join(horizon) == other.horizon;
-        horizon == Horizon::default()
-            || (self.threshold())
-                .include_honest(self.shown_bounds(id).into_iter().filter(backs).map(|it| it.0))
-    }
-
     /// Takes out of what a member says anything that is not worth a check, and adds its bounds.
     pub(crate) fn screen(
         &mut self,
@@ -76,10 +65,6 @@ impl<C: Cipher> Context<C> {
             Tell::Certified(_) if is_forging => return None,
             Tell::Shown(_, shown) | Tell::Verdict { shown: Some(shown), .. } => {
                 shown.proof.take_if(|_| is_forging);
-                if shown.top.is_absent() && !self.is_backed(id, bounds.horizon) {
-                    let Tell::Verdict { ballot, verdict, tail, .. } = tell else { return None };
-                    tell = Tell::Verdict { ballot, verdict, tail, shown: None };
-                }
             }
             _ => {}
         }
@@ -144,6 +129,13 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
             session.allowance.forged(now);
         }
         is_valid
+    }
+
+    fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool {
+        let backs = |(_, other): &(usize, Bounds)| other.horizon.join(horizon) == other.horizon;
+        let faults = self.faults();
+        let mut backers = || self.cx.shown_bounds(&key.id).into_iter().filter(backs).map(|it| it.0);
+        horizon == Horizon::default() || faults.include_honest(backers())
     }
 
     fn is_overridden(&self) -> bool {

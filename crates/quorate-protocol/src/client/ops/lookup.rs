@@ -22,7 +22,7 @@ use crate::formats::bounds::{Bounds, State};
 use crate::formats::messages::{Body, Prepare, Shown};
 use crate::formats::write::{Flags, Write};
 use crate::record::{Fingerprint, Id};
-use crate::register::Read;
+use crate::register::{Context as _, Read};
 use crate::rules::columns::{self, Tally};
 use crate::rules::tally;
 use crate::time::{Micros, Now};
@@ -63,7 +63,7 @@ struct View<'a> {
     watermark: Ballot,
     times: Option<Times>,
     /// The last absent key's holders and result, if they would give any other key the same.
-    absent: Option<(SmallVec<[usize; 10]>, Read)>,
+    absent: Option<(SmallVec<[usize; 10]>, Option<Read>)>,
 }
 
 impl View<'_> {
@@ -206,17 +206,6 @@ impl Lookup {
         for top in found.open.iter().filter(|top| top.state == State::Copied) {
             found.fingerprints[usize::from(top.number)] = Fingerprint::NO_ANSWER;
         }
-        let mut last = None;
-        for (id, top) in self.asked.reads.iter().zip(&mut found.fingerprints) {
-            if *top == Fingerprint::ABSENT {
-                let horizon = bounds.of(id).map(|it| it.horizon);
-                last.take_if(|(known, _)| *known != horizon);
-                let judge = || (horizon, horizon.is_some_and(|it| cx.is_backed(id, it)));
-                if !last.get_or_insert_with(judge).1 {
-                    *top = Fingerprint::NO_ANSWER;
-                }
-            }
-        }
         self.columns[place].get_or_insert(Column { found, bounds });
         true
     }
@@ -336,7 +325,11 @@ impl Lookup {
             Tally::Short(_) => return Verdict::Leave,
         };
         let read = if agreed == Fingerprint::ABSENT {
-            self.absent(cx, view, number)
+            match self.absent(cx, view, number) {
+                Some(read) => read,
+                None if view.awaited.is_empty() => return Verdict::Leave,
+                None => return Verdict::Wait,
+            }
         } else if number >= self.valued && !Flags::of(agreed, cx).is_intent {
             Read { write: None, watermark: view.watermark, missing_under: None }
         } else {
@@ -364,8 +357,13 @@ impl Lookup {
         Verdict::Settled
     }
 
-    /// The result for a key that 2f+1 members call absent.
-    fn absent(&self, cx: &Context<impl Cipher>, view: &mut View, number: usize) -> Read {
+    /// The result for a key that 2f+1 members call absent, once their horizon is backed.
+    fn absent(
+        &self,
+        cx: &mut Context<impl Cipher>,
+        view: &mut View,
+        number: usize,
+    ) -> Option<Read> {
         let holders =
             view.columns.iter().filter(|(_, column)| column[number] == Fingerprint::ABSENT);
         let holders: SmallVec<[usize; 10]> = holders.map(|(place, _)| *place).collect();
@@ -382,6 +380,9 @@ impl Lookup {
             watermark: tally.watermark_of(Fingerprint::ABSENT),
             missing_under: tally.missing_under(Rank::ABSENT),
         };
+        let key = cx.key_of(self.asked.reads[number]);
+        let is_backed = |horizon| cx.evidence(cx.group_of(&key.id)).is_backed(&key, horizon);
+        let read = read.missing_under.is_none_or(is_backed).then_some(read);
         let is_uniform = self.columns.iter().flatten().all(|column| column.bounds.0.len() <= 1);
         view.absent = is_uniform.then(|| (holders, read.clone()));
         read

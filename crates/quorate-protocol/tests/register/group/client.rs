@@ -7,7 +7,7 @@ use quorate_protocol::crypto::{Claim, Digest, SecretKey, encode};
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::BatchRoot;
 use quorate_protocol::formats::batch::HashedBatch;
-use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::bounds::{Ceiling, Horizon};
 use quorate_protocol::formats::certificate::Certificate;
 use quorate_protocol::formats::messages::{Ask, Prepare, Round};
 use quorate_protocol::formats::write::{DiscardTime, Flags, HashedWrite, Mask};
@@ -71,6 +71,10 @@ impl Context for Knowledge {
     fn is_valid(&mut self, _: usize, certificate: &Certificate) -> bool {
         let restored = self.orders.restore.map_or(Era(0), |(era, _)| era);
         certificate.chosen.header.ballot.era >= restored && verifies(certificate, &self.map)
+    }
+
+    fn is_backed(&mut self, _: &Key, _: Horizon) -> bool {
+        true
     }
 
     fn is_overridden(&self) -> bool {
