@@ -1,0 +1,46 @@
+# The journal
+
+Each entry gives a problem, the options that were tried with their numbers, and what failed. An entry describes the code of its day, so trust [the manual](../README.md#documentation) where the two differ.
+[The list of bugs](bugs.md) has those that are open, and [a folder](bugs) has a file for every bug.
+
+## Decisions in force
+
+| Decision | Entries |
+|---|---|
+| Every write is a ballot of one register, in two rounds | [ballots](ballots.md), [client-on-ballots](client-on-ballots.md), [serving-ballots](serving-ballots.md), [single-key-calls](single-key-calls.md), [promises-without-fsync](promises-without-fsync.md), [switching-cores](switching-cores.md) |
+| Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [replica-and-passes](replica-and-passes.md) |
+| A revocation, rotation or restore begins an era | [eras](eras.md), [credential-bounds](credential-bounds.md) |
+| A transaction takes three rounds, and runs in its client | [commits](commits.md), [composite-operations](composite-operations.md) |
+| A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [what-a-client-keeps](what-a-client-keeps.md) |
+| One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [sealing](sealing.md) |
+| Deadlines need no trusted clock | [expiry](expiry.md) |
+| The operator signs one map, and clients talk to each group directly | [placement](placement.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |
+| One flow controller paces each group's batches | [flow-control](flow-control.md), [flow-on-separate-machines](flow-on-separate-machines.md), [large-values](large-values.md), [many-sessions](many-sessions.md), [event-loop](event-loop.md) |
+| The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
+| Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
+| Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
+| The gateway keeps each key's commands in order, and guesses nothing | [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md) |
+| Scripts and collections run on the trusted side | [scripts](scripts.md), [collections](collections.md), [import-from-redis](import-from-redis.md) |
+| A backup is a signed snapshot, and bulk jobs resume | [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [incremental-backups](incremental-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
+| There is one version of the wire, and every release's files are pinned | [one-wire-version](one-wire-version.md), [released-fixtures](released-fixtures.md) |
+| The safety rules have one folder, and the manual is tested | [rules-folder](rules-folder.md), [manual](manual.md), [logging](logging.md), [secrets-in-errors](secrets-in-errors.md) |
+
+## Tests and measurements
+
+| Subject | Entries |
+|---|---|
+| Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |
+| Real processes | [chaos](chaos.md), [liars-on-ballots](liars-on-ballots.md), [history-checker](history-checker.md), [careless-operator](careless-operator.md), [independent-check](independent-check.md), [promises-and-tests](promises-and-tests.md), [checks-after-the-switch](checks-after-the-switch.md), [final-check-scripts](final-check-scripts.md) |
+| Other tests | [fast-ci](fast-ci.md), [fuzzing](fuzzing.md), [review](review.md), [porting-the-hostile-tests](porting-the-hostile-tests.md), [changed-fault-tests](changed-fault-tests.md), [second-reading-of-fault-tests](second-reading-of-fault-tests.md) |
+| Speed | [baseline](baseline.md), [versus-etcd](versus-etcd.md), [get-path](get-path.md), [store-cpu](store-cpu.md), [store-roofline](store-roofline.md), [figures-of-0.1.0](figures-of-0.1.0.md), [speed-against-the-release](speed-against-the-release.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-the-last-fixes](cost-of-the-last-fixes.md), [cost-of-the-stall-fixes](cost-of-the-stall-fixes.md) |
+
+## Designs that were replaced
+
+| Design | Entries |
+|---|---|
+| Two kinds of write | [put-path](put-path.md), [swap-path](swap-path.md), [fewer-rounds](fewer-rounds.md), [two-round-swap](two-round-swap.md), [hot-keys](hot-keys.md), [abandoned-proposals](abandoned-proposals.md), [unknown-outcomes](unknown-outcomes.md), [no-blind-puts](no-blind-puts.md), [two-views-of-a-record](two-views-of-a-record.md) |
+| Repair by feeds | [repair-receipts](repair-receipts.md), [repair-in-slices](repair-in-slices.md), [merge-to-the-end](merge-to-the-end.md), [rebuilding](rebuilding.md) |
+| Generations and decrees | [rotation](rotation.md), [rotation-and-restores](rotation-and-restores.md), [rival-decrees](rival-decrees.md), [revoked-write-backs](revoked-write-backs.md) |
+| Transactions in seven rounds | [transactions](transactions.md) |
+| Timers for batches | [batching-and-hedging](batching-and-hedging.md), [beat](beat.md), [choosing-replicas](choosing-replicas.md), [standing-queues](standing-queues.md) |
+| Several versions of the wire | [wire-versions](wire-versions.md) |
