@@ -13,7 +13,7 @@ use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, NodeId, Phase};
 use quorate_protocol::placement;
 use quorate_protocol::quota::Terms;
-use quorate_protocol::record::Namespace;
+use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -206,7 +206,7 @@ impl World {
     }
 
     /// Notes whether more than f members of `group` know that their disks are lost, or may have been
-    /// swapped in.
+    /// swapped in. So do those that can't read one key's top, if no honest member has a copy.
     pub fn count_losses(&mut self, group: GroupId) {
         let is_lost = |server: &&Server| {
             !server.liar
@@ -214,7 +214,14 @@ impl World {
                 && (server.standing.as_ref().is_some_and(|s| s.condition == Condition::Lost)
                     || server.is_unmerged && server.amnesia == Amnesia::Evident)
         };
-        let lost = self.listed(group).filter(is_lost).count();
+        let intact = || self.listed(group).filter(|it| !it.is_faulty() && !is_lost(it));
+        let losers = |key: &Key| {
+            let images = || intact().map(|it| it.store.image.borrow());
+            let has_copy = |top| images().any(|it| !it.is_bad(key) && it.rank(key) == top);
+            images().filter(|it| it.is_bad(key) && !has_copy(it.rank(key))).count()
+        };
+        let lost = self.listed(group).filter(is_lost).count()
+            + self.keys.iter().map(losers).max().unwrap_or(0);
         let map = self.operator.map();
         let swapped = match &map.phase {
             Phase::Switching { previous, since } if *since < map.epoch() => {

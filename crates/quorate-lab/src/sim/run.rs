@@ -21,6 +21,8 @@ use crate::attack::Script;
 
 const LONGEST_WAIT: Micros = 120 * SECOND;
 const MERGE_PATIENCE: Micros = 40 * SECOND;
+/// How often the writers may be stopped before they leave no write unfinished.
+const STOPS: usize = 3;
 
 impl World {
     /// Runs until `done` holds, which it must.
@@ -228,8 +230,15 @@ impl World {
 
     /// With no write unfinished, a read-only client's gets need no writer.
     fn read_without_writers(&mut self) {
-        self.demand_convergence();
-        (0..self.users.len()).for_each(|user| self.stop_user(user));
+        // A writer that is stopped while it acts on an old offer leaves its write unfinished.
+        for _ in 0..STOPS {
+            self.demand_convergence();
+            (0..self.users.len()).for_each(|user| self.stop_user(user));
+            self.run_for(4 * self.plan.weather.worst + 8 * self.plan.fsync);
+            if self.keys.iter().all(|key| self.has_converged(key)) {
+                break;
+            }
+        }
         let reader = self.add_reader();
         (0..self.keys.len()).for_each(|key| self.submit(reader, key, Kind::Get, PATIENCE));
         self.demand("a reader's gets end", Self::is_idle);

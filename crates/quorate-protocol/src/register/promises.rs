@@ -103,9 +103,13 @@ impl Promises {
         self.faults.include_honest(self.saying(waits))
     }
 
-    /// Some honest member has been asked for this ballot or a higher one.
+    /// Some honest member has been asked for this ballot or a higher one of its era.
     pub(super) fn believed_tail(&self) -> Ballot {
         let tails = self.members.iter().map(|(member, standing)| (*member, standing.tail));
-        self.faults.reached_by_honest(tails).unwrap_or_default()
+        let Some(reached) = self.faults.reached_by_honest(tails.clone()) else {
+            return Ballot::ZERO;
+        };
+        let in_era = self.faults.reached_by_honest(tails.filter(|it| it.1.era == reached.era));
+        in_era.unwrap_or(reached.min(Ballot::first_of(reached.era)))
     }
 }

@@ -138,16 +138,16 @@ pub fn merged_voters(covers: &[Cover], watermark: Ballot) -> impl Iterator<Item 
 
 /// If a merge from everyone is complete, the highest watermark that any member may have endorsed.
 ///
-/// No writer can decide a key until a quorum votes, so only a disk that is known to be lost waits for
+/// No writer can decide a key until a quorum votes, so only a disk that is known to be lost `may_wait` for
 /// its watermark to reach that. For another it is enough that only its own copies hold it back.
 pub fn merged_from_everyone(
     faults: Faults,
     covers: &[Cover],
     watermark: Ballot,
-    is_lost: bool,
+    may_wait: bool,
 ) -> Option<Ballot> {
     let endorsed = covers.iter().map(|cover| cover.endorsed).max()?;
     let has_everyone = faults.are_all(covers.iter().filter(|it| it.is_merged).map(|it| it.member));
-    let reach = target(faults, Basis::Everyone, covers).filter(|_| !is_lost).unwrap_or_default();
+    let reach = target(faults, Basis::Everyone, covers).filter(|_| !may_wait).unwrap_or_default();
     (has_everyone && endorsed <= watermark.max(reach)).then_some(endorsed)
 }

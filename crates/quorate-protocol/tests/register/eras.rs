@@ -12,6 +12,7 @@ use quorate_protocol::formats::bounds::{Bounds, Horizon};
 use quorate_protocol::formats::era::{
     Charter, CharterError, EraCertificate, MAX_LISTED, Recovery, Remedy,
 };
+use quorate_protocol::formats::messages::{Prepare, Verdict};
 use quorate_protocol::record::{Namespace, Version};
 use quorate_protocol::replica::acceptor::Acceptor;
 use quorate_protocol::rotation::{Decree, Member, Rotation};
@@ -205,6 +206,16 @@ fn a_returning_era_refuses_the_counters_that_the_last_one_has_passed() {
         acceptor.raise_ceiling(Ballot::at(Era(5), 1000));
         assert_eq!(acceptor.unlisted_bound(), Ballot::at(Era(5), least));
     }
+}
+
+#[test]
+fn a_writer_with_a_slow_clock_learns_at_once_where_an_eras_counters_begin() {
+    let mut acceptor = Acceptor::new(Default::default(), Faults(1), 0, Ballot::at(Era(1), 500), []);
+    acceptor.carry_counter(Era(5), 900);
+    acceptor.raise_ceiling(Ballot::at(Era(5), 20));
+    let prepare = Prepare { ballot: Ballot::at(Era(5), 10), turn: 0, is_urgent: false };
+    let answer = acceptor.prepare(0, 0, crate::samples::key(1).id, prepare);
+    assert_eq!(answer, (Verdict::Preempted, Ballot::at(Era(5), 500)));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One proposer, with every answer in the test's hands. Here f is 1.
 
 use quorate_protocol::crypto::Digest;
-use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::certificate::Certificate;
@@ -224,4 +224,15 @@ fn an_undecided_write_is_a_parent_only_if_its_signature_counts() {
         rig.promise([&stored(5, false), &new, &new], true);
         assert_eq!(rig.offer().and_then(|parent| parent.write), believes_writers.then_some(new));
     }
+}
+
+#[test]
+fn a_tail_in_a_later_era_backs_no_liars_counter() {
+    let mut rig = Rig::new(Goal::Update);
+    let later = Ballot::first_of(Era(ballot(50).era.0 + 1));
+    for (member, tail) in [ballot(60), ballot(9000), later].into_iter().enumerate() {
+        let verdict = Verdict::Preempted;
+        rig.tell(member, Tell::Verdict { ballot: ballot(50), verdict, tail, shown: None });
+    }
+    assert_eq!(rig.call.tail(), ballot(60));
 }

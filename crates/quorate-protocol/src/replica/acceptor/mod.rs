@@ -608,7 +608,7 @@ impl Acceptor {
     fn tail(&self, id: &Id) -> Ballot {
         let asked = self.active.get(id).map(|active| active.queue.tail());
         let top = self.tops.get(id).map(|top| top.rank.ballot);
-        asked.into_iter().chain(top).fold(self.minimum, Ballot::max)
+        asked.into_iter().chain(top).fold(self.minimum.max(self.opening), Ballot::max)
     }
 
     /// Accepts one write if it may. Otherwise it defers the write, or tells the writer why not.

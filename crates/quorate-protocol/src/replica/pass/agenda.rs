@@ -16,6 +16,8 @@ pub(super) struct Agenda {
     later: BTreeSet<(Micros, Id)>,
     /// Those that have been offered to writers.
     offered: BTreeSet<Id>,
+    /// One that more than f members have lost, and those members.
+    lost: Option<(Id, Vec<usize>)>,
     /// Whether the last lookup was of fresh keys.
     was_fresh: bool,
 }
@@ -23,7 +25,7 @@ pub(super) struct Agenda {
 impl Agenda {
     pub(super) fn new(seed: u64) -> Self {
         let (fresh, later, offered) = Default::default();
-        Self { tries: table(seed), fresh, later, offered, was_fresh: false }
+        Self { tries: table(seed), fresh, later, offered, lost: None, was_fresh: false }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -70,6 +72,17 @@ impl Agenda {
     pub(super) fn done(&mut self, id: &Id) {
         self.tries.remove(id);
         self.offered.remove(id);
+        self.note_losers(*id, None);
+    }
+
+    /// Notes the members that have lost a key, if they are more than f.
+    pub(super) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
+        let other = self.lost.take().filter(|it| it.0 != id);
+        self.lost = members.map(|members| (id, members)).or(other);
+    }
+
+    pub(super) fn losers(&self) -> Option<&[usize]> {
+        self.lost.as_ref().map(|(_, members)| &members[..])
     }
 
     pub(super) fn note_offer(&mut self, id: Id) {

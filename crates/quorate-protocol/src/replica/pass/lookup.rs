@@ -113,16 +113,33 @@ struct Wanted {
     fetched: Vec<Held>,
     /// The members that have answered a fetch.
     tried: Vec<usize>,
-    /// Those of them that gave no write.
-    gave_none: Vec<usize>,
     stage: Stage,
 }
 
 impl Wanted {
     fn take(&mut self, member: usize, write: Option<Held>) {
         self.tried.push(member);
-        self.gave_none.extend(write.is_none().then_some(member));
         self.fetched.extend(write);
+    }
+
+    /// The stage in which it asks those of `holders` that it has yet to try, if there are any.
+    fn fetch_from(
+        &self,
+        cx: Context,
+        namespace: Namespace,
+        holders: impl Iterator<Item = usize>,
+    ) -> Option<Stage> {
+        let untried = holders.filter(|it| cx.view.me() != Some(*it) && !self.tried.contains(it));
+        let holders = Vec::from_iter(untried);
+        (!holders.is_empty() && !cx.host.is_full(&namespace))
+            .then_some(Stage::Fetching(holders, None))
+    }
+
+    /// A top with its true ballot, if the write is at hand. A member that can't read one shows only a bound.
+    fn exact(&self, own: Own, top: Rank) -> Rank {
+        let own = (own.least == own.top.rank.ballot).then_some(own.top.rank);
+        let mut known = own.into_iter().chain(self.fetched.iter().map(|it| it.rank()));
+        known.find(|it| it.fingerprint == top.fingerprint).unwrap_or(top)
     }
 }
 
@@ -160,8 +177,8 @@ impl Lookup {
         let (ids, tries) = Some(pass.take_keys(cx)).filter(|(ids, _)| !ids.is_empty())?;
         let wanted = |&id: &Id| {
             let before = Own::of(cx, pass, id);
-            let (fetched, tried, gave_none) = Default::default();
-            Wanted { id, before, stored: None, fetched, tried, gave_none, stage: Stage::Asking }
+            let (fetched, tried) = Default::default();
+            Wanted { id, before, stored: None, fetched, tried, stage: Stage::Asking }
         };
         let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
         Some(Self {
@@ -291,7 +308,10 @@ impl Lookup {
         for (index, key) in keys.iter_mut().enumerate() {
             let was_ended = matches!(key.stage, Stage::Ended);
             if matches!(key.stage, Stage::Asking) && (self.is_last || self.last_call.is_some()) {
-                key.stage = self.judge(cx, pass, index, key, out)?;
+                key.stage = match self.judge(cx, pass, index, key, out)? {
+                    Stage::Ended if pass.is_unreadable(&key.id) => self.mend(cx, pass, index, key),
+                    stage => stage,
+                };
                 effort += pace::of_verdicts(1);
             }
             if !was_ended && (is_late || matches!(key.stage, Stage::Ended)) {
@@ -301,6 +321,26 @@ impl Lookup {
         }
         self.keys = keys;
         Ok(effort)
+    }
+
+    /// Replaces an unreadable top with a peer's copy of it. That needs no quorum, since the top stays the same.
+    fn mend(&self, cx: Context, pass: &mut Pass, index: usize, key: &Wanted) -> Stage {
+        let Some(own) = Self::unchanged(cx, pass, key) else { return Stage::Ended };
+        let is_own = |rank: Rank| rank.fingerprint == own.top.rank.fingerprint;
+        let is_fit = |it: &&Held| {
+            let (rank, namespace) = (it.rank(), it.key().namespace);
+            let is_signed = cx.host.may_sign(&namespace, &it.signer(), rank.ballot.era);
+            is_own(rank) && (is_signed || own.top.state == State::Final)
+        };
+        if let Some(copy) = key.fetched.iter().find(is_fit) {
+            if cx.host.take_room(copy, pass.books().is_merging()) {
+                let state = if own.is_open { State::Copied } else { State::Final };
+                pass.books_mut().install(key.id, Some(copy.clone()), state);
+            }
+            return Stage::Ended;
+        }
+        let holders = self.heard.iter().filter(|it| is_own(it.tops[index].0));
+        key.fetch_from(cx, self.namespace(), holders.map(|it| it.member)).unwrap_or(Stage::Ended)
     }
 
     /// Its own top, unless that has changed since the lookup began. The answers may then be older.
@@ -318,7 +358,7 @@ impl Lookup {
         &self,
         cx: Context,
         pass: &Pass,
-        (index, own): (usize, Own),
+        (index, key, own): (usize, &Wanted, Own),
         preferred: Basis,
     ) -> Option<Evidence> {
         let (view, floor) = (cx.view, pass.floor());
@@ -354,7 +394,7 @@ impl Lookup {
             if state == State::Accepted && view.is_staying(member) {
                 state = State::Copied;
             }
-            tally.add(Answer { member, top, state, bounds });
+            tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
     }
@@ -402,14 +442,18 @@ impl Lookup {
             key.take(me, None);
         }
         let waiting = if self.is_last { Stage::Ended } else { Stage::Asking };
-        let Some(mut evidence) = self.gather(cx, pass, (index, own), Basis::Voters) else {
+        let Some(mut evidence) = self.gather(cx, pass, (index, key, own), Basis::Voters) else {
             return Ok(waiting);
         };
         // One voter's orphan leaves the others no quorum.
         if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {
-            evidence = self.gather(cx, pass, (index, own), Basis::Everyone).unwrap_or(evidence);
+            evidence =
+                self.gather(cx, pass, (index, key, own), Basis::Everyone).unwrap_or(evidence);
         }
-        evidence.discount_orphans(cx, pass, key);
+        if !key.tried.is_empty() {
+            let losers = evidence.discount_orphans(cx, pass, key);
+            pass.note_losers(key.id, losers);
+        }
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.adopt(cx, pass, key, rank, finding);
@@ -440,10 +484,11 @@ impl Lookup {
             } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter().filter(may_copy)) {
                 return Ok(fetch);
             } else if is_exact
-                && known.iter().any(|it| !may_copy(&it) && (it.0.is_absent() || is_signed(&it)))
+                && let Some(&(rank, finding)) =
+                    known.iter().find(|it| !may_copy(it) && (it.0.is_absent() || is_signed(it)))
             {
                 // Nothing above that candidate was chosen, and the replica has what was below its watermark.
-                pass.excuse(cx.view, key.id);
+                pass.excuse(cx.view, key.id, rank, finding.through);
             } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter()) {
                 // One that it may not copy still shows that nothing higher was chosen.
                 return Ok(fetch);
@@ -494,44 +539,39 @@ impl Evidence {
             let mut holders = self.tally.holders(top.fingerprint, State::Copied);
             holders.all(|holder| key.tried.contains(&holder)) && !key.fetched.iter().any(is_copy)
         };
-        let answers = self.tally.answers().iter().copied();
-        // The same value at a lower ballot is no substitute.
-        let is_withheld = |top: Rank| {
-            let reaches = |it: Rank| it.fingerprint == top.fingerprint && it.ballot >= top.ballot;
-            let mut holders = self.tally.answers().iter().filter(|it| reaches(it.top));
-            holders.all(|it| key.gave_none.contains(&it.member))
-                && !key.fetched.iter().any(|it| reaches(it.rank()))
-        };
-        let answers = answers.filter(|_| !key.tried.is_empty());
-        answers.filter(|it| is_orphan(it.top) || is_withheld(it.top)).collect()
+        let answers = self.tally.answers().iter().copied().filter(|_| !key.tried.is_empty());
+        answers.filter(|it| is_orphan(it.top)).collect()
     }
 
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
     /// if that leaves no more than f lost. So do those of a write that the merge [ignores](Pass::ignores).
-    fn discount_orphans(&mut self, cx: Context, pass: &Pass, key: &Wanted) {
-        if key.tried.is_empty() || !cx.view.is_informed || !pass.books().is_merging() {
-            return;
+    ///
+    /// Otherwise it returns the members that have lost the key, since only a salvage can go on without them.
+    fn discount_orphans(&mut self, cx: Context, pass: &Pass, key: &Wanted) -> Option<Vec<usize>> {
+        if !cx.view.is_informed || !pass.books().is_merging() {
+            return None;
         }
         let (answers, orphans) = (self.tally.answers().iter().copied(), self.orphans(cx, key));
         // A holder gives its present top, which may have replaced the one that it showed.
         let is_shown =
             |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
         let lost = orphans.iter().map(|it| it.member).chain(self.lost.iter().copied());
-        let are_few = self.basis == Basis::Everyone
-            && cx.view.allowances.admit(cx.view.faults(), lost.map(|it| (it, Condition::Lost)));
+        let lost = Vec::from_iter(lost);
+        let is_blocked = self.basis == Basis::Everyone && !orphans.is_empty();
+        let conditions = lost.iter().map(|it| (*it, Condition::Lost));
+        let are_few = is_blocked && cx.view.allowances.admit(cx.view.faults(), conditions);
         let is_ignored = |top: Rank| {
             let mut copies =
                 key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
             copies.any(|it| pass.ignores(cx, &it.signer(), it.rank().ballot.era))
         };
-        if key.fetched.iter().all(is_shown) {
-            for Answer { member, .. } in
-                orphans.into_iter().filter(|it| are_few || is_ignored(it.top))
-            {
-                let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
-                self.tally.add(Answer { member, top, state, bounds });
-            }
+        key.fetched.iter().all(is_shown).then_some(())?;
+        for Answer { member, .. } in orphans.into_iter().filter(|it| are_few || is_ignored(it.top))
+        {
+            let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
+            self.tally.add(Answer { member, top, state, bounds });
         }
+        (is_blocked && !are_few).then_some(lost)
     }
 
     /// The current candidates that it could store now, and those that would be current if their holders'
@@ -549,6 +589,7 @@ impl Evidence {
         rumoured.dedup_by_key(|top| top.fingerprint);
         // Under an override its own top may be a write's last copy, so only a horizon lets that fall.
         let is_kept = cx.view.is_overridden
+            && !pass.is_unreadable(&key.id)
             && (self.own.top.rank.ballot >= pass.books().latest().horizon.ballot
                 || cx.view.has_switched() && cx.view.allowances.is_salvage);
         let judge = |rank: Rank| {
@@ -564,15 +605,8 @@ impl Evidence {
             ranks.dedup();
             ranks.into_iter().filter_map(judge).collect()
         };
-        // A value that it has may be current only at a higher ballot, which another holder can give.
-        let is_awaited = pass.is_merge_stalled(cx);
-        let current = judge_all(known.clone());
-        rumoured.retain(|top| {
-            let is_same = |it: &Rank| it.fingerprint == top.fingerprint;
-            !current.iter().any(|it| is_same(&it.0))
-                && !known.iter().any(|it| is_same(it) && (!is_awaited || it.ballot >= top.ballot))
-        });
-        (current, judge_all(rumoured))
+        rumoured.retain(|top| known.iter().all(|it| it.fingerprint != top.fingerprint));
+        (judge_all(known), judge_all(rumoured))
     }
 
     fn fetch<'a>(
@@ -583,10 +617,7 @@ impl Evidence {
     ) -> Option<Stage> {
         let holders =
             candidates.flat_map(|(rank, _)| self.tally.holders(rank.fingerprint, State::Copied));
-        let untried = holders.filter(|it| cx.view.me() != Some(*it) && !key.tried.contains(it));
-        let holders = Vec::from_iter(untried);
-        (!holders.is_empty() && !cx.host.is_full(&self.namespace))
-            .then_some(Stage::Fetching(holders, None))
+        key.fetch_from(cx, self.namespace, holders)
     }
 
     /// Makes a current candidate the key's top, unless a higher open one may yet be chosen.

@@ -359,6 +359,12 @@ impl Passes {
         self.namespaces.iter().filter(|it| !it.has_resumed()).map(|it| it.books().namespace())
     }
 
+    /// The one that best shows what the replica waits for. One that needs the operator goes first.
+    pub fn most_stuck(&self) -> Option<Namespace> {
+        let merging = self.namespaces.iter().filter(|it| !it.has_resumed());
+        merging.min_by_key(|it| !it.has_lost_key()).map(|it| it.books().namespace())
+    }
+
     /// Whether there are any.
     pub fn is_merging(&self) -> bool {
         self.merging().next().is_some()

@@ -245,9 +245,9 @@ impl<S: Storage> Replica<S> {
         self.staging.state(&self.next);
     }
 
-    /// What the first namespace of a set that is still merging waits for.
+    /// What a namespace of a set that is still merging waits for.
     fn unmerged(&self, Set { duty, passes, .. }: &Set) -> Option<Tally> {
-        let cause = passes.progress(self.now.steady, self, &passes.merging().next()?)?.cause?;
+        let cause = passes.progress(self.now.steady, self, &passes.most_stuck()?)?.cause?;
         let others = || duty.members().filter(|member| *member != duty.node);
         let spare = others().count() - self.state.map.quorum();
         let (missing, lost) = match cause {

@@ -17,7 +17,7 @@ use super::quick;
 use crate::group::Reply;
 use crate::samples::*;
 
-fn merging(own: Condition, peers: [Condition; 3]) -> Bench {
+pub(super) fn merging(own: Condition, peers: [Condition; 3]) -> Bench {
     let mut bench = Bench::new();
     bench.start(Some(own));
     bench.seal(PEERS, 20);
@@ -25,7 +25,7 @@ fn merging(own: Condition, peers: [Condition; 3]) -> Bench {
     bench
 }
 
-fn votes_in_the_end(bench: &mut Bench) -> bool {
+pub(super) fn votes_in_the_end(bench: &mut Bench) -> bool {
     bench.run();
     bench.member.votes()
 }
@@ -253,7 +253,7 @@ fn under_an_override_a_last_copy_is_kept_and_offered() {
     assert_eq!(bench.offers[0], key(1));
 }
 
-fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
+pub(super) fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
     let first = Ballot::first_of(Era(2));
     (bench.orders.era, bench.orders.restore) = (Some(Era(2)), Some((Era(2), floor)));
     bench.start(None);

@@ -6,6 +6,7 @@ mod feeder;
 mod groups;
 mod horizons;
 mod merges;
+mod stalls;
 mod watermarks;
 
 use quorate_protocol::replica::acceptor;

@@ -407,10 +407,17 @@ impl Follower {
         if let Some(roots) = self.batches_for(cx, peer) {
             return Some((Asked::Batches(roots.clone()), Request::Batches(roots)));
         }
+        let has_listing = |peer: &Peer| {
+            !peer.listing.is_empty() || !namespaces.unlisted(cx.now, cx.view, member).is_empty()
+        };
         // A peer that always has more still gets every other turn for lookups.
         let is_due = may_pull && peer.pull_at <= cx.now;
         if is_due && !replace(&mut peer.has_pulled, true) {
-            return Some(peer.pull(cx, namespaces, member, false));
+            // Undecided keys and a liar's hints cause lookups without end, so a listing waits only so long.
+            peer.waits_since = has_listing(peer).then(|| peer.waits_since.unwrap_or(cx.now));
+            let turn = |since: Micros| peer.listed_at.1.max(since + cx.view.settings.lateness);
+            let is_overdue = peer.waits_since.is_some_and(|since| turn(since) <= cx.now);
+            return Some(peer.pull(cx, namespaces, member, is_overdue));
         }
         peer.has_pulled = false;
         if let Some(request) = self.lookup_for(cx, namespaces, member, peer) {
@@ -418,8 +425,7 @@ impl Follower {
         }
         let may_list = self.may_list(cx, namespaces, peer)
             && !peer.is_congested(cx, namespaces, member)
-            && !(peer.listing.is_empty()
-                && namespaces.unlisted(cx.now, cx.view, member).is_empty());
+            && has_listing(peer);
         (is_due || may_pull && may_list).then(|| peer.pull(cx, namespaces, member, may_list))
     }
 
@@ -449,6 +455,9 @@ impl Follower {
         member: usize,
         peer: &Peer,
     ) -> Option<(Asked, Request)> {
+        if let Some(fetch) = self.fetch_for(cx, member, false) {
+            return Some(fetch);
+        }
         for (&serial, lookup) in &mut self.lookups {
             let is_of_use =
                 namespaces.get(&lookup.namespace()).is_some_and(|it| it.would_ask(member));
@@ -456,10 +465,15 @@ impl Follower {
                 return Some((Asked::Lookup(serial, question.clone()), question.request()));
             }
         }
+        self.fetch_for(cx, member, peer.distrusted_until <= cx.now)
+    }
+
+    /// Unless the member `is_idle` and trusted, it gets only the fetches that have waited for some time.
+    fn fetch_for(&mut self, cx: Context, member: usize, is_idle: bool) -> Option<(Asked, Request)> {
         let settings = &cx.view.settings;
         (self.unlanded.0 + self.unlanded.1 < settings.unlanded_bytes).then_some(())?;
         self.lookups.iter_mut().find_map(|(&serial, lookup)| {
-            (peer.distrusted_until <= cx.now || lookup.is_neglected(cx.now)).then_some(())?;
+            (is_idle || lookup.is_neglected(cx.now)).then_some(())?;
             let keys = lookup.claim(cx.now, member, settings.page.div_ceil(4));
             let (namespace, ids) = (lookup.namespace(), Vec::from_iter(keys.iter().map(|it| it.1)));
             (!keys.is_empty())

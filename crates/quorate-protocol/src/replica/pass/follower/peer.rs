@@ -68,6 +68,8 @@ pub(super) struct Peer {
     pub(super) remaining: u64,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
+    /// Since when its listing has given way to lookups.
+    pub(super) waits_since: Option<Micros>,
     /// Its last page's receipts for batches that the replica lacks, and when they came.
     pub(super) missing: (Vec<Receipt>, Micros),
     /// The namespaces whose minimum ballots wait for those.
@@ -106,7 +108,7 @@ impl Peer {
             }
         }
         if wants_entries {
-            self.listed_at.0 = cx.now;
+            (self.listed_at.0, self.waits_since) = (cx.now, None);
         }
         let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_NAMESPACES).collect();
         (Asked::Page { has_entries: wants_entries }, Request::Pull { again, list, wants_entries })

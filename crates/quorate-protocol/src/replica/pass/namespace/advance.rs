@@ -222,11 +222,17 @@ impl Pass {
         let must_reach = !view.has_switched();
         let is_backed = own.watermark >= own.horizon.ballot.min(self.closed_below(view));
         let watermark = if must_reach { own.watermark } else { Ballot::MAX };
-        let is_lost = own.condition == Condition::Lost && !view.allowances.is_salvage;
+        // A lost disk waits for a writer only if the others can make a quorum for one.
+        let is_intact = |it: &&Cover| {
+            it.condition != Condition::Lost && !view.allowances.declared.contains(&it.member)
+        };
+        let may_wait = own.condition == Condition::Lost
+            && !view.allowances.is_salvage
+            && faults.is_quorum(covers.iter().filter(is_intact).map(|it| it.member));
         let endorsed = if faults.is_quorum(merged_voters(covers, watermark)) {
             Some(Ballot::ZERO)
         } else {
-            let endorsed = merged_from_everyone(faults, covers, watermark, is_lost);
+            let endorsed = merged_from_everyone(faults, covers, watermark, may_wait);
             endorsed.filter(|_| has_everyone).map(|it| if must_reach { it } else { own.endorsed })
         };
         let (endorsed, earlier) =
@@ -299,7 +305,14 @@ impl Pass {
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
         let (faults, covers) = (view.faults(), self.covers(view));
         let conditions = || covers.iter().map(|it| (it.member, it.condition));
-        let others = conditions().filter(|it| view.me() != Some(it.0)).map(|it| it.0);
+        // A listing can't end while keys that wait for a writer fill its hints.
+        let is_exhausted = |at: &usize| {
+            let session = self.session(*at);
+            let is_crowded = session.hints.len() > view.settings.hints / 2;
+            session.listed().is_some() || is_crowded && self.agenda.offered().is_some()
+        };
+        let declared = view.allowances.declared.iter().copied();
+        let others = (0..view.size()).filter(is_exhausted).chain(declared);
         let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
         let is_heard =
             |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
@@ -316,6 +329,10 @@ impl Pass {
         let lacks_ceiling = ahead().next().is_some() || (0..view.size()).any(is_behind);
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
+        let is_estranged =
+            |at: &usize| self.session(*at).listed().is_some_and(|it| !self.can_count(it));
+        let needs_writer =
+            needs_writer || faults.include_honest((0..view.size()).filter(is_estranged));
         // A copy that lacks a key would stop the switch, and with it every namespace.
         let merged = covers.iter().filter(|it| it.is_merged).map(|it| it.member);
         self.is_stalled(now, view)
@@ -341,7 +358,8 @@ impl Pass {
                 self.session(at).stance().copied()
             }
         };
-        let conditions = || (0..view.size()).filter_map(|at| Some((at, stance(at)?.condition)));
+        let undeclared = || (0..view.size()).filter(|at| !view.allowances.declared.contains(at));
+        let conditions = || undeclared().filter_map(|at| Some((at, stance(at)?.condition)));
         let covers = self.covers(view);
         let counts = |at: &usize| {
             let is_ahead = |it: &Cover| {
@@ -357,6 +375,8 @@ impl Pass {
             Cause::Lost(nodes(
                 &mut conditions().filter(|it| it.1 == Condition::Lost).map(|it| it.0),
             ))
+        } else if let Some(losers) = self.agenda.losers().filter(|_| self.books.is_merging()) {
+            Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
         } else if let Some(id) = self.agenda.offered() {
             Cause::Undecided(id)
         } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {

@@ -77,6 +77,7 @@ impl Pass {
     ) {
         self.comparison.note(through.max(current.ballot));
         self.unchecked.dismiss(&id, |_| true);
+        self.agenda.note_losers(id, None);
         // After a switch, hints hold back only the merge.
         let through = if view.has_switched() { Ballot::MAX } else { through };
         let was_vain = self.books.acceptor.staged_tops(&id) == 0;
@@ -87,15 +88,34 @@ impl Pass {
     ///
     /// There may be more such keys than hints have room for, and no writer can decide them until merges end.
     /// So it forgets some, and later goes through everything again.
-    pub(in crate::replica::pass) fn excuse(&mut self, view: &View, id: Id) {
-        let is_crowded = self.agenda.len() > view.settings.hints / 2;
-        self.has_forgotten_keys |= is_crowded;
-        for hints in
-            self.sources.iter_mut().map(|it| &mut it.session.hints).chain([&mut self.unchecked])
-        {
-            hints.dismiss(&id, |_| is_crowded);
-            hints.looked_up(id, Ballot::ZERO);
+    pub(in crate::replica::pass) fn excuse(
+        &mut self,
+        view: &View,
+        id: Id,
+        current: Rank,
+        through: Ballot,
+    ) {
+        // The sessions have shown all that they have, so the key now holds back only its own watermark.
+        let through = if view.has_switched() { Ballot::MAX } else { through };
+        self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, false));
+        self.unchecked.dismiss(&id, |_| true);
+        self.agenda.note_losers(id, None);
+        if self.agenda.len() > view.settings.hints / 2 {
+            self.has_forgotten_keys = true;
+        } else {
+            self.doubt(id);
+            self.unchecked.looked_up(id, Ballot::ZERO);
         }
+    }
+
+    /// Notes the members that have lost a key, if they are too many for a merge to go on.
+    pub(in crate::replica::pass) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
+        self.agenda.note_losers(id, members);
+    }
+
+    /// Whether its merge waits for such a key.
+    pub(in crate::replica::pass) fn has_lost_key(&self) -> bool {
+        self.agenda.losers().is_some()
     }
 
     /// The key's lookup is over.

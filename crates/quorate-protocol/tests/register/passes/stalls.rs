@@ -1,0 +1,106 @@
+//! Merges that must end, or say what they need, although no writer has a quorum.
+
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
+use quorate_protocol::incarnation::Remedy;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::replica::pass::{Cause, Settings};
+use quorate_protocol::time::MILLISECOND;
+
+use super::bench::{Bench, PEERS, put, rank};
+use super::merges::{merging, restore, votes_in_the_end};
+use super::quick;
+use crate::samples::*;
+
+#[test]
+fn lookups_of_undecided_keys_leave_a_listing_its_turn() {
+    let (patience, lateness) = (10 * MILLISECOND, 20 * MILLISECOND);
+    let mut bench = Bench::with(0, Settings { page: 1, patience, lateness, ..quick() });
+    bench.start(Some(Lost));
+    bench.seal(PEERS, 20);
+    let many = batch((1..=100).map(|name| write(key(name), 10, &[], b"v")));
+    bench.each([1, 2], |peer| peer.hold(&many, Copied));
+    bench.peer(3).ends_listings = false;
+    assert!(!votes_in_the_end(&mut bench));
+    bench.peer(3).ends_listings = true;
+    assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_restored_group_restarts_though_a_dead_write_is_below_its_watermarks() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 20);
+    bench.run();
+    restore(&mut bench, ballot(3));
+    bench.start(Some(Unproven));
+    bench.each(PEERS, |peer| peer.absent_state = Accepted);
+    bench.each([1, 2], |peer| peer.stance.bounds.watermark = ballot(30));
+    bench.peer(1).stance.condition = Unproven;
+    bench.peer(2).stance.bounds.endorsed = ballot(30);
+    bench.peer(3).hold(&put(10), Copied);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.top().0, bench.watermark()), (Rank::ABSENT, ballot(20)));
+    assert_eq!(bench.member.bounds().endorsed, ballot(30));
+}
+
+#[test]
+fn a_lost_disk_waits_for_no_writer_that_would_need_its_vote() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.silence(3);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Copied));
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(3)])));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.watermark(), bench.member.bounds().endorsed), (ballot(10), ballot(15)));
+}
+
+#[test]
+fn a_lost_disk_beside_an_unreadable_last_copy_asks_for_a_salvage() {
+    let mut bench = merging(Lost, [Voting, Unproven, Voting]);
+    bench.member.passes.set_informed(true);
+    bench.peer(3).hold(&put(10), Accepted);
+    bench.peer(3).gives_writes = false;
+    assert!(!votes_in_the_end(&mut bench));
+    assert_eq!(bench.cause(), Some(Cause::Lost(vec![NodeId(0), NodeId(3)])));
+    assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+    assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_namespace_whose_hints_are_full_of_undecided_keys_holds_up_no_other() {
+    let mut bench = Bench::with(0, Settings { hints: 1, ..quick() });
+    bench.start(Some(Lost));
+    bench.seal(PEERS, 20);
+    bench.peer(3).hold(&batch([1, 2].map(|name| write(key(name), 10, &[], b"v"))), Accepted);
+    bench.peer(3).gives_writes = false;
+    assert!(!votes_in_the_end(&mut bench));
+    assert!(bench.member.passes.has_resumed(bench.now));
+}
+
+#[test]
+fn an_unreadable_top_is_mended_though_it_is_neither_current_nor_decided() {
+    let mut bench = Bench::new();
+    bench.send(&put(10));
+    bench.silence(3);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(2).hold(&put(15), Accepted);
+    bench.seal(PEERS, 20);
+    bench.run();
+    bench.member.disk.unreadable.insert(key(1));
+    bench.run();
+    assert_eq!((bench.top(), bench.member.disk.unreadable.len()), ((rank(&put(10)), Copied), 0));
+}
+
+#[test]
+fn an_override_keeps_no_top_that_is_unreadable() {
+    let mut bench = Bench::new();
+    bench.save(&put(10));
+    bench.each(PEERS, |peer| peer.hold(&put(5), Final));
+    bench.member.disk.unreadable.insert(key(1));
+    bench.orders.is_overridden = true;
+    bench.start(None);
+    bench.seal(PEERS, 20);
+    bench.run();
+    assert_eq!((bench.top().0, bench.watermark()), (rank(&put(5)), ballot(20)));
+}
