@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::credential::{Admission, Credential, Holder, Revocation};
-use crate::crypto::Signed;
-use crate::formats::era::{Charter, EraCertificate, Recovery};
+use crate::crypto::{PublicKey, Signed};
+use crate::formats::ballot::Era;
+use crate::formats::era::{EraCertificate, Recovery, SignedCharter};
 use crate::incarnation::{Emergency, Incarnation};
 use crate::map::{GroupId, NodeId};
 use crate::quota::Order;
@@ -28,12 +29,14 @@ pub enum Fact {
     Rotation(Decree) = 5,
     /// The operator's latest order about a namespace.
     Order(Signed<Order>) = 6,
-    /// A namespace's latest charter, with the admission that names the owner who signed it.
-    Charter(Box<(Signed<Admission>, Signed<Charter>)>) = 8,
+    /// A namespace's latest charter.
+    Charter(SignedCharter) = 8,
     /// A group's latest restore, or its latest salvage.
     Recovery(Box<Signed<Recovery>>) = 9,
     /// The operator's latest word on whether a group runs under an override.
     Emergency(Signed<Emergency>) = 10,
+    /// A writer's key, and an earlier charter that let it sign in an era in which the latest does not.
+    Warrant(PublicKey, SignedCharter) = 11,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -49,6 +52,7 @@ pub enum Topic {
     Order(Namespace),
     Recovery { namespace: Namespace, group: GroupId, is_restore: bool },
     Emergency(GroupId),
+    Warrant(Holder),
 }
 
 impl Topic {
@@ -61,7 +65,9 @@ impl Topic {
     pub fn namespace(&self) -> Option<Namespace> {
         match self {
             Self::Incarnation(_) | Self::Emergency(_) => None,
-            Self::Writer(holder) | Self::Revoked(holder) => Some(holder.namespace),
+            Self::Writer(holder) | Self::Revoked(holder) | Self::Warrant(holder) => {
+                Some(holder.namespace)
+            }
             Self::Ceiling(namespace)
             | Self::Proposal(Key { namespace, .. }, _)
             | Self::Charter(namespace)
@@ -92,6 +98,9 @@ impl Fact {
             Self::Order(signed) => Topic::Order(signed.body.namespace),
             Self::Emergency(signed) => Topic::Emergency(signed.body.group),
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
+            Self::Warrant(key, signed) => {
+                Topic::Warrant(Holder { namespace: signed.1.body.namespace, key: *key })
+            }
             Self::Recovery(signed) => {
                 let Recovery { namespace, group, .. } = signed.body;
                 Topic::Recovery { namespace, group, is_restore: signed.body.is_restore() }
@@ -109,11 +118,17 @@ impl Fact {
         }
     }
 
+    /// If it is a warrant, the last era in which that let its writer sign.
+    pub(crate) fn warranted(&self) -> Option<Era> {
+        let Self::Warrant(key, signed) = self else { return None };
+        signed.1.body.last_allowed(key)
+    }
+
     /// Whether it replaces `known`, which is on the same topic.
     pub fn outranks(&self, known: &Self) -> bool {
         let edition = |fact: &Self| match fact {
-            Self::Charter(signed) => Some(signed.1.body.edition()),
-            Self::Rotation(decree) => Some(decree.edition()),
+            Self::Charter(signed) => Some((signed.1.body.edition(), Some(signed.1.signature.0))),
+            Self::Rotation(decree) => Some((decree.edition(), None)),
             _ => None,
         };
         match (self, known) {
@@ -121,6 +136,7 @@ impl Fact {
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
             (Self::Recovery(new), Self::Recovery(old)) => new.body.era > old.body.era,
             (Self::Emergency(new), Self::Emergency(old)) => new.body.serial > old.body.serial,
+            (Self::Warrant(..), _) => self.warranted() > known.warranted(),
             _ => edition(self) > edition(known),
         }
     }

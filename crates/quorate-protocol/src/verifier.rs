@@ -208,6 +208,9 @@ impl Verifier {
             Fact::Rotation(_) | Fact::Charter(_) | Fact::Recovery(_) => {
                 fact.certificate().and_then(|it| it.verify(&cluster)).is_some()
             }
+            Fact::Warrant(_, signed) => {
+                EraCertificate::Charter(signed.clone()).verify(&cluster).is_some()
+            }
             Fact::Emergency(signed) => signed.is_by(&cluster, &cluster.operator),
             Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),
         }

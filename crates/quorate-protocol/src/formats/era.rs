@@ -96,6 +96,9 @@ impl Statement for Charter {
     const DOMAIN: &'static str = "quorate/1/charter";
 }
 
+/// A charter, after the admission that names the owner who signed it.
+pub type SignedCharter = Box<(Signed<Admission>, Signed<Charter>)>;
+
 /// Why a charter can't be changed as asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -142,10 +145,20 @@ impl Charter {
 
     /// Whether the signature of a writer with this key counts in `era`, if that era has begun.
     pub fn allows(&self, signer: &PublicKey, era: Era) -> bool {
+        self.void_from(signer).is_none_or(|void| era < void)
+    }
+
+    /// The last era, up to its own, in which it lets a writer with this key sign.
+    pub fn last_allowed(&self, signer: &PublicKey) -> Option<Era> {
+        self.void_from(signer)
+            .map_or(Some(self.era), |void| Some(self.era.min(Era(void.0.checked_sub(1)?))))
+    }
+
+    fn void_from(&self, signer: &PublicKey) -> Option<Era> {
         match self.listed.get(signer) {
-            Some(Listing::Member(_)) => true,
-            Some(Listing::LeftOut(void) | Listing::Revoked(void)) => era < *void,
-            None => self.members_only_from.is_none_or(|from| era < from),
+            Some(Listing::Member(_)) => None,
+            Some(Listing::LeftOut(void) | Listing::Revoked(void)) => Some(*void),
+            None => self.members_only_from,
         }
     }
 
@@ -293,8 +306,8 @@ impl Statement for Recovery {
 /// Something that begins an era or amends one, with all that is needed to check it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EraCertificate {
-    /// With the admission that names the owner who signed it.
-    Charter(Box<(Signed<Admission>, Signed<Charter>)>),
+    /// Signed by the owner.
+    Charter(SignedCharter),
     /// Signed by the operator.
     Recovery(Box<Signed<Recovery>>),
     /// A rotation that an earlier release stored.
@@ -318,6 +331,12 @@ impl EraCertificate {
             Self::Decree(decree) => Some(Charter::from(&**decree)),
             Self::Recovery(_) => None,
         }
+    }
+
+    /// Orders rival charters of one edition, so that everyone keeps the same one.
+    pub(crate) fn tiebreak(&self) -> Option<[u8; 64]> {
+        let Self::Charter(signed) = self else { return None };
+        Some(signed.1.signature.0)
     }
 
     /// Checks its limits, and the chain from the operator.

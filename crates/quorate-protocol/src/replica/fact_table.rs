@@ -42,12 +42,15 @@ impl FactTable {
         self.entries.contains_key(topic)
     }
 
-    pub(crate) fn insert(&mut self, fact: Fact) {
+    /// Returns the fact that it replaces.
+    pub(crate) fn insert(&mut self, fact: Fact) -> Option<Fact> {
         let topic = fact.topic();
         self.latest.position += 1;
-        if self.entries.insert(topic, (self.latest.position, fact)).is_none() {
+        let former = self.entries.insert(topic, (self.latest.position, fact));
+        if former.is_none() {
             self.recount(&topic, |count| count + 1);
         }
+        former.map(|(_, fact)| fact)
     }
 
     pub(crate) fn remove(&mut self, topic: &Topic) {
@@ -91,7 +94,9 @@ impl FactTable {
         let [first, last] = [0, u8::MAX].map(|byte| PublicKey([byte; 32]));
         let range = kind(Holder { namespace, key: first })..=kind(Holder { namespace, key: last });
         self.entries.range(range).filter_map(|(topic, _)| match topic {
-            Topic::Writer(holder) | Topic::Revoked(holder) => Some(*holder),
+            Topic::Writer(holder) | Topic::Revoked(holder) | Topic::Warrant(holder) => {
+                Some(*holder)
+            }
             _ => None,
         })
     }

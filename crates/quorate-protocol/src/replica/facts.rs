@@ -52,6 +52,7 @@ impl<S: Storage> Replica<S> {
             Fact::Incarnation(signed) => self.learn_incarnation(signed),
             Fact::Writer(credential) if !self.wants_writer(&credential) => Ok(()),
             Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => Ok(()),
+            Fact::Warrant(key, former) if !self.wants_warrant(key, &former) => Ok(()),
             fact => self.keep_if_news(fact),
         }
     }
@@ -104,7 +105,9 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn has_room_for_fact(&mut self, fact: &Fact) -> bool {
         let namespace = match (fact, fact.topic()) {
             (Fact::Writer(credential), _) if self.is_past_every_bound(credential) => return false,
-            (_, Topic::Writer(holder) | Topic::Revoked(holder)) => holder.namespace,
+            (_, Topic::Writer(holder) | Topic::Revoked(holder) | Topic::Warrant(holder)) => {
+                holder.namespace
+            }
             (_, Topic::Charter(namespace)) => namespace,
             _ => return true,
         };
@@ -123,9 +126,12 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn keep(&mut self, fact: Fact) {
         let (topic, certificate) = (fact.topic(), fact.certificate());
         self.staging.replace_note(self.now.steady, Name::Fact(topic).set(&fact));
-        self.facts.insert(fact);
+        let former = self.facts.insert(fact);
         if let Some(certificate) = certificate {
             self.begin_era(Verified(certificate));
+        }
+        if let Some(Fact::Charter(former)) = former {
+            self.keep_warrants(&former);
         }
         match topic {
             Topic::Revoked(holder) => {

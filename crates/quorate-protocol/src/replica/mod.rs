@@ -29,6 +29,7 @@ mod session;
 mod start;
 mod state;
 mod sync;
+mod warrants;
 
 use std::sync::Arc;
 

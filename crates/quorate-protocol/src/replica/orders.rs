@@ -59,9 +59,10 @@ impl<S: Storage> Replica<S> {
 
         let writers = self.facts.holders(Topic::Writer, namespace).map(Topic::Writer);
         let revoked = self.facts.holders(Topic::Revoked, namespace).map(Topic::Revoked);
+        let warrants = self.facts.holders(Topic::Warrant, namespace).map(Topic::Warrant);
         let certificates = self.verifier.eras(&namespace).into_iter().flat_map(Eras::certificates);
         let eras = certificates.map(|certificate| Fact::from(certificate.clone()).topic());
-        for topic in writers.chain(revoked).chain(eras).collect::<Vec<_>>() {
+        for topic in writers.chain(revoked).chain(warrants).chain(eras).collect::<Vec<_>>() {
             self.drop_fact(topic);
         }
         self.verifier.forget_eras(&namespace);

@@ -41,7 +41,8 @@ impl Eras {
             return self.learn_recovery(signed.body, certificate.into_inner());
         }
         let charter = certificate.charter().expect("it is no recovery");
-        let is_news = charter.edition() > self.charter.edition();
+        let known = self.signed_charter.as_ref().and_then(EraCertificate::tiebreak);
+        let is_news = (charter.edition(), certificate.tiebreak()) > (self.charter.edition(), known);
         if is_news {
             (self.charter, self.signed_charter) = (charter, Some(certificate.into_inner()));
         }
@@ -98,11 +99,16 @@ impl Eras {
     /// Whether the signature of a writer with this key counts at `ballot`. Nobody's does in an era that
     /// has not begun, or a thief could outrank that era in advance.
     pub fn may_sign(&self, signer: &PublicKey, ballot: Ballot) -> bool {
+        self.admit(ballot) && self.charter.allows(signer, ballot.era)
+    }
+
+    /// Whether anybody's signature counts at `ballot`.
+    pub(crate) fn admit(&self, ballot: Ballot) -> bool {
         // A restore or a salvage may have undone the rotation that left those records behind.
         let is_void = ballot.form == Form::Record
             && ballot.era < self.charter.records_from
             && self.recoveries.is_empty();
-        ballot.era <= self.latest() && !is_void && self.charter.allows(signer, ballot.era)
+        ballot.era <= self.latest() && !is_void
     }
 
     /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.

@@ -241,6 +241,7 @@ pub fn facts() -> Vec<Fact> {
         Fact::Charter(Box::new((credential(Role::Writer).admission, charter()))),
         Fact::Recovery(Box::new(recovery())),
         Fact::Emergency(emergency()),
+        Fact::Warrant(owner().public(), Box::new((credential(Role::Writer).admission, charter()))),
     ]
 }
 

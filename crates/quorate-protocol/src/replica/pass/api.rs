@@ -33,12 +33,10 @@ pub trait Host {
     /// Takes room on the disk for a write that is about to be staged, if there is any. A merge may take more.
     fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool;
 
-    /// Whether a merge may ignore what `signer` has signed in `era`.
-    ///
-    /// That is so if the owner's charter rules it out, and a change of the map waits for the merge. An honest member
-    /// has such a thing only under a rival charter, and no owner may stop a change for all others.
-    fn may_ignore(&self, _namespace: &Namespace, _signer: &PublicKey, _era: Era) -> bool {
-        false
+    /// Whether `signer` may sign in `era`, or could under an earlier charter. A merge copies what it has signed
+    /// there, since that may have been saved.
+    fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+        self.may_sign(namespace, signer, era)
     }
 
     /// Where its store's feed ends. That only tells followers how much of a listing is left.

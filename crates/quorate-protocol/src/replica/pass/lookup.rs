@@ -518,10 +518,10 @@ impl Lookup {
 type Candidates = Vec<(Rank, Finding)>;
 
 impl Evidence {
-    /// Whether a write's signer may write, or an honest member once judged so.
+    /// Whether a write's signer could write, or an honest member once judged so.
     fn is_authentic(&self, cx: Context, write: &Held) -> bool {
         let Rank { ballot, fingerprint } = write.rank();
-        cx.host.may_sign(&write.key().namespace, &write.signer(), ballot.era)
+        cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
             || cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, write.rank())
     }
@@ -544,7 +544,7 @@ impl Evidence {
     }
 
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
-    /// if that leaves no more than f lost. So do those of a write that the merge [ignores](Pass::ignores).
+    /// if that leaves no more than f lost.
     ///
     /// Otherwise it returns the members that have lost the key, since only a salvage can go on without them.
     fn discount_orphans(&mut self, cx: Context, pass: &Pass, key: &Wanted) -> Option<Vec<usize>> {
@@ -560,14 +560,8 @@ impl Evidence {
         let is_blocked = self.basis == Basis::Everyone && !orphans.is_empty();
         let conditions = lost.iter().map(|it| (*it, Condition::Lost));
         let are_few = is_blocked && cx.view.allowances.admit(cx.view.faults(), conditions);
-        let is_ignored = |top: Rank| {
-            let mut copies =
-                key.fetched.iter().filter(|it| it.rank().fingerprint == top.fingerprint);
-            copies.any(|it| pass.ignores(cx, &it.signer(), it.rank().ballot.era))
-        };
         key.fetched.iter().all(is_shown).then_some(())?;
-        for Answer { member, .. } in orphans.into_iter().filter(|it| are_few || is_ignored(it.top))
-        {
+        for Answer { member, .. } in orphans.into_iter().filter(|_| are_few) {
             let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());
             self.tally.add(Answer { member, top, state, bounds });
         }

@@ -44,20 +44,12 @@ pub(super) struct Source {
     pub(super) endorsement: Option<Signed<Endorsement>>,
     /// What has good signatures, but waits for its signer's credential or for a higher ceiling.
     pub(super) evidence: Evidence,
-    /// Whether a merge need not reach its ceiling, as of the last tick.
-    pub(super) is_ceiling_ignored: bool,
 }
 
 impl Source {
     pub(super) fn new(seed: u64) -> Self {
         let (session, evidence) = (Session::new(seed), Evidence::default());
-        Self {
-            session,
-            claim: Ballot::ZERO,
-            endorsement: None,
-            evidence,
-            is_ceiling_ignored: false,
-        }
+        Self { session, claim: Ballot::ZERO, endorsement: None, evidence }
     }
 }
 

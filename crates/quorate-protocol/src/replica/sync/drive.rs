@@ -3,6 +3,7 @@
 use super::check::{Check, Checked};
 use super::duties::Role;
 use super::sets::{Set, SetId};
+use crate::credential::Holder;
 use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
@@ -44,9 +45,9 @@ impl<S: Storage> Host for Replica<S> {
         self.admit_from_peer(write, if is_merge { Source::Merge } else { Source::Repair })
     }
 
-    fn may_ignore(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
-        let eras = self.verifier.eras(namespace).filter(|_| self.state.map.phase != Phase::Settled);
-        eras.is_some_and(|eras| era <= eras.latest() && !eras.charter().allows(signer, era))
+    fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+        self.is_warranted(Holder { namespace: *namespace, key: *signer }, era)
+            || self.may_sign(namespace, signer, era)
     }
 
     fn feed_end(&self) -> Position {

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::EraCertificate;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Reply;
+use quorate_protocol::wire::{Reply, Request};
 
 use super::{as_owner, holds, put, rotate, writer};
 use crate::eras::{self, bounds, revoke_for_good, second_era};
@@ -43,8 +45,8 @@ fn a_rival_charter_makes_no_merge_pass_over_a_chosen_write() {
 }
 
 /// Members 1 and 2 and the liar save a write. Then the owner signs a rival charter that leaves its writer out,
-/// and member 1 loses its disk. The liar has kept nothing. Returns whether member 1 votes without the write.
-fn passes_over_a_disowned_write(mut group: Group) -> bool {
+/// and member 1 loses its disk. The liar has kept nothing.
+fn copies_a_disowned_write(mut group: Group) {
     let writer = group.writer(1);
     let charter = second_era(&group, 0, &[writer.key.public()]);
     eras::tell(&mut group, 0..4, &charter);
@@ -56,18 +58,69 @@ fn passes_over_a_disowned_write(mut group: Group) -> bool {
     group.wipe(1);
     group.set_script(|_, _, _| MILLISECOND);
     group.run(20 * SECOND);
-    bounds(&mut group, 1).is_some() && !holds(&group, 1, 1)
+    assert!(holds(&group, 1, 1), "it lacks the write");
+    assert!(bounds(&mut group, 1).is_some(), "it does not vote");
 }
 
 #[test]
 fn a_rival_charter_and_a_liar_make_no_merge_pass_over_a_saved_write() {
-    assert!(!passes_over_a_disowned_write(Group::new()));
+    copies_a_disowned_write(Group::new());
 }
 
 #[test]
-#[should_panic(expected = "it votes without the write")]
-fn known_issue_in_a_change_a_rival_charter_and_a_liar_make_a_merge_pass_over_a_saved_write() {
-    assert!(!passes_over_a_disowned_write(crate::gains::copying()), "it votes without the write");
+fn in_a_change_a_rival_charter_and_a_liar_make_no_merge_pass_over_a_saved_write() {
+    copies_a_disowned_write(crate::gains::copying());
+}
+
+/// Members 1 and 2 each take a write under another charter.
+#[test]
+fn rival_charters_of_one_edition_stop_no_merge() {
+    for allowed in [0, 1] {
+        let mut group = Group::new();
+        let writers = [0, 1].map(|it| writer(&group, it));
+        group.set_script(|_, _, _| NEVER);
+        for (writer, member) in [(&writers[allowed], 1), (&writers[1 - allowed], 2)] {
+            let charter = second_era(&group, 0, &[writer.key.public()]);
+            eras::tell(&mut group, member..member + 1, &charter);
+            let item = writes::item(id(1), Ballot::at(Era(2), member as u64), "v");
+            assert!(write(&mut group, writer, member, item));
+        }
+        group.wipe(0);
+        group.set_script(|_, _, _| MILLISECOND);
+        group.run(10 * SECOND);
+        assert!(bounds(&mut group, 0).is_some() && holds(&group, 0, 1));
+    }
+}
+
+/// The liar shows a charter from before the revocation as a warrant for its thief.
+#[test]
+fn an_earlier_charter_warrants_no_write_of_a_later_era() {
+    let mut group = Group::new();
+    let thief = writer(&group, 0);
+    let first = eras::rotation(&group, 2, &[thief.key.public()]);
+    let EraCertificate::Charter(former) = eras::sign(&group, first.clone()) else { unreachable!() };
+    group.set_script(|_, to, _| if to == LIAR { NEVER } else { MILLISECOND });
+    // No such charter exists. It only makes an honest program hold what the liar would show.
+    let pretext = eras::sign(&group, first.clone().revoke(Era(3), &[]).unwrap());
+    let revoked = eras::sign(&group, first.revoke(Era(3), &[thief.key.public()]).unwrap());
+    let warrant = Fact::Warrant(thief.key.public(), former);
+    group.set_script(move |from, to, reply| {
+        match reply {
+            Reply::Era(_) if from == LIAR => *reply = Reply::Pong,
+            Reply::Facts { facts, .. } if from == LIAR => {
+                facts.retain(|fact| fact.certificate().is_none());
+                facts.push(warrant.clone());
+            }
+            _ => {}
+        }
+        if to == LIAR || (from, to) == (1, 0) { NEVER } else { MILLISECOND }
+    });
+    eras::tell(&mut group, 0..LIAR, &Request::Era(revoked));
+    eras::tell(&mut group, LIAR..4, &Request::Era(pretext));
+    assert!(write(&mut group, &thief, LIAR, writes::item(id(1), Ballot::at(Era(3), 10), "v")));
+    group.wipe(0);
+    group.run(10 * SECOND);
+    assert!(!holds(&group, 0, 1));
 }
 
 /// Member 0 has missed the write that encrypts the key again. The liar hides that write while the other two

@@ -80,8 +80,7 @@ impl Pass {
     fn covers(&self, view: &View) -> Vec<Cover> {
         let (checked, ceiling) = (self.checked(view), self.books.acceptor.staged_ceiling());
         let counts = |it: &Stance| self.can_count(it) && Some(it.bounds.horizon.ballot) <= checked;
-        let cover = |(member, Source { session, is_ceiling_ignored, .. }): (usize, &Source)| {
-            let ceiling = if *is_ceiling_ignored { Ballot::MAX } else { ceiling };
+        let cover = |(member, Source { session, .. }): (usize, &Source)| {
             if view.allowances.declared.contains(&member) {
                 return Some(Cover::declared(member));
             }
@@ -111,7 +110,6 @@ impl Pass {
         let (view, faults) = (cx.view, cx.view.faults());
         for member in 0..view.size() {
             self.take_evidence(cx, member);
-            self.sources[member].is_ceiling_ignored = self.ignores_ceiling(cx, member);
         }
         self.follow_ceilings(view);
         self.follow_horizons(view);

@@ -47,7 +47,7 @@ impl Pass {
         let (evidence, namespace) = (&mut self.sources[member].evidence, self.books.namespace());
         if let Some(ceiling) = evidence
             .ceiling
-            .take_if(|it| cx.host.may_sign(&namespace, &it.body.signer, it.body.era))
+            .take_if(|it| cx.host.could_sign(&namespace, &it.body.signer, it.body.era))
         {
             self.books.raise_ceiling(cx.now, ceiling);
         }
@@ -177,14 +177,10 @@ impl Pass {
         &mut self,
         cx: Context,
         member: usize,
-        mut new: (Id, Hint),
+        new: (Id, Hint),
         at: Option<Micros>,
         most: usize,
     ) {
-        if self.ignores_ceiling(cx, member) {
-            let highest = self.books.acceptor.staged_ceiling().previous();
-            new.1.latest.ballot = new.1.latest.ballot.min(highest);
-        }
         let session = &mut self.sources[member].session;
         // A hint that no ceiling covers could never be dismissed.
         let is_covered = new.1.is_below(self.books.acceptor.staged_ceiling());

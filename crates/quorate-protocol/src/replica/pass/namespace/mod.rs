@@ -205,20 +205,6 @@ impl Pass {
         stance.restored == own || stance.bounds.horizon.ballot >= stance.restored.max(own)
     }
 
-    /// Whether its merge [ignores](super::api::Host::may_ignore) a signature. It first waits for any later charter.
-    pub(super) fn ignores(&self, cx: Context, signer: &PublicKey, era: Era) -> bool {
-        self.books.is_merging()
-            && cx.view.is_informed
-            && self.is_stalled(cx.now, cx.view)
-            && cx.host.may_ignore(&self.books.namespace(), signer, era)
-    }
-
-    /// The same for a member's ceiling.
-    fn ignores_ceiling(&self, cx: Context, member: usize) -> bool {
-        let ceiling = self.sources[member].evidence.ceiling.as_ref();
-        ceiling.is_some_and(|it| self.ignores(cx, &it.body.signer, it.body.era))
-    }
-
     /// Whether its watermark vouches for no key, so that it lists and compares them all.
     fn is_thorough(&self, view: &View) -> bool {
         self.books.latest().is_suspect() || view.is_overridden
