@@ -38,8 +38,12 @@ impl Cipher for Plain {
 
 /// A client with the credential of `holder`, and no session.
 pub fn client_of(group: &Group, holder: &Writer, seed: u8) -> Client<Plain> {
+    tuned_client(group, holder, seed, Tuning::default())
+}
+
+pub fn tuned_client(group: &Group, holder: &Writer, seed: u8, tuning: Tuning) -> Client<Plain> {
     let (map, credential, key) = (group.map.clone(), holder.credential.clone(), holder.key.clone());
-    Client::new(Config { map, credential, key, seed: [seed; 32], tuning: Tuning::default() }, Plain)
+    Client::new(Config { map, credential, key, seed: [seed; 32], tuning }, Plain)
 }
 
 /// A client with a get under way, and a session to member 0.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::client::{Client, Event, Operation, Output};
+use quorate_protocol::client::{Client, Event, Operation, Output, Tuning};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
@@ -15,8 +15,9 @@ use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cell, Found, Reply, Request, RequestId};
 
-use crate::clients::{Plain, client, first_bounds};
-use crate::group::{Group, id};
+use crate::clients::{Plain, client, exchange, first_bounds, tuned_client};
+use crate::group::{Group, NEVER, id};
+use crate::passes::{put, write};
 use crate::writes;
 
 const LIAR: usize = 0;
@@ -221,4 +222,23 @@ fn all_lookups_together_keep_a_bounded_amount_from_one_member() {
     scene.stand(LIAR, Condition::Unproven);
     scene.unanswered_lookup();
     assert_eq!(scene.kept_bytes(), 0, "its answers no longer count");
+}
+
+#[test]
+fn a_get_leaves_its_room_to_the_write_that_decides_its_key() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.set_script(|_, _, _| NEVER);
+    (0..2).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    let limits = Limits { retained_reply_bytes: 1, ..Limits::default() };
+    let mut client = tuned_client(&group, &writer, 0, Tuning { limits, ..Tuning::default() });
+    // Any round goes to the back after a second, but then the next such get would come first.
+    client.submit(group.clock(), 0, id(0), Operation::Get, group.now + SECOND);
+    let callers = [0, 1, 2, 3].map(|member| {
+        client.handle(group.clock(), Event::Connected(group.node(member)));
+        writer.connect(&mut group, member)
+    });
+    let mut steps =
+        std::iter::repeat_with(|| exchange(&mut group, &mut client, &callers, |_, _| {}));
+    steps.find_map(|ended| ended).unwrap().unwrap();
 }

@@ -125,6 +125,7 @@ impl Get {
                 // It reads on meanwhile, since that write may have to wait in a long queue.
                 cx.undecided.extend(self.readers.iter().map(|job| (*job, self.id)));
                 self.may_write = false;
+                round.give_way();
             }
             if !self.copies.is_arriving(cx, round) {
                 self.get.retry(&mut cx.evidence(group), &mut steps);

@@ -81,6 +81,11 @@ impl Round {
         }
     }
 
+    /// Goes to the back of the line for good, since it waits for a later round that needs the room.
+    pub(crate) fn give_way(&mut self) {
+        self.in_line_since = Micros::MAX;
+    }
+
     /// Empties the state of each member whose answers no longer count, and returns their places.
     pub(crate) fn sync(&mut self, cx: &mut Context<impl Cipher>) -> Vec<usize> {
         let group = cx.group(self.group);
@@ -225,7 +230,7 @@ impl Round {
         if self.members.iter().any(|member| member.is_deferred) {
             self.has_room_since = now;
         } else if now >= self.has_room_since + ROOM_LEASE + 2 * hedge {
-            (self.in_line_since, self.has_room_since) = (now, now);
+            (self.in_line_since, self.has_room_since) = (self.in_line_since.max(now), now);
         }
         self.members.iter_mut().for_each(|member| member.is_deferred = false);
 
