@@ -7,7 +7,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Rival charters | During a change of the map, a merge ignores a write that the owner's charter rules out. With rival charters and a liar, that loses a saved write of the owner's namespace. | [known_issue_in_a_change_a_rival_charter_and_a_liar_make_a_merge_pass_over_a_saved_write](../crates/quorate-protocol/tests/hostile/credentials/limits.rs) | [replica-and-passes](replica-and-passes.md). Waiting instead lets one owner stop a change for all |
 | Stalled merges | After several faults at once, a merge or a change of the map can stall for good. | The simulator's two tests of seeds, which fail | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
 | Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bugs/repeated-flush-never-ends.md) |
 | Distant copy | Under thousands of writes a second, a change of the map may never finish copying between servers that are tens of milliseconds apart. The old core did. | No test in this repository. The entry has the steps | [distant-copy-never-catches-up](bugs/distant-copy-never-catches-up.md) |
@@ -85,4 +84,3 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
 - Without a seal before its last sweeps, 5 of 20,000 seeds of the bank's model leave an entry in a status record. It may only be an undecided write that surfaces late.
-- A salvage may lose a write whose signer was revoked, if the intact members disagree about it.

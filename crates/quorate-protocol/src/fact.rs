@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::credential::{Admission, Credential, Holder, Revocation};
-use crate::crypto::{PublicKey, Signed};
+use crate::credential::{Admission, Credential, Grant, Holder, Revocation};
+use crate::crypto::Signed;
 use crate::formats::ballot::Era;
 use crate::formats::era::{EraCertificate, Recovery, SignedCharter};
 use crate::incarnation::{Emergency, Incarnation};
@@ -35,8 +35,8 @@ pub enum Fact {
     Recovery(Box<Signed<Recovery>>) = 9,
     /// The operator's latest word on whether a group runs under an override.
     Emergency(Signed<Emergency>) = 10,
-    /// A writer's key, and an earlier charter that let it sign in an era in which the latest does not.
-    Warrant(PublicKey, SignedCharter) = 11,
+    /// A writer's grant, and an earlier charter that let it sign in an era in which the latest does not.
+    Warrant(Box<Signed<Grant>>, SignedCharter) = 11,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -98,9 +98,7 @@ impl Fact {
             Self::Order(signed) => Topic::Order(signed.body.namespace),
             Self::Emergency(signed) => Topic::Emergency(signed.body.group),
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
-            Self::Warrant(key, signed) => {
-                Topic::Warrant(Holder { namespace: signed.1.body.namespace, key: *key })
-            }
+            Self::Warrant(grant, _) => Topic::Warrant(grant.body.holder()),
             Self::Recovery(signed) => {
                 let Recovery { namespace, group, .. } = signed.body;
                 Topic::Recovery { namespace, group, is_restore: signed.body.is_restore() }
@@ -120,8 +118,8 @@ impl Fact {
 
     /// If it is a warrant, the last era in which that let its writer sign.
     pub(crate) fn warranted(&self) -> Option<Era> {
-        let Self::Warrant(key, signed) = self else { return None };
-        signed.1.body.last_allowed(key)
+        let Self::Warrant(grant, signed) = self else { return None };
+        signed.1.body.last_allowed(&grant.body.holder)
     }
 
     /// Whether it replaces `known`, which is on the same topic.

@@ -208,8 +208,11 @@ impl Verifier {
             Fact::Rotation(_) | Fact::Charter(_) | Fact::Recovery(_) => {
                 fact.certificate().and_then(|it| it.verify(&cluster)).is_some()
             }
-            Fact::Warrant(_, signed) => {
-                EraCertificate::Charter(signed.clone()).verify(&cluster).is_some()
+            Fact::Warrant(grant, signed) => {
+                let admission = &signed.0.body;
+                grant.body.namespace == admission.namespace
+                    && grant.is_by(&cluster, &admission.owner)
+                    && EraCertificate::Charter(signed.clone()).verify(&cluster).is_some()
             }
             Fact::Emergency(signed) => signed.is_by(&cluster, &cluster.operator),
             Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),

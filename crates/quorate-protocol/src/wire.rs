@@ -301,6 +301,8 @@ pub enum Reply {
     Draft(Arc<Signed<Draft>>),
     /// Shows that the session is alive. It also comes unasked, while a long request is arriving.
     Pong,
+    /// It has learned a fact since the peer last asked for some.
+    NewFacts,
 }
 
 /// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
@@ -342,6 +344,7 @@ impl Reply {
             | Self::Offer(_)
             | Self::WantClock
             | Self::Draft(_)
+            | Self::NewFacts
             | Self::Pong => None,
             Self::Deferred { request, .. }
             | Self::Found { request, .. }

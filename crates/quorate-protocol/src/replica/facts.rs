@@ -52,7 +52,9 @@ impl<S: Storage> Replica<S> {
             Fact::Incarnation(signed) => self.learn_incarnation(signed),
             Fact::Writer(credential) if !self.wants_writer(&credential) => Ok(()),
             Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => Ok(()),
-            Fact::Warrant(key, former) if !self.wants_warrant(key, &former) => Ok(()),
+            Fact::Warrant(grant, former) if !self.wants_warrant(grant.body.holder(), &former) => {
+                Ok(())
+            }
             fact => self.keep_if_news(fact),
         }
     }

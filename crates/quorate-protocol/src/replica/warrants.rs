@@ -6,7 +6,6 @@
 
 use super::Replica;
 use crate::credential::Holder;
-use crate::crypto::PublicKey;
 use crate::fact::{Fact, Topic};
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::era::SignedCharter;
@@ -33,8 +32,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Whether a warrant shows more than the latest charter does, and is within the bounds.
-    pub(super) fn wants_warrant(&self, key: PublicKey, former: &SignedCharter) -> bool {
-        let writer = Holder { namespace: former.1.body.namespace, key };
+    pub(super) fn wants_warrant(&self, writer: Holder, former: &SignedCharter) -> bool {
         let others =
             self.facts.holders(Topic::Warrant, writer.namespace).filter(|it| *it != writer);
         self.is_disowned(writer, former) && others.count() < room_for(former)
@@ -52,10 +50,12 @@ impl<S: Storage> Replica<S> {
     pub(super) fn keep_warrants(&mut self, former: &SignedCharter) {
         let writers = self.facts.holders(Topic::Writer, former.1.body.namespace);
         let disowned = writers.filter(|it| self.is_disowned(*it, former));
-        for writer in Vec::from_iter(disowned.take(room_for(former))) {
-            let warrant = Fact::Warrant(writer.key, former.clone());
+        let grants = disowned.filter_map(|it| Some(self.verifier.writer(&it)?.grant.clone()));
+        for grant in Vec::from_iter(grants.take(room_for(former))) {
+            let (writer, warrant) =
+                (grant.body.holder(), Fact::Warrant(grant.into(), former.clone()));
             if self.facts.get(&warrant.topic()).is_none_or(|known| warrant.outranks(known))
-                && self.wants_warrant(writer.key, former)
+                && self.wants_warrant(writer, former)
                 && self.has_room_for_fact(&warrant)
             {
                 self.keep(warrant);

@@ -240,6 +240,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("survey", Reply::Survey { request, clock: 20, reports }),
         ("clock", Reply::Clock { request, time: 20 }),
         ("pong", Reply::Pong),
+        ("new-facts", Reply::NewFacts),
         ("reserved", Reply::Reserved { request, rival: draft() }),
         ("draft", Reply::Draft(draft())),
         ("facts", Reply::Facts { request, facts: facts(), more: true, latest }),

@@ -241,7 +241,10 @@ pub fn facts() -> Vec<Fact> {
         Fact::Charter(Box::new((credential(Role::Writer).admission, charter()))),
         Fact::Recovery(Box::new(recovery())),
         Fact::Emergency(emergency()),
-        Fact::Warrant(owner().public(), Box::new((credential(Role::Writer).admission, charter()))),
+        Fact::Warrant(
+            credential(Role::Writer).grant.into(),
+            Box::new((credential(Role::Writer).admission, charter())),
+        ),
     ]
 }
 

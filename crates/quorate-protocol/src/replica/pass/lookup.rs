@@ -329,7 +329,7 @@ impl Lookup {
         let is_own = |rank: Rank| rank.fingerprint == own.top.rank.fingerprint;
         let is_fit = |it: &&Held| {
             let (rank, namespace) = (it.rank(), it.key().namespace);
-            let is_signed = cx.host.may_sign(&namespace, &it.signer(), rank.ballot.era);
+            let is_signed = cx.host.could_sign(&namespace, &it.signer(), rank.ballot.era);
             is_own(rank) && (is_signed || own.top.state == State::Final)
         };
         if let Some(copy) = key.fetched.iter().find(is_fit) {
@@ -389,6 +389,8 @@ impl Lookup {
             // It has its horizon from its peers, and lacks the key for another reason than a drop.
             if condition == Condition::Lost && view.allowances.is_salvage {
                 bounds.horizon = Horizon::default();
+            } else if view.allowances.is_salvage {
+                bounds.horizon.ballot = bounds.horizon.ballot.min(bounds.watermark);
             }
             // Accepts in two groups make a quorum of neither.
             if state == State::Accepted && view.is_staying(member) {
@@ -560,6 +562,14 @@ impl Evidence {
         let is_blocked = self.basis == Basis::Everyone && !orphans.is_empty();
         let conditions = lost.iter().map(|it| (*it, Condition::Lost));
         let are_few = is_blocked && cx.view.allowances.admit(cx.view.faults(), conditions);
+        // A salvage forgives lost disks, but not the lost credential of a write that an intact one calls final.
+        let is_last_copy = |it: &Answer| {
+            let is_given =
+                key.fetched.iter().any(|own| own.rank().fingerprint == it.top.fingerprint);
+            is_given && it.state == State::Final && !self.lost.contains(&it.member)
+        };
+        let is_salvage = cx.view.faults().include_honest(self.lost.iter().copied());
+        let are_few = are_few && !(is_salvage && orphans.iter().any(is_last_copy));
         key.fetched.iter().all(is_shown).then_some(())?;
         for Answer { member, .. } in orphans.into_iter().filter(|_| are_few) {
             let (top, state, bounds) = (Rank::ABSENT, State::Copied, Bounds::default());

@@ -8,7 +8,6 @@ use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
 use crate::formats::write::HashedWrite;
-use crate::map::Phase;
 use crate::record::Namespace;
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
@@ -63,6 +62,7 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(crate) fn poll_sync(&mut self) {
+        self.announce_facts();
         self.poll_followers();
         if self.peers.review_at <= self.now.steady {
             self.finish_merges();

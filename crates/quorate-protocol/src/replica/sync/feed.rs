@@ -57,11 +57,13 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         self.check_incarnated()?;
         let key = self.sessions.get(session).map(|open| open.key);
-        let is_peer = key.is_some_and(|key| self.state.map.node_with_key(&key).is_some());
+        let peer = key.and_then(|key| self.state.map.node_with_key(&key));
+        let is_peer = peer.is_some();
         if is_peer && after.is_none() {
             self.tell_drafts(session);
         }
         let (latest, limit) = (self.facts.latest(), self.tuning.page_records.min(MAX_FACTS));
+        self.peers.listeners.extend(peer.map(|peer| (peer, (session, latest))));
         let news = (since != Some(latest)).then(|| self.facts.list(after, since));
         let mut listed = news.into_iter().flatten();
         let (mut facts, mut bytes, mut is_page_over) = (Vec::new(), 0, false);
@@ -83,6 +85,14 @@ impl<S: Storage> Replica<S> {
         }
         self.sessions.reply(session, Reply::Facts { request, facts, more, latest });
         Ok(())
+    }
+
+    /// Tells each follower once that there are facts which it has not been shown.
+    pub(super) fn announce_facts(&mut self) {
+        let latest = self.facts.latest();
+        for (_, (session, _)) in self.peers.listeners.extract_if(.., |_, it| it.1 != latest) {
+            self.sessions.reply(session, Reply::NewFacts);
+        }
     }
 
     /// Hands a follower's request to the passes of the set that has `slot`.

@@ -1,4 +1,4 @@
-//! One session to a peer. The replica fences the peer if need be, and then lists its facts again and again.
+//! One session to a peer. The replica fences the peer if need be, and then lists its facts whenever it has new ones.
 //! Its passes share the session. Each peer has its own, so a liar holds back nobody else's.
 
 use std::sync::Arc;
@@ -19,6 +19,8 @@ use crate::wire::{Cursor, Reply, Request, RequestId};
 pub(super) const RETRY: Micros = 20 * MILLISECOND;
 /// Between pages that brought nothing, which bounds the cost of an endless listing.
 const BARREN_GAP: Micros = 2 * MILLISECOND;
+/// How many periods a voter waits for word of new facts before it asks anyway.
+const QUIET_PERIODS: Micros = 16;
 /// The least that it waits for the answer to a fence or a page of facts, the least for one to its passes, whose
 /// listings then begin again, and the most for either.
 const FACTS_TIMEOUT: Micros = SECOND;
@@ -137,6 +139,10 @@ impl<S: Storage> Replica<S> {
         let (is_genuine, forgery) = match reply {
             Reply::Standing(standing) => return self.hear_standing(follower, standing),
             reply if reply.request().is_some() => return self.hear_answer(follower, reply),
+            Reply::NewFacts => {
+                follower.quiet_until = 0;
+                return Ok(());
+            }
             _ if follower.allowance.is_forging(now) => return Ok(()),
             Reply::Map(map) => (self.offer_map(map), Offence::ForgedMap),
             Reply::Draft(draft) => (self.merge_draft(draft), Offence::ForgedMap),
@@ -255,6 +261,9 @@ impl<S: Storage> Replica<S> {
         let is_awaited = !self.state.is_voting() && !self.peers.merge.has_facts;
         let period = self.tuning.passes.period;
         follower.abandon(now + if is_awaited { RETRY.min(period) } else { period });
+        if self.state.is_voting() && follower.listed.is_some() && follower.since == Some(latest) {
+            follower.quiet_until = now + QUIET_PERIODS * period;
+        }
         Some(())
     }
 
@@ -294,6 +303,9 @@ impl<S: Storage> Replica<S> {
         {
             follower.listing = None;
             return self.ask_peer(follower, |request| Request::Fence { request, incarnation });
+        }
+        if now < follower.quiet_until {
+            return;
         }
         let (began, condition) = (self.peers.tick(), standing.condition);
         let new = Listing { began, condition, after: None, covers: None };

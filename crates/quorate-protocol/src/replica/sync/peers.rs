@@ -11,7 +11,7 @@ use crate::fact::Topic;
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Node, NodeId};
 use crate::offence::Offence;
-use crate::replica::{Output, Replica};
+use crate::replica::{Output, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{Micros, SECOND};
 use crate::wire::{Cursor, RequestId};
@@ -59,6 +59,8 @@ pub(super) struct Follower {
     pub(super) resumes_at: Option<Micros>,
     /// The facts that earlier listings have covered.
     pub(super) since: Option<Cursor>,
+    /// Until when it relies on the peer to say that there are more.
+    pub(super) quiet_until: Micros,
     /// Whether it has listed the peer's facts since this replica started, and while the peer voted.
     pub(super) has_listed_voter: bool,
     /// Set if there was no room for one of those facts: how often the replica had retried by then.
@@ -87,6 +89,7 @@ impl Follower {
             not_before: 0,
             resumes_at: None,
             since: None,
+            quiet_until: 0,
             has_listed_voter: false,
             skipped: None,
             lies: 0,
@@ -97,6 +100,7 @@ impl Follower {
     /// Drops the request and the listing in hand, and goes on at `wake`.
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.listing, self.asked, self.wake) = (None, None, wake.max(self.not_before));
+        self.quiet_until = 0;
     }
 
     fn accuse(&mut self, offence: Offence) {
@@ -124,6 +128,8 @@ pub(crate) struct Peers {
     pub(super) neighbour: Option<NodeId>,
     /// When each peer may next fence.
     pub(super) fence_allowed: BTreeMap<NodeId, Micros>,
+    /// The followers to tell of its next fact, each with its session and the latest that it has been shown.
+    pub(super) listeners: BTreeMap<NodeId, (SessionId, Cursor)>,
     clock: u64,
     /// When the replica started.
     pub(super) started: Micros,
@@ -143,6 +149,7 @@ impl Peers {
             mates: BTreeSet::new(),
             neighbour: None,
             fence_allowed: BTreeMap::new(),
+            listeners: BTreeMap::new(),
             clock: 0,
             started: now,
             is_informed: false,

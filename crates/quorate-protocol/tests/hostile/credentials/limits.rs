@@ -1,18 +1,23 @@
 //! Revocations and rotations, against a liar and a careless owner.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
-use quorate_protocol::formats::era::EraCertificate;
+use quorate_protocol::formats::era::{Charter, EraCertificate};
+use quorate_protocol::incarnation::{Override, Remedy};
+use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Denial, Reply, Request};
 
-use super::{as_owner, holds, put, rotate, writer};
+use super::{as_owner, denial, holds, put, revoke, rotate, writer};
 use crate::eras::{self, bounds, revoke_for_good, second_era};
-use crate::group::{Group, LONG_AGO, NEVER, id};
+use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key};
 use crate::passes::{page, write};
-use crate::writes;
+use crate::writes::{self, Writer};
 
 const LIAR: usize = 3;
 
@@ -99,11 +104,10 @@ fn an_earlier_charter_warrants_no_write_of_a_later_era() {
     let thief = writer(&group, 0);
     let first = eras::rotation(&group, 2, &[thief.key.public()]);
     let EraCertificate::Charter(former) = eras::sign(&group, first.clone()) else { unreachable!() };
-    group.set_script(|_, to, _| if to == LIAR { NEVER } else { MILLISECOND });
     // No such charter exists. It only makes an honest program hold what the liar would show.
     let pretext = eras::sign(&group, first.clone().revoke(Era(3), &[]).unwrap());
     let revoked = eras::sign(&group, first.revoke(Era(3), &[thief.key.public()]).unwrap());
-    let warrant = Fact::Warrant(thief.key.public(), former);
+    let warrant = Fact::Warrant(thief.credential.grant.clone().into(), former);
     group.set_script(move |from, to, reply| {
         match reply {
             Reply::Era(_) if from == LIAR => *reply = Reply::Pong,
@@ -121,6 +125,69 @@ fn an_earlier_charter_warrants_no_write_of_a_later_era() {
     group.wipe(0);
     group.run(10 * SECOND);
     assert!(!holds(&group, 0, 1));
+}
+
+#[test]
+fn a_voter_seldom_asks_for_facts_and_still_hears_of_a_revocation_at_once() {
+    let (mut group, pages) = (Group::new(), Rc::new(Cell::new(0)));
+    let counted = pages.clone();
+    group.set_script(move |from, to, reply| {
+        counted.update(|it| {
+            it + usize::from(matches!((from, to, reply), (1, 0, Reply::Facts { .. })))
+        });
+        MILLISECOND
+    });
+    group.run(4 * SECOND);
+    assert!(pages.get() <= 2, "{pages:?}");
+    for serial in 0..3 {
+        assert_eq!(revoke(&mut group, 1, serial..serial + 1), None);
+        group.run(300 * MILLISECOND);
+        assert_eq!(denial(&mut group, serial, 0), Some(Denial::Revoked));
+    }
+}
+
+/// Member 0 misses a write, whose signer is then shut out. Members 2 and 3 lose their disks, and the group is
+/// salvaged.
+fn salvaged_after(shut_out: fn(&mut Group, &Writer)) -> Group {
+    let mut group = Group::with(|tuning| tuning.limits.writers = 2);
+    let signer = writer(&group, 0);
+    group.set_script(|_, to, _| if to == 0 { NEVER } else { MILLISECOND });
+    (1..4).for_each(|member| assert!(write(&mut group, &signer, member, crate::passes::put(1, 1))));
+    shut_out(&mut group, &signer);
+    (0..2).for_each(|member| group.reboot(member));
+    (2..4).for_each(|member| group.wipe(member));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(SECOND);
+    for member in 0..4 {
+        let ticket = group.replicas[member].status().wait.expect("too many are lost").ticket;
+        let body = Override { node: group.node(member), ticket, remedy: Remedy::Salvage };
+        let order = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, Request::Override { request: 1, order });
+    }
+    group.run(10 * SECOND);
+    group
+}
+
+#[test]
+fn a_salvage_keeps_the_last_copy_of_a_revoked_writers_write() {
+    let mut group = salvaged_after(|group, signer| revoke_for_good(group, 1..4, signer));
+    assert!((0..4).all(|member| holds(&group, member, 1) && bounds(&mut group, member).is_some()));
+}
+
+/// The rotation skips the key, and its end makes the members drop the signer's credential.
+#[test]
+fn a_salvage_passes_over_no_final_write_whose_credential_is_gone() {
+    let mut group = salvaged_after(|group, _| {
+        let begun = eras::rotation(group, 2, &[key(eras::OWNER).public()]);
+        let finished = Charter { serial: 1, ..begun.clone().finish_rotation() };
+        for charter in [begun, finished] {
+            eras::tell(group, 1..4, &Request::Era(eras::sign(group, charter)));
+            eras::complete(group, 1..4, 2);
+        }
+    });
+    assert!(holds(&group, 1, 1));
+    assert!((0..4).all(|member| holds(&group, member, 1) || bounds(&mut group, member).is_none()));
 }
 
 /// Member 0 has missed the write that encrypts the key again. The liar hides that write while the other two

@@ -13,7 +13,7 @@ use super::hints::Hints;
 use super::receipts::Receipts;
 use super::source::{Session, Source};
 use super::view::{Context, View};
-use crate::crypto::{PublicKey, Signature};
+use crate::crypto::Signature;
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Horizon;
 use crate::formats::pass::{Evidence, Report, Stance};
