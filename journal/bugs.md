@@ -49,7 +49,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bugs/false-override-loses-writes.md) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, it can do so on any key | [eras](eras.md) |
+| K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, that write can also replace a later one that an honest member lacks, or while one reboots | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md#through-a-liar). The tests are [known_issue_an_erased_write_returns_on_a_key_that_has_not_been_written_since](../crates/quorate-protocol/tests/hostile/restores.rs) and [known_issue_a_write_of_an_erased_era_replaces_one_that_a_member_has_missed](../crates/quorate-protocol/tests/hostile/restores.rs) |
 | K19 | An expired credential's signatures count until it is revoked, so its holder can plant values through a liar | [revoked-writer-plants-through-a-liar](bugs/revoked-writer-plants-through-a-liar.md) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |

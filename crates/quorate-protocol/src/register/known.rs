@@ -202,9 +202,30 @@ impl Known {
         ranks.dedup();
         ranks.retain(|rank| {
             tally.is_current(*rank)
+                && !self.may_be_erased(cx, tally, *rank)
                 && tally.missing_under(*rank).is_none_or(|it| cx.is_backed(&self.key, it))
         });
         ranks
+    }
+
+    /// Whether the write outranks a decided one by its era alone, though that was written later and is not among
+    /// its ancestors. A restore has then erased the era, and a liar has kept the write.
+    ///
+    /// A top's header settles this, and until that is known its bound does. A counter that is ahead of the clock
+    /// tells no time, since a thief may have chosen it.
+    fn may_be_erased(&self, cx: &impl Context, tally: &Tally, write: Rank) -> bool {
+        let is_later = |top: Ballot| top < write.ballot && top.counter > write.ballot.counter;
+        let is_passed_over = |Answer { top, .. }: &Answer| {
+            let is_ancestor = |it: &Link| it.header.trail.contains(&top.fingerprint);
+            let is_timed_later = |Link { header, .. }: &Link| {
+                is_later(header.ballot) && header.ballot.counter <= cx.latest_counter()
+            };
+            is_later(top.ballot)
+                && !self.link(&write.fingerprint).is_some_and(is_ancestor)
+                && self.link(&top.fingerprint).is_none_or(is_timed_later)
+        };
+        let passed = tally.only(is_passed_over);
+        passed.answers().iter().any(|it| passed.is_decided(it.top.fingerprint))
     }
 
     /// A candidate that is current and decided, and passes `test`. One whose value is known comes first,

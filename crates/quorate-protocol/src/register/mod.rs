@@ -32,6 +32,7 @@ use crate::formats::messages::Round;
 use crate::formats::write::Mask;
 use crate::record::{Key, Proof};
 use crate::rules::quorum::Faults;
+use crate::time::Micros;
 
 /// What a call needs of its client.
 pub trait Context: Mask {
@@ -49,6 +50,9 @@ pub trait Context: Mask {
 
     /// Whether f+1 members have shown a horizon of `key` as high as this, so that it is no liar's invention.
     fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool;
+
+    /// A counter that no ballot has passed, if its writer followed the clock.
+    fn latest_counter(&self) -> Micros;
 
     /// Whether an override or a salvage is in force, so that one member may hold a write's last copy.
     fn is_overridden(&self) -> bool;

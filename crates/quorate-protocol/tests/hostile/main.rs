@@ -37,6 +37,7 @@ mod register;
 mod renames;
 mod repair;
 mod reservations;
+mod restores;
 mod retention;
 mod returns;
 mod revocations;

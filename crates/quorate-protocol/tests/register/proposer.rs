@@ -49,6 +49,10 @@ impl Context for Doubter {
         true
     }
 
+    fn latest_counter(&self) -> u64 {
+        0
+    }
+
     fn is_overridden(&self) -> bool {
         self.is_overridden
     }

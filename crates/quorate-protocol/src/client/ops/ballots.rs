@@ -16,7 +16,7 @@ use crate::wire::Request;
 /// A ceiling is at most this far above the ballot that it was signed for.
 const HEADROOM: Micros = 2 * SECOND;
 /// Claims that no signature proves can put ballots this far ahead of the clock, and no further.
-const UNPROVEN_LEAD: Micros = 60 * SECOND;
+pub(super) const UNPROVEN_LEAD: Micros = 60 * SECOND;
 
 /// The ballots of one era. They never repeat.
 #[derive(Default)]

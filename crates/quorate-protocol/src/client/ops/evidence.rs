@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::ballots::UNPROVEN_LEAD;
 use crate::certificate::Certificate;
 use crate::client::Cipher;
 use crate::client::context::Context;
@@ -16,6 +17,7 @@ use crate::offence::Offence;
 use crate::record::{Id, Key, Proof};
 use crate::register;
 use crate::rules::quorum::Faults;
+use crate::time::Micros;
 
 pub(crate) struct OfGroup<'a, C> {
     cx: &'a mut Context<C>,
@@ -136,6 +138,10 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
         let faults = self.faults();
         let mut backers = || self.cx.shown_bounds(&key.id).into_iter().filter(backs).map(|it| it.0);
         horizon == Horizon::default() || faults.include_honest(backers())
+    }
+
+    fn latest_counter(&self) -> Micros {
+        self.cx.now.wall.saturating_add(UNPROVEN_LEAD)
     }
 
     fn is_overridden(&self) -> bool {

@@ -77,6 +77,10 @@ impl Context for Knowledge {
         true
     }
 
+    fn latest_counter(&self) -> u64 {
+        0
+    }
+
     fn is_overridden(&self) -> bool {
         self.orders.is_overridden
     }
