@@ -17,6 +17,7 @@ use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::transactions::writes::ANNOTATION_LIFE;
 
 use crate::collections::Combiner;
 use crate::config::{ClientConfig, Options};
@@ -336,6 +337,13 @@ impl Client {
     /// The CPU time that its thread has used, as of a fraction of a second ago.
     pub fn cpu_time(&self) -> Duration {
         self.shared.link.report().cpu_time
+    }
+
+    /// How long a dead key is sure to keep its [annotation](crate::Annotated) after its last write, in the groups
+    /// that the client has used.
+    pub fn annotation_life(&self) -> Duration {
+        let grace = Duration::from_secs(self.shared.link.report().shortest_grace.into());
+        grace.max(Duration::from_micros(ANNOTATION_LIFE))
     }
 
     pub(crate) fn eras(&self) -> Option<Arc<Eras>> {

@@ -212,6 +212,10 @@ impl Driver {
                     self.monitor.forget(node);
                     self.endpoint.disconnect(node);
                 }
+                Output::NewGrace(seconds) => {
+                    let shortest = &mut self.inbox.report().shortest_grace;
+                    *shortest = seconds.min(*shortest);
+                }
                 Output::NewMap(map) => new_map = Some(map),
                 Output::Done(..) => unreachable!("the executor takes every result"),
                 Output::NewEras(eras) => {

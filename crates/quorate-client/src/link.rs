@@ -68,6 +68,8 @@ pub(crate) struct Report {
     maps: VecDeque<Map>,
     /// Present once the namespace has a certificate.
     pub(crate) eras: Option<Arc<Eras>>,
+    /// The shortest that a group has ever stated, in seconds.
+    pub(crate) shortest_grace: u32,
     pub(crate) reputations: Vec<(NodeId, Reputation)>,
     pub(crate) health: Vec<(NodeId, Health)>,
     pub(crate) counters: Counters,
@@ -138,6 +140,7 @@ pub(crate) fn new(map: Map, waker: Waker, budget: usize) -> (Link, Inbox) {
         map,
         maps: VecDeque::new(),
         eras: None,
+        shortest_grace: u32::MAX,
         reputations: Vec::new(),
         health: Vec::new(),
         counters,

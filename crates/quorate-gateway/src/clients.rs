@@ -10,6 +10,7 @@ use std::sync::Arc;
 use quorate_client::keys::Access;
 use quorate_client::{Client, Health, OpenError, Options, Reputation};
 use quorate_protocol::map::Map;
+use quorate_protocol::time::Micros;
 use tokio::sync::watch;
 
 use crate::probe::checkups::Checkups;
@@ -38,6 +39,11 @@ impl Clients {
 
     pub(crate) fn newest_map(&self) -> Map {
         self.all.iter().map(Client::map).max_by_key(|map| map.epoch()).expect("there is a client")
+    }
+
+    /// How long the servers are sure to keep a dead key's cutoffs.
+    pub(crate) fn annotation_life(&self) -> Micros {
+        self.all.iter().map(Client::annotation_life).min().unwrap_or_default().as_micros() as Micros
     }
 
     /// How many connections to replicas the clients may need.

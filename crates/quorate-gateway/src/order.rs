@@ -49,6 +49,7 @@ impl Judge {
             self.sender.is_killed() || is_overdue && self.sender.leaving.is_cancelled();
         let write = self.sender.write(received);
         !is_dropped
+            && !self.sender.all.may_outlast_cutoffs(received)
             && !cutoffs.end(&Write { is_given_up: write.is_given_up || is_overdue, ..write })
     }
 

@@ -96,12 +96,15 @@ async fn serve(
     let lease = Lease::default();
     let forwarding =
         Settings { clients: clients.clone(), lease: lease.clone(), timeout: limit, nonce };
+    let current = clients.clone();
+    let arrivals =
+        Arrivals::new(limit, || Now::read().wall, move || current.borrow().annotation_life());
     let shared = Arc::new(Shared {
         store: Origin::start(forwarding.clone(), &args.peers, &mut registry),
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
-        arrivals: Arrivals::new(limit, || Now::read().wall).context("can't watch for closes")?,
+        arrivals: arrivals.context("can't watch for closes")?,
         scripts: Arc::default(),
         strangers: Strangers::default(),
         budget: Budget::new(SHARED_BYTES),

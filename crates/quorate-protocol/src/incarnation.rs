@@ -111,6 +111,8 @@ pub struct Standing {
     pub leftovers: Option<SlotSet>,
     /// Whether its group is in an [`Emergency`], so that writers must take the highest current parent.
     pub is_overridden: bool,
+    /// How many seconds it lets a dead key stay. Clients round their discard times by it.
+    pub grace: u32,
     /// Those that it has on disk of its group's members, its own included.
     pub incarnations: Vec<Signed<Incarnation>>,
 }
@@ -127,6 +129,7 @@ impl Standing {
             behind: false,
             leftovers: None,
             is_overridden: false,
+            grace: u32::MAX,
             incarnations: Vec::new(),
         }
     }

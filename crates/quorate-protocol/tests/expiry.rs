@@ -17,6 +17,7 @@ use quorate_protocol::register::Parent;
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::transactions::plaintext::Plaintext;
 use quorate_protocol::transactions::version::{Body, Change, Version};
+use quorate_protocol::transactions::writes::ANNOTATION_LIFE;
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -225,7 +226,7 @@ fn a_deadline_that_other_keys_may_share_must_pass_by_every_right_clock() {
 }
 
 #[test]
-fn tombstones_and_expiring_values_have_discard_times_which_spare_an_annotation_for_a_day() {
+fn tombstones_and_expiring_values_have_discard_times_which_spare_an_annotation_for_a_while() {
     let put =
         |deadline| Update::put(b"k", Some(Content { deadline, ..Content::string("v".into()) }));
     let mut key = Key::default();
@@ -236,8 +237,8 @@ fn tombstones_and_expiring_values_have_discard_times_which_spare_an_annotation_f
     assert_eq!(discard(Update::put(b"k", None)), Some(SECOND));
 
     let annotate = |_: &Version| Ok(Some(Change { annotation: "a".into(), content: None }));
-    assert_eq!(discard(Update::new(b"k", Mode::Settle, annotate)), Some(SECOND + DAY));
+    assert_eq!(discard(Update::new(b"k", Mode::Settle, annotate)), Some(SECOND + ANNOTATION_LIFE));
     assert_eq!(discard(put(None)), None);
-    assert_eq!(discard(put(Some(2 * SECOND))), Some(SECOND + DAY));
+    assert_eq!(discard(put(Some(2 * SECOND))), Some(SECOND + ANNOTATION_LIFE));
     assert_eq!(discard(put(Some(2 * DAY))), Some(2 * DAY));
 }

@@ -17,6 +17,7 @@ use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::rules::tally::{Answer, Tally};
+use quorate_protocol::storage::writes::Dead;
 use quorate_protocol::verifier::Verifier;
 use quorate_protocol::wire::Reply;
 
@@ -115,8 +116,8 @@ impl Tops {
     pub fn lacks(&self, node: NodeId, owed: Rank) -> bool {
         let Some(Top { rank, bounds, .. }) = self.by_node.get(&node) else { return false };
         // A pass may install "absent" before the member's own watermark has passed the dead write.
-        let bounds = Bounds { watermark: Ballot::MAX, ..*bounds };
-        let is_dead = |it: &Top| it.header.as_ref().is_some_and(|header| bounds.drops(header));
+        let dead = Dead::under(&Bounds { watermark: Ballot::MAX, ..*bounds });
+        let is_dead = |it: &Top| it.header.as_ref().is_some_and(|header| dead.includes(header));
         let has_dropped =
             rank.is_absent() && self.by_node.values().any(|it| it.rank >= owed && is_dead(it));
         *rank < self.chosen().map_or(owed, |chosen| chosen.min(owed)) && !has_dropped
@@ -165,7 +166,7 @@ mod tests {
             Top {
                 rank,
                 state: if word.contains('a') { State::Accepted } else { State::Final },
-                bounds: Bounds { horizon, ..Bounds::default() },
+                bounds: Bounds { horizon, ripe: horizon.ballot, ..Bounds::default() },
                 header: Some(Header { ballot: rank.ballot, discard, ..Header::default() }),
                 has_strange_signer: word.contains('s'),
             }

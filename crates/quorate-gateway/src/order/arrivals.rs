@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use quorate_protocol::time::Micros;
+use quorate_protocol::transactions::writes::ANNOTATION_LIFE;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use tokio::time::Instant;
@@ -35,6 +36,7 @@ pub(crate) struct Arrivals {
     gateway: u32,
     pub(super) timeout: Micros,
     wall: Box<dyn Fn() -> Micros + Send + Sync>,
+    annotation_life: Box<dyn Fn() -> Micros + Send + Sync>,
     started: Instant,
     /// The time at `started`. It follows the wall clock forward and never back, so that no step of that
     /// changes the order of two commands.
@@ -59,16 +61,18 @@ struct State {
 type Closing = AtomicU64;
 
 impl Arrivals {
-    /// `wall` gives the time since the Unix epoch.
+    /// `wall` gives the time since the Unix epoch, and `annotation_life` how long a dead key keeps its cutoffs.
     pub(crate) fn new(
         timeout: Duration,
         wall: impl Fn() -> Micros + Send + Sync + 'static,
+        annotation_life: impl Fn() -> Micros + Send + Sync + 'static,
     ) -> io::Result<Arc<Self>> {
         Ok(Arc::new(Self {
             gateway: (RandomState::new().hash_one(std::process::id()) as u32).max(1),
             timeout: timeout.as_micros() as Micros,
             origin: wall().into(),
             wall: Box::new(wall),
+            annotation_life: Box::new(annotation_life),
             started: Instant::now(),
             epoll: epoll::create(CreateFlags::CLOEXEC)?,
             state: Mutex::default(),
@@ -106,6 +110,12 @@ impl Arrivals {
 
     fn now(&self) -> Micros {
         self.origin.load(Relaxed) + self.started.elapsed().as_micros() as Micros
+    }
+
+    /// Whether a write has waited so long that its key may have been dropped, with a cutoff that would end it.
+    pub(super) fn may_outlast_cutoffs(&self, received: Received) -> bool {
+        let needed = self.now().saturating_sub(received.earliest).saturating_mul(2);
+        needed > ANNOTATION_LIFE && needed > (self.annotation_life)()
     }
 
     /// A time that is later than all that it has given.

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use quorate_protocol::time::SECOND;
 use tokio::time::sleep;
 
 use super::{Fate, Gateway, each};
 use crate::limits::DEFAULT_TIMEOUT;
+use crate::order::{Arrivals, Cutoffs, Judge};
 
 const MOMENT: Duration = Duration::from_millis(5);
 const HOUR: i64 = 3_600_000;
@@ -151,5 +153,17 @@ async fn a_write_of_a_part_of_a_key_ends_no_other() {
         let mut closed = gateway.send_and_close(earlier).await;
         gateway.connect().ask(later).await;
         assert!(closed.replies().await.starts_with(':'), "{earlier} after {later}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_is_applied_once_the_servers_may_have_dropped_its_keys_cutoffs() {
+    let arrivals = Arrivals::new(DEFAULT_TIMEOUT, || 0, || 100 * SECOND).unwrap();
+    let sender = arrivals.sender(1, &Default::default());
+    let received = sender.receive(Duration::ZERO);
+    let judge = Judge { sender, due: tokio::time::Instant::now() };
+    for (seconds, is_admitted) in [(49, true), (2, false)] {
+        sleep(Duration::from_secs(seconds)).await;
+        assert_eq!(judge.admits(received, &Cutoffs::default()), is_admitted);
     }
 }

@@ -279,7 +279,7 @@ fn arrivals(timeout: Duration, millis_ahead: i64) -> Arc<Arrivals> {
     let wall = move || {
         (origin + epoch.elapsed().as_micros() as Micros).saturating_add_signed(1000 * millis_ahead)
     };
-    Arrivals::new(timeout, wall).unwrap()
+    Arrivals::new(timeout, wall, || u64::MAX).unwrap()
 }
 
 struct Gateway(Arc<Shared<Memory>>, Arc<Heartbeat>);

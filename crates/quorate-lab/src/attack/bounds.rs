@@ -49,8 +49,14 @@ fn endorse_everything(scene: &Scene, honest: &Reply) -> Option<Reply> {
     let scope = Scope { members: keys, slots: map.layout.slots_of(me) }.digest();
     for report in &mut message.reports {
         let (namespace, incarnations) = (report.namespace, scene.standing()?.numbers(members));
-        let body =
-            Endorsement { scope, namespace, watermark: Ballot::MAX, clock: u64::MAX, incarnations };
+        let body = Endorsement {
+            scope,
+            namespace,
+            watermark: Ballot::MAX,
+            ripe: Ballot::MAX,
+            clock: u64::MAX,
+            incarnations,
+        };
         report.evidence.endorsement = Some(Signed::new(&map.cluster, &scene.props.key, body));
     }
     Some(Reply::Pass { request: *request, message })
@@ -67,7 +73,7 @@ impl Attack for FalseBounds {
             let [ceiling, minimum, watermark, endorsed, ballot] =
                 [(); 5].map(|()| scene.pick(&options));
             let horizon = Horizon { ballot, clock: scene.pick(&[0, u64::MAX]) };
-            Bounds { ceiling, minimum, watermark, endorsed, horizon }
+            Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe: ballot }
         })
     }
 }

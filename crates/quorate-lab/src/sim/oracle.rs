@@ -2,6 +2,7 @@
 //! soon as some schedule could give a wrong answer, whether or not this one goes on to.
 
 mod ballots;
+mod horizons;
 mod restores;
 mod tops;
 mod unknown;
@@ -43,6 +44,8 @@ pub enum Check {
     Merged,
     /// A replica holds every write that is ever decided below its watermark, or a higher one.
     Watermark,
+    /// Watermarks back each horizon, and none lets keys be dropped before the grace or the clocks allow.
+    Horizon,
     /// Only a write that a quorum accepted is returned, or called final.
     Chosen,
     /// A listing has every key that was saved before it began.
@@ -93,6 +96,7 @@ pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
     pub writes: writes::Writes,
+    horizons: horizons::Horizons,
     pub leads: ballots::Leads,
     pub unknowns: unknown::Unknowns,
     pub restores: restores::Restores,
@@ -170,6 +174,10 @@ impl World {
 
     /// Sees what a client sends.
     pub fn observe_request(&mut self, request: &Request) {
+        if let Request::Ceiling(ceiling) = request {
+            let signed = &mut self.oracle.horizons.signed_clock;
+            *signed = ceiling.body.clock.max(*signed);
+        }
         match request {
             Request::Write { batch, .. } => {
                 for (id, write) in batch.writes.iter().cloned() {

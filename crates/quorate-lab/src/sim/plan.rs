@@ -1,8 +1,6 @@
 //! The shape of one run. Each seed turns on its own few kinds of trouble, so that no kind hides
 //! another.
 
-use std::num::NonZeroU32;
-
 use quorate_protocol::replica::{acceptor, pass};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::{client, replica};
@@ -318,7 +316,6 @@ impl Plan {
                 min_hedge: env.one_of([latency, 2 * MILLISECOND, 8 * latency]),
                 batch_items: env.one_of([1, 2, 64, 256]),
                 large_lookup: env.one_of([1, 256]),
-                discard_grain: NonZeroU32::MIN,
                 ..Default::default()
             },
             replica: replica::Tuning {

@@ -529,9 +529,12 @@ impl World {
                 return self.check_all_tops();
             }
         };
+        if flight.stage == Stage::Durable {
+            self.observe_ledgers(index, &flight.commit);
+        }
         let is_late =
             flight.stage == Stage::Visible && self.plan.late_reports && self.env.chance(0.3);
-        server.in_flight = Some(flight);
+        self.server(index).in_flight = Some(flight);
         let delay = self.env.up_to(if is_late {
             8 * self.plan.weather.latency
         } else {

@@ -1,6 +1,5 @@
 //! What goes into a client and what comes out.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -169,8 +168,6 @@ pub struct Tuning {
     pub large_lookup: usize,
     /// Operations beyond this many in flight are refused.
     pub max_in_flight: usize,
-    /// Discard times are rounded up to a multiple of this many seconds.
-    pub discard_grain: NonZeroU32,
     /// The bounds on what it holds.
     pub limits: Limits,
 }
@@ -182,7 +179,6 @@ impl Default for Tuning {
             batch_items: crate::formats::batch::MAX_ITEMS,
             large_lookup: 256,
             max_in_flight: 1 << 17,
-            discard_grain: NonZeroU32::new(24 * 3600).expect("a day is not zero"),
             limits: Limits::default(),
         }
     }
@@ -216,6 +212,8 @@ pub enum Output {
     NewMap(Map),
     /// It has learned a certificate of its namespace.
     NewEras(Arc<Eras>),
+    /// A group's members have stated another grace, of this many seconds.
+    NewGrace(u32),
 }
 
 /// What a client thinks of a replica.

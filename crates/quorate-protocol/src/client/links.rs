@@ -21,6 +21,8 @@ use crate::incarnation::{Incarnations, Standing};
 use crate::map::{GroupId, Map, NodeId, Phase, SlotSet, slot};
 use crate::offence::Offence;
 use crate::record::Id;
+use crate::rules::endorse::stated_grace;
+use crate::rules::quorum::Faults;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Refusal, Request};
 
@@ -146,6 +148,8 @@ pub(crate) struct Group {
     pub(crate) fanout: Fanout,
     /// Changes whenever a link's standing or era does.
     pub(crate) serial: u64,
+    /// How many seconds its members let a dead key stay, once enough have said.
+    pub(crate) grace: Option<u32>,
     ranked: Option<Micros>,
 }
 
@@ -188,7 +192,8 @@ impl Links {
             }));
         }
         let (ranking, fanout) = Default::default();
-        self.groups.insert(group, Group { links, ranking, fanout, serial: 0, ranked: None });
+        self.groups
+            .insert(group, Group { links, ranking, fanout, serial: 0, grace: None, ranked: None });
         self.review(group);
     }
 
@@ -322,6 +327,13 @@ impl Links {
             if std::mem::replace(&mut link.incarnation, incarnation) != incarnation {
                 link.era = self.serial;
             }
+        }
+        let links = group.links.iter().enumerate();
+        let stated = Vec::from_iter(links.filter_map(|(at, it)| Some((at, it.standing()?.grace))));
+        if let Some(grace) = stated_grace(Faults(self.map.faults()), &stated)
+            && group.grace.replace(grace) != Some(grace)
+        {
+            self.outputs.push(Output::NewGrace(grace));
         }
     }
 

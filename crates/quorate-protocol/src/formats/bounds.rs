@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::{Ballot, Era};
-use super::write::Header;
 use crate::crypto::{PublicKey, Statement};
 use crate::record::Namespace;
 use crate::time::Micros;
@@ -49,15 +48,14 @@ pub struct Bounds {
     pub endorsed: Ballot,
     /// The highest that it knows.
     pub horizon: Horizon,
+    /// As much of the horizon as has waited out the grace. A new era raises the rest at once, and drops nothing.
+    pub ripe: Ballot,
 }
 
 impl Bounds {
-    /// Whether the replica drops a top that has this header.
-    ///
-    /// Nothing else may delay that. Otherwise members with one horizon disagree, and the key stalls.
-    pub fn drops(&self, header: &Header) -> bool {
-        header.ballot < self.watermark.min(self.horizon.ballot)
-            && header.discard.is_some_and(|discard| discard.time() <= self.horizon.clock)
+    /// The horizon under which the replica may have dropped keys, or have learned that its peers did.
+    pub fn ripe_horizon(&self) -> Horizon {
+        Horizon { ballot: self.ripe.min(self.horizon.ballot), ..self.horizon }
     }
 }
 

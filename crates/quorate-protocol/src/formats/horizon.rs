@@ -45,6 +45,8 @@ pub struct Endorsement {
     pub namespace: Namespace,
     /// The member's own watermark has reached this.
     pub watermark: Ballot,
+    /// All members had claimed this a grace ago.
+    pub ripe: Ballot,
     /// The lower of the member's clock and the latest time that a writer has signed.
     pub clock: Micros,
     /// The incarnation number that it knew of each member.
@@ -59,8 +61,8 @@ impl Statement for Endorsement {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HorizonCertificate(pub Vec<(u16, Signed<Endorsement>)>);
 
-/// The best certificate that a replica has for its horizon's ballot, and the best for its clock.
-pub type Certificates = [Option<HorizonCertificate>; 2];
+/// The best certificate that a replica has for its horizon's ballot, for its clock, and for its ripe part.
+pub type Certificates = [Option<HorizonCertificate>; 3];
 
 impl HorizonCertificate {
     /// The lowest watermark and the lowest clock.
@@ -70,6 +72,12 @@ impl HorizonCertificate {
             ballot: bodies().map(|it| it.watermark).min().unwrap_or_default(),
             clock: bodies().map(|it| it.clock).min().unwrap_or_default(),
         }
+    }
+
+    /// The lowest ballot that is ripe. It does not exceed the horizon's.
+    pub fn ripe(&self) -> Ballot {
+        let each = self.0.iter().map(|(_, it)| it.body.ripe.min(it.body.watermark));
+        each.min().unwrap_or_default()
     }
 
     /// The digest of the scope that it claims to be of.

@@ -25,6 +25,8 @@ pub struct Ledger {
     pub endorsed: Ballot,
     /// See [`Bounds`](super::bounds::Bounds).
     pub horizon: Horizon,
+    /// See [`Bounds`](super::bounds::Bounds).
+    pub ripe: Ballot,
     /// Watermarks that all members had claimed, each with the wall clock then, oldest first.
     pub claimed: Vec<(Micros, Ballot)>,
     /// The first ballot of the last restore's era. Receipts and horizons below it are void.
@@ -45,6 +47,7 @@ impl Ledger {
             watermark: Ballot::ZERO,
             endorsed: Ballot::ZERO,
             horizon: Horizon::default(),
+            ripe: Ballot::ZERO,
             claimed: Vec::new(),
             restored: Ballot::ZERO,
             suspect_below: Ballot::ZERO,
@@ -65,6 +68,7 @@ impl Ledger {
         if self.restored < first {
             (self.restored, self.suspect_below) = (first, self.suspect_below.max(first));
             (self.horizon.ballot, self.endorsed) = (floor, floor);
+            (self.horizon.clock, self.ripe) = (0, Ballot::ZERO);
             self.claimed.clear();
             self.ceiling = self.ceiling.max(first);
         }
@@ -85,6 +89,7 @@ impl Ledger {
             watermark: self.watermark.min(other.watermark),
             endorsed: self.endorsed.max(other.endorsed),
             horizon: self.horizon.join(other.horizon),
+            ripe: self.ripe.max(other.ripe),
             claimed: Vec::new(),
             restored: self.restored.max(other.restored),
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),

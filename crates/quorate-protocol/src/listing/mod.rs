@@ -149,7 +149,7 @@ impl Member {
     fn may_have_dropped(&self) -> bool {
         let (Some(now), Some(then)) = (&self.bounds, &self.listed_under) else { return false };
         let has_passed = |(now, then): (&(SlotSet, Bounds), &(SlotSet, Bounds))| {
-            let Bounds { watermark, horizon, .. } = now.1;
+            let (watermark, horizon) = (now.1.watermark, now.1.ripe_horizon());
             now.0 != then.0 || horizon.clock > 0 && watermark.min(horizon.ballot) > then.1.watermark
         };
         now.iter().zip(then.iter()).any(has_passed)

@@ -75,6 +75,7 @@ impl Stage {
             behind: false,
             leftovers: None,
             is_overridden: false,
+            grace: 0,
             incarnations: vec![self.incarnation(member, 1)],
         };
         alter(&mut standing);
@@ -321,7 +322,12 @@ fn a_list_of_fingerprints_begins_again_once_a_delete_may_have_been_dropped_unlis
 
     let show = |stage: &mut Stage, watermark, horizon, clock| {
         let [watermark, ballot] = [watermark, horizon].map(|it| Ballot::at(Era::FIRST, it));
-        let bounds = Bounds { watermark, horizon: Horizon { ballot, clock }, ..Bounds::default() };
+        let bounds = Bounds {
+            watermark,
+            horizon: Horizon { ballot, clock },
+            ripe: ballot,
+            ..Bounds::default()
+        };
         stage.reply(0, Reply::Bounds([(SlotSet::from_fn(|_| true), bounds)].into()));
     };
     for (horizon, clock, begins_again) in [(10, 1, false), (11, 0, false), (11, 1, true)] {

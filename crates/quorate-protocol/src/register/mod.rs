@@ -48,7 +48,7 @@ pub trait Context: Mask {
     /// Whether a certificate that `member` showed verifies, and no restore or salvage can have erased its votes.
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool;
 
-    /// Whether f+1 members have shown a horizon of `key` as high as this, so that it is no liar's invention.
+    /// Whether f+1 members have shown a ripe horizon of `key` as high as this, so that it is no liar's invention.
     fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool;
 
     /// A counter that no ballot has passed, if its writer followed the clock.

@@ -58,10 +58,11 @@ pub fn lineage<'a>(
         if *last == Fingerprint::ABSENT {
             // The call's write may have been applied, deleted and dropped, unless no horizon has passed it.
             let is_recent = later.has_quorum(|answer| answer.bounds.endorsed <= first.ballot);
-            // Nor can it have been if the key is absent now, under a horizon that has dropped nothing.
+            // Nor can it have been if the key is absent now, and nothing as recent has been dropped.
             let horizon =
                 later.missing_under(Rank::ABSENT).filter(|_| start == Fingerprint::ABSENT);
-            let is_recent = is_recent || horizon.is_some_and(|horizon| horizon.clock == 0);
+            let is_recent =
+                is_recent || horizon.is_some_and(|horizon| horizon.ballot <= first.ballot);
             return if is_recent { Lineage::Excludes } else { Lineage::Unclear };
         }
         let Some(next) = link(last) else { return Lineage::Lacks(*last) };

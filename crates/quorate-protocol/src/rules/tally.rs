@@ -156,12 +156,12 @@ impl Tally {
         }
     }
 
-    /// If the candidate is "absent" and current, the lowest horizon that 2f+1 agreeing answers don't
+    /// If the candidate is "absent" and current, the lowest ripe horizon that 2f+1 agreeing answers don't
     /// exceed. One of them is from an honest voter for any chosen write, so that was dropped under it.
     pub fn missing_under(&self, candidate: Rank) -> Option<Horizon> {
         let agrees = candidate.is_absent().then(|| self.agrees_with(candidate))?;
         let shown = || self.answers.iter().filter(|answer| agrees(answer));
-        let ballots = shown().map(|it| (it.member, Reverse(it.bounds.horizon.ballot)));
+        let ballots = shown().map(|it| (it.member, Reverse(it.bounds.ripe_horizon().ballot)));
         let clocks = shown().map(|it| (it.member, Reverse(it.bounds.horizon.clock)));
         let Reverse(ballot) = self.faults.reached_by_quorum(ballots)?;
         let Reverse(clock) = self.faults.reached_by_quorum(clocks)?;

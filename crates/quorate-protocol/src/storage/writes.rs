@@ -10,7 +10,7 @@ use std::task::Poll;
 use super::{Damaged, Position};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
-use crate::formats::bounds::State;
+use crate::formats::bounds::{Bounds, Horizon, State};
 use crate::formats::write::Header;
 use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::time::Micros;
@@ -99,6 +99,12 @@ pub struct Dead {
 }
 
 impl Dead {
+    /// What a replica with these bounds drops.
+    pub fn under(bounds: &Bounds) -> Self {
+        let Horizon { ballot, clock } = bounds.ripe_horizon();
+        Self { below: bounds.watermark.min(ballot), clock }
+    }
+
     /// Whether a top with this header is one of them.
     pub fn includes(&self, header: &Header) -> bool {
         header.ballot < self.below && header.discard.is_some_and(|it| it.time() <= self.clock)

@@ -14,8 +14,8 @@ use crate::register::{Goal, Parent, Purpose};
 use crate::rules::clock::Times;
 use crate::time::{Micros, SECOND};
 
-/// No write with an annotation is dropped sooner. A gateway's annotations end writes for half as long.
-pub const ANNOTATION_LIFE: Micros = 24 * 3600 * SECOND;
+/// No write with an annotation is dropped sooner, however short the servers' grace is.
+pub const ANNOTATION_LIFE: Micros = 30 * SECOND;
 
 /// The version of a parent that is known to be absent.
 ///

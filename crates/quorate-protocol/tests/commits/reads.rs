@@ -93,7 +93,7 @@ fn a_horizon_has_not_passed_only_if_a_quorum_of_agreeing_answers_say_so() {
     ] {
         let mut tally = Tally::new(Faults(1));
         for (member, &(top, horizon)) in answers.iter().enumerate() {
-            let bounds = Bounds { horizon, ..Bounds::default() };
+            let bounds = Bounds { horizon, ripe: horizon.ballot, ..Bounds::default() };
             tally.add(Answer { member, top, state: bounds::State::Final, bounds });
         }
         assert_eq!(tally.missing_under(Rank::ABSENT), expected, "{answers:?}");

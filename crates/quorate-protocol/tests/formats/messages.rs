@@ -46,12 +46,19 @@ fn found() -> Found {
 fn bounds() -> Bounds {
     let [ceiling, minimum, watermark, endorsed, ballot] =
         [5, 4, 3, 2, 1].map(|it| Ballot::at(Era(2), it));
-    Bounds { ceiling, minimum, watermark, endorsed, horizon: Horizon { ballot, clock: 6 } }
+    Bounds {
+        ceiling,
+        minimum,
+        watermark,
+        endorsed,
+        horizon: Horizon { ballot, clock: 6 },
+        ripe: ballot,
+    }
 }
 
 fn report() -> Report {
     let stance = Stance { condition: Condition::Voting, bounds: bounds(), restored: BALLOT };
-    let certificates = [Some(HorizonCertificate(vec![(1, endorsement())])), None];
+    let certificates = [Some(HorizonCertificate(vec![(1, endorsement())])), None, None];
     let evidence =
         Evidence { ceiling: Some(ceiling()), certificates, endorsement: Some(endorsement()) };
     Report { namespace: NAMESPACE, stance, evidence }
@@ -132,6 +139,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         behind: false,
         leftovers: None,
         is_overridden: false,
+        grace: 600,
         incarnations: vec![incarnation()],
     };
     let status = Status {

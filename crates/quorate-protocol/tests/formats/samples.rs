@@ -192,7 +192,14 @@ pub fn endorsement() -> Signed<Endorsement> {
     let (scope, incarnations) = (Digest([4; 24]), vec![1, 2, 3, 4]);
     signed(
         &server(1),
-        Endorsement { scope, namespace: NAMESPACE, watermark: BALLOT, clock: 5, incarnations },
+        Endorsement {
+            scope,
+            namespace: NAMESPACE,
+            watermark: BALLOT,
+            ripe: BALLOT,
+            clock: 5,
+            incarnations,
+        },
     )
 }
 

@@ -11,7 +11,7 @@ use quorate_protocol::formats::batch::{Held, SignedWrite};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::storage::memory::MemoryStore;
-use quorate_protocol::storage::writes::{Change, Entry, Listing, WriteStore};
+use quorate_protocol::storage::writes::{Change, Dead, Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Commit, Damaged, Note, Position, Space, Storage, Usage};
 
 #[derive(Clone, Default)]
@@ -21,6 +21,7 @@ struct Contents {
     is_stalled: bool,
     waits: usize,
     bytes_read: usize,
+    last_order: Dead,
 }
 
 #[derive(Clone, Default)]
@@ -36,7 +37,8 @@ pub fn lengths(commit: &Commit) -> impl Iterator<Item = usize> {
 
 impl Memory {
     pub fn commit(&self, commit: &Commit) {
-        let store = &mut self.0.borrow_mut().store;
+        let Contents { store, last_order, .. } = &mut *self.0.borrow_mut();
+        *last_order = commit.updates.iter().find_map(|(_, it)| it.dead).unwrap_or(*last_order);
         if let Some(Space { reserve_left, .. }) = &mut store.space {
             let writes = lengths(commit).map(|length| length + 200);
             let is_new = |(name, _): &&(Vec<u8>, _)| !store.notes.contains_key(name);
@@ -45,6 +47,11 @@ impl Memory {
             *reserve_left = reserve_left.checked_sub(bytes).expect("the reserve is used up");
         }
         store.apply(commit);
+    }
+
+    /// What it was last told to drop.
+    pub fn last_order(&self) -> Dead {
+        self.0.borrow().last_order
     }
 
     /// A second disk with the same contents.

@@ -21,16 +21,26 @@ fn install(group: &mut Group, body: MapBody) {
     group.run(SECOND);
 }
 
-/// The group, while it copies the one slot of a group that is being removed.
-pub fn copying() -> Group {
-    let mut group = Group::in_map(Tuning::default(), |body| {
+/// The group, in a map that gives one slot to another.
+pub fn beside_another(tuning: Tuning) -> Group {
+    Group::in_map(tuning, |body| {
         body.nodes.extend((4..8).map(|i| (NodeId(i.into()), server(i))));
         body.layout.groups.insert(1, (4..8).map(NodeId).collect());
         body.layout.slots[slot(&GAINED)] = 1;
         (body.next_node, body.next_group) = (8, 2);
-    });
+    })
+}
+
+/// Begins to remove that other group.
+pub fn begin_copy(group: &mut Group) {
     let body = revise(&group.map, &[0, 1, 2, 3].map(server)).unwrap().unwrap();
-    install(&mut group, body);
+    install(group, body);
+}
+
+/// The group, while it copies the one slot of a group that is being removed.
+pub fn copying() -> Group {
+    let mut group = beside_another(Tuning::default());
+    begin_copy(&mut group);
     group
 }
 

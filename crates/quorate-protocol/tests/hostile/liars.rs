@@ -31,6 +31,7 @@ const HIGH_BOUNDS: Bounds = Bounds {
     watermark: HIGH,
     endorsed: HIGH,
     horizon: Horizon { ballot: HIGH, clock: Micros::MAX },
+    ripe: HIGH,
 };
 
 /// A write of key 1, whose value is its counter.

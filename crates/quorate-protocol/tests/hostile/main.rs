@@ -12,6 +12,7 @@ mod credentials;
 mod crowds;
 mod damage;
 mod disk;
+mod drops;
 mod eras;
 mod fences;
 mod floods;

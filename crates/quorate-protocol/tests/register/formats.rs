@@ -18,6 +18,7 @@ use quorate_protocol::record::{Fingerprint, Proof, Record, Version};
 use quorate_protocol::register::VoteCount;
 use quorate_protocol::replica::acceptor::CheckedBatch;
 use quorate_protocol::rules::quorum::Faults;
+use quorate_protocol::storage::writes::Dead;
 use quorate_protocol::time::SECOND;
 
 use crate::samples::*;
@@ -149,7 +150,13 @@ fn a_top_is_dropped_only_below_the_watermark_and_the_horizon_once_its_time_has_c
         let horizon = Horizon { ballot: ballot(horizon), clock };
         let header =
             Header { ballot: ballot(5), discard: discard.map(DiscardTime), ..Header::default() };
-        Bounds { watermark: ballot(watermark), horizon, ..Bounds::default() }.drops(&header)
+        let bounds = Bounds {
+            watermark: ballot(watermark),
+            horizon,
+            ripe: horizon.ballot,
+            ..Bounds::default()
+        };
+        Dead::under(&bounds).includes(&header)
     };
     assert!(drops(Some(9), 6, 6, 9 * SECOND));
     assert!(!drops(None, 6, 6, u64::MAX));

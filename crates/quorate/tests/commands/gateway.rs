@@ -1,6 +1,7 @@
 //! The gateway as a process, in front of real replicas.
 
 mod atomicity;
+mod drops;
 mod forwarding;
 mod given_up;
 mod idle;

@@ -5,6 +5,7 @@ mod crowds;
 mod data;
 mod deployment;
 mod dev;
+mod drops;
 mod forks;
 mod founding;
 mod gateway;

@@ -314,3 +314,24 @@ fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
     fs::remove_file(site.path("server-1/replica.toml")).unwrap();
     site.carry_on(1);
 }
+
+#[test]
+fn a_rotation_frees_the_keys_that_an_earlier_release_deleted() {
+    let mut site = upgrade_in_place("562c375/rotated.tar.gz");
+    for path in site.server_dirs().iter().map(|dir| dir.join("replica.toml")) {
+        let settings = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("{settings}\n[tuning]\ngrace_seconds = 1\ndrop_dead_keys = true"))
+            .unwrap();
+    }
+    site.restart(false);
+    let records = |site: &Site| {
+        let report = site.run("status --json").json();
+        report["nodes"].as_array().unwrap().iter().filter_map(|it| it["records"].as_u64()).max()
+    };
+    let left = records(&site).unwrap() - site.read("deleted.txt").lines().count() as u64;
+    site.run(&format!("namespace rotate {OWNER} --keep writer.credential reader.credential")).ok();
+    let writer = site.client("writer.toml");
+    writer.get("first/0").wait().unwrap();
+    eventually("the dead keys are dropped", || records(&site).is_some_and(|it| it <= left));
+    site.check_data();
+}

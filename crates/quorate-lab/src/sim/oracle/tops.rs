@@ -3,9 +3,10 @@
 //! It shares none of the product's rules, so that a broken one can't excuse itself.
 
 use quorate_protocol::formats::ballot::Rank;
-use quorate_protocol::formats::bounds::{Bounds, State};
+use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Key;
+use quorate_protocol::time::Micros;
 
 use super::Check;
 use crate::sim::server::Server;
@@ -80,7 +81,13 @@ impl World {
     /// Judges a voter whose top is below the latest decided write.
     fn judge_laggard(&self, key: &Key, own: &Answer, all: &[Answer]) -> Option<(Check, String)> {
         let (writes, Answer { node, epoch, bounds, .. }) = (&self.oracle.writes, *own);
-        let lacks = |it: &Answer, write| !writes.covers(key, (it.top, it.bounds.horizon), write);
+        // A restore voids the horizons under which its copies had dropped keys.
+        let restored = Horizon { ballot: self.oracle.restores.first_ballot, clock: Micros::MAX };
+        let lacks = |Answer { top, bounds, .. }: &Answer, write| {
+            let shown =
+                Horizon { ballot: bounds.ripe.min(bounds.horizon.ballot), ..bounds.horizon };
+            ![shown, restored].into_iter().any(|it| writes.covers(key, (*top, it), write))
+        };
         // With f+1 of these, f liars make a quorum that has never heard of the write.
         let latest = writes.last_decided(key, |_, _| true);
         let lacking = all.iter().filter(|it| it.epoch == epoch && lacks(it, latest));

@@ -134,7 +134,8 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
     }
 
     fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool {
-        let backs = |(_, other): &(usize, Bounds)| other.horizon.join(horizon) == other.horizon;
+        let backs =
+            |(_, it): &(usize, Bounds)| it.ripe_horizon().join(horizon) == it.ripe_horizon();
         let faults = self.faults();
         let mut backers = || self.cx.shown_bounds(&key.id).into_iter().filter(backs).map(|it| it.0);
         horizon == Horizon::default() || faults.include_honest(backers())

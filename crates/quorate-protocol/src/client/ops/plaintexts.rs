@@ -4,6 +4,8 @@
 //! tombstone. It writes a *placeholder* instead, which callers never see: the key reads as absent under
 //! the same horizon as before.
 
+use std::num::NonZeroU32;
+
 use crate::client::context::Context;
 use crate::client::{Cause, Cipher, Replacement};
 use crate::crypto::encode;
@@ -12,7 +14,11 @@ use crate::formats::bounds::Horizon;
 use crate::formats::write::{DiscardTime, HashedWrite};
 use crate::record::Id;
 use crate::register::{Draft, Purpose};
+use crate::rules::clock::CLOCK_AGREEMENT;
 use crate::time::Micros;
+
+/// Discard times are rounded up to the servers' grace, or to this many seconds if that is longer.
+const COARSEST_ROUNDING: u32 = 24 * 3600;
 
 /// A placeholder is a horizon, zeros and this. No envelope ends in a zero.
 const PLACEHOLDER: &[u8] = b"quorate/1/absent\0";
@@ -52,7 +58,11 @@ impl<C: Cipher> Context<C> {
     /// Encrypts a replacement, to be written at `ballot`.
     pub(crate) fn seal(&mut self, id: Id, ballot: Ballot, replacement: &Replacement) -> Draft {
         let round_up = |time| {
-            DiscardTime::rounded_up(time, self.tuning.discard_grain, self.cipher.keyed_hash(&id.0))
+            let grace = self.group(self.group_of(&id)).grace.unwrap_or(COARSEST_ROUNDING);
+            let step = NonZeroU32::new(grace.min(COARSEST_ROUNDING)).unwrap_or(NonZeroU32::MIN);
+            // A deadline must have passed by every right clock before a key can show as dropped.
+            let time = CLOCK_AGREEMENT.saturating_add(time);
+            DiscardTime::rounded_up(time, step, self.cipher.keyed_hash(&id.0))
         };
         let discard = replacement.discard_after.and_then(round_up);
         let ciphertext = self.cipher.seal(&self.key_of(id), ballot, &replacement.plaintext);

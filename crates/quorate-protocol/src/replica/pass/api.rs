@@ -146,7 +146,7 @@ pub struct Stored {
 impl Stored {
     /// For a namespace with no top here.
     pub fn empty(ledger: Ledger) -> Self {
-        Self { ledger, certificates: [None, None], open: Vec::new() }
+        Self { ledger, certificates: Default::default(), open: Vec::new() }
     }
 }
 

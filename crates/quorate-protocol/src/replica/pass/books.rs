@@ -33,7 +33,8 @@ pub(super) struct Books {
 }
 
 fn dead_by(ledger: &Ledger) -> Dead {
-    Dead { below: ledger.watermark.min(ledger.horizon.ballot), clock: ledger.horizon.clock }
+    let Ledger { watermark, horizon, ripe, .. } = *ledger;
+    Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() })
 }
 
 impl Books {
@@ -87,9 +88,9 @@ impl Books {
     }
 
     pub(super) fn bounds(&self) -> Bounds {
-        let Ledger { watermark, endorsed, horizon, .. } = self.durable;
+        let Ledger { watermark, endorsed, horizon, ripe, .. } = self.durable;
         let (ceiling, minimum) = (self.acceptor.ceiling(), self.acceptor.minimum());
-        Bounds { ceiling, minimum, watermark, endorsed, horizon }
+        Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe }
     }
 
     /// What it may say of a key. The ballot may be an upper bound.
@@ -156,15 +157,31 @@ impl Books {
         is_covered
     }
 
+    /// Takes in a ballot that is known to be ripe, as far as its horizon has reached that.
+    pub(super) fn raise_ripe(&mut self, ripe: Ballot) {
+        let ripe = ripe.min(self.latest.horizon.ballot);
+        if ripe > self.latest.ripe {
+            self.edit(0).ripe = ripe;
+        }
+    }
+
+    /// Whether all that a peer may have dropped under this horizon is dead under its own. Clients tell from that
+    /// which writes an absent key can have had.
+    pub(super) fn explains_drops(&self, Horizon { ballot, clock }: Horizon) -> bool {
+        ballot == Ballot::ZERO || ballot <= self.latest.ripe && clock <= self.latest.horizon.clock
+    }
+
     /// Whether a certificate shows more than those that it has.
-    pub(super) fn wants(&self, certificate: &HorizonCertificate) -> [bool; 2] {
+    pub(super) fn wants(&self, certificate: &HorizonCertificate) -> [bool; 3] {
         let new = certificate.horizon();
-        let [by_ballot, by_clock] =
+        let [by_ballot, by_clock, _] =
             self.certificates.each_ref().map(|own| own.as_ref().map(|it| it.horizon()));
+        let by_ripe = self.certificates[2].as_ref().map(HorizonCertificate::ripe);
         let is_valid = new.ballot >= self.latest.restored;
         [
             is_valid && by_ballot.is_none_or(|own| own.ballot < new.ballot),
             is_valid && by_clock.is_none_or(|own| own.clock < new.clock),
+            is_valid && by_ripe.unwrap_or_default() < certificate.ripe(),
         ]
     }
 
@@ -175,6 +192,7 @@ impl Books {
             if is_covered && is_wanted {
                 self.certificates[part] = Some(certificate.clone());
                 self.has_new_certificates = true;
+                self.raise_ripe(certificate.ripe());
                 self.edit(0);
             }
         }
@@ -211,14 +229,15 @@ impl Books {
     /// Enters the era of a restore, unless it has, or has seen it complete. Returns whether it did.
     pub(super) fn restore(&mut self, era: Era, floor: Ballot) -> bool {
         let first = Ballot::first_of(era);
-        if self.latest.restored.max(dead_by(&self.latest).below) >= first {
+        let complete = self.latest.watermark.min(self.latest.horizon.ballot);
+        if self.latest.restored.max(complete) >= first {
             return false;
         }
         self.acceptor.raise_ceiling(first);
         self.edit(0).restore(era, floor);
         // It claims less from now on, which needs no commit.
         self.in_flight.iter_mut().chain([&mut self.durable]).for_each(|it| it.restore(era, floor));
-        (self.certificates, self.has_new_certificates) = ([None, None], true);
+        (self.certificates, self.has_new_certificates) = (Default::default(), true);
         true
     }
 

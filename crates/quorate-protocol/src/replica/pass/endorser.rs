@@ -5,8 +5,8 @@ use super::source::Source;
 use super::view::View;
 use crate::crypto::Signed;
 use crate::formats::ballot::Ballot;
-use crate::formats::horizon::{Endorsement, HorizonCertificate};
-use crate::rules::endorse::{certify, endorsable, is_of_latest};
+use crate::formats::horizon::{Certificates, Endorsement};
+use crate::rules::endorse::{certify, endorsable, is_of_latest, ripe};
 use crate::time::{Micros, Now};
 
 /// Claims are sampled, and clocks endorsed, this many times in a grace.
@@ -64,27 +64,31 @@ impl Endorser {
             return;
         }
         let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();
-        let ripe = ripen(now.wall, view.settings.grace, books, by_all);
+        let a_grace_ago = ripen(now.wall, view.settings.grace, books, by_all);
+        let ripe = ripe(books.durable().watermark, by_all, a_grace_ago);
         let (first, waits_until) = self.hurried;
         let hurried =
             if first <= by_all || waits_until <= now.steady { first } else { Ballot::ZERO };
-        let watermark = endorsable(books.durable().watermark, by_all, ripe, hurried);
+        let watermark = endorsable(books.durable().watermark, ripe, hurried);
         let watermark = self.most.map_or(watermark, |most| watermark.min(most));
         books.raise_endorsed(watermark);
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;
         }
-        let signed_clock =
-            if view.settings.drops_dead_keys { books.durable().signed_clock } else { 0 };
+        let dropping = (ripe.min(watermark), books.durable().signed_clock);
+        let (ripe, signed_clock) =
+            if view.settings.drops_dead_keys { dropping } else { Default::default() };
         let new = Endorsement {
             scope: view.scope(),
             namespace: books.namespace(),
             watermark,
+            ripe,
             clock: now.wall.min(signed_clock),
             incarnations: view.durable_numbers(),
         };
         let is_news = |old: &Endorsement| {
             old.watermark < new.watermark
+                || old.ripe < new.ripe
                 || old.clock.saturating_add(view.settings.grace / STEPS) <= new.clock
                 || old.clock < new.clock
                     && new.clock < now.wall.saturating_sub(view.settings.grace / STEPS)
@@ -107,9 +111,10 @@ impl Endorser {
             counts.then_some((member, signed.as_ref()?))
         });
         let latest = Vec::from_iter(latest);
-        let best: [Option<HorizonCertificate>; 2] = [
+        let best: Certificates = [
             certify(view.faults(), &latest, |it| it.watermark),
             certify(view.faults(), &latest, |it| it.clock),
+            certify(view.faults(), &latest, |it| it.ripe.min(it.watermark)),
         ];
         for certificate in best.iter().flatten() {
             books.learn_certificate(certificate);

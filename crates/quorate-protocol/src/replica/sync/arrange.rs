@@ -98,6 +98,7 @@ impl<S: Storage> Replica<S> {
         if has_changed {
             let slots = Vec::from_iter(self.sets.each.iter().map(|set| set.duty.slots()));
             self.staging.replace_note(now, Name::Sets.set(&slots));
+            self.sets.drops.review_all();
         }
         let owned = self.state.owned();
         for Set { duty, refusal, .. } in &mut self.sets.each {
@@ -135,8 +136,8 @@ impl<S: Storage> Replica<S> {
         are_tops_unproven: bool,
     ) -> Stored {
         let condition = self.next.identity.condition;
-        let (mut ledger, certificates) =
-            derive(old, duty.slots(), &namespace).unwrap_or((Ledger::new(condition), [None, None]));
+        let (mut ledger, certificates) = derive(old, duty.slots(), &namespace)
+            .unwrap_or((Ledger::new(condition), Default::default()));
         ledger.condition = duty.role.condition(ledger.condition.max(condition));
         if are_tops_unproven && !self.store.is_empty(&namespace) {
             let era = self.verifier.eras(&namespace).map_or(Era::FIRST, |eras| eras.latest());
@@ -186,6 +187,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn enter_eras(&mut self, namespace: Namespace) {
         self.open_namespace(namespace);
         self.for_each_set(|replica, set| replica.enter_eras_in(set, &namespace));
+        self.sets.drops.review_all();
     }
 
     /// Forgets a namespace that has been evicted.

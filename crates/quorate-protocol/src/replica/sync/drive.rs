@@ -1,7 +1,6 @@
 //! Drives the passes of every set: their polls, commits and signature checks.
 
 use super::check::{Check, Checked};
-use super::duties::Role;
 use super::sets::{Set, SetId};
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
@@ -14,13 +13,10 @@ use crate::replica::pass::{self, Host, Part};
 use crate::replica::serve::space::Source;
 use crate::replica::state::Name;
 use crate::replica::{Output, Replica};
-use crate::storage::writes::{Change, Dead, Update, WriteStore};
+use crate::storage::writes::{Change, Update, WriteStore};
 use crate::storage::{Position, Storage};
-use crate::time::{Micros, SECOND};
+use crate::time::Micros;
 use crate::wire::{Refusal, Reply, Request};
-
-/// The store reads many summaries for each order to drop tops, so it gets one this often at most.
-const DROP_INTERVAL: Micros = 60 * SECOND;
 
 /// It is used while the sets are taken out of the replica.
 impl<S: Storage> Host for Replica<S> {
@@ -144,8 +140,8 @@ impl<S: Storage> Replica<S> {
                 let ledger = ledger.map(|it| Name::Ledger(first, namespace).set(&it));
                 let horizon = certificates.map(|it| Name::Horizon(first, namespace).set(&it));
                 ledger.into_iter().chain(horizon).for_each(|it| self.staging.replace_note(now, it));
-                if update.dead.take().is_some_and(|dead| dead.clock > 0) {
-                    self.sets.undropped.0.insert(namespace);
+                if update.dead.take().is_some() {
+                    self.sets.drops.review(namespace);
                 }
                 updates.extend((!update.keys.is_empty()).then_some((namespace, update)));
             }
@@ -154,26 +150,8 @@ impl<S: Storage> Replica<S> {
         let fetched =
             changes.filter(|it| matches!(it.1, Change::Top(Some(_), State::Copied | State::Final)));
         self.peers.report.unlanded = fetched.count() as u64;
-        updates.extend(self.take_drops());
+        updates.extend(self.sets.take_drops(now, self.tuning.passes.grace));
         updates
-    }
-
-    /// The store drops by namespace, so a top is dead only if it would be in every set.
-    fn take_drops(&mut self) -> Vec<(Namespace, Update)> {
-        let (undropped, at) = &mut self.sets.undropped;
-        if undropped.is_empty() || self.now.steady < *at {
-            return Vec::new();
-        }
-        *at = self.now.steady + DROP_INTERVAL.min(self.tuning.passes.grace / 64);
-        let namespaces = std::mem::take(undropped);
-        let drop = |namespace: Namespace| {
-            let sets = || self.sets.each.iter().filter(|set| set.duty.role != Role::Donor);
-            let bounds = || sets().filter_map(|set| set.passes.bounds(&namespace));
-            let below = bounds().map(|it| it.watermark.min(it.horizon.ballot)).min()?;
-            let dead = Dead { below, clock: bounds().map(|it| it.horizon.clock).min()? };
-            Some((namespace, Update { keys: Vec::new(), dead: Some(dead) }))
-        };
-        namespaces.into_iter().filter_map(drop).collect()
     }
 
     /// Tells the passes that their commit has landed. Returns the votes that are due.

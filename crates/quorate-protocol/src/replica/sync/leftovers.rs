@@ -5,7 +5,8 @@
 //! and a group that is salvaged first merges what the other groups have left over.
 
 use super::duties::Role;
-use crate::map::{GroupId, NodeId, SLOTS, SlotSet};
+use crate::incarnation::{Condition, Standing};
+use crate::map::{GroupId, NodeId, Phase, SLOTS, SlotSet};
 use crate::replica::Replica;
 use crate::replica::state::{MAPS_IN_A_CHANGE, Name, State};
 use crate::storage::Storage;
@@ -43,13 +44,25 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Whether f+1 members of its group say that they have their keys. One of them is honest, and has all that
+    /// the old owners had. Leftovers could then only bring back keys that have been dropped since.
+    fn has_intact_mate(&self) -> bool {
+        let standings = self.peers.mates().filter_map(|mate| self.peers.standing(mate));
+        let is_intact = |it: &&Standing| {
+            it.map == self.state.map.digest() && it.condition != Condition::Lost && !it.adopting
+        };
+        self.state.map.phase == Phase::Settled
+            && standings.filter(is_intact).count() > self.state.map.faults()
+    }
+
     /// The groups that it has yet to ask for leftovers, while it is being salvaged.
     pub(super) fn donors(&self) -> impl Iterator<Item = (&GroupId, &Vec<NodeId>)> {
         let (State { map, me, .. }, overrides) = (&self.state, &self.peers.overrides);
         let is_due = overrides.is_salvage
             && !overrides.has_asked_donors
             && !(self.state.is_voting() || self.peers.merge.has_facts)
-            && map.epoch() > MAPS_IN_A_CHANGE;
+            && map.epoch() > MAPS_IN_A_CHANGE
+            && !self.has_intact_mate();
         let own = me.and_then(|me| map.layout.group_with(me));
         map.layout.groups.iter().filter(move |(group, _)| is_due && Some(**group) != own)
     }
@@ -84,6 +97,12 @@ impl<S: Storage> Replica<S> {
     pub(super) fn review_legacies(&mut self) {
         let found = self.donors().map(|(group, members)| Ok((*group, self.legacy_of(members)?)));
         let Ok(found) = Result::<Vec<_>, Vec<NodeId>>::from_iter(found) else { return };
+        let is_unheard = |mate| {
+            self.peers.standing(mate).is_none() && !self.peers.overrides.declared.contains(&mate)
+        };
+        if found.iter().any(|(_, slots)| slots.count() > 0) && self.peers.mates().any(is_unheard) {
+            return;
+        }
         let mut legacies = self.state.legacies.clone();
         if self.sets.in_role(Role::Heir).all(|set| self.has_merged_outside(set)) {
             legacies.clear();

@@ -11,11 +11,13 @@
 //! | `feed` | Its followers' sessions |
 //! | `merge`, `overrides`, `revocations` | When it has heard enough to vote |
 //! | `leftovers` | The keys that it has given away |
+//! | `drops` | The orders by which the store drops dead keys |
 //! | `report` | Its standing and its status |
 
 mod arrange;
 pub(super) mod check;
 mod drive;
+mod drops;
 mod duties;
 mod feed;
 mod follower;

@@ -162,6 +162,7 @@ impl<S: Storage> Replica<S> {
             behind: report.is_behind,
             leftovers: Some(state.leftovers.clone()).filter(|slots| slots.count() > 0),
             is_overridden: group.is_some_and(|group| self.is_in_emergency(group)),
+            grace: self.tuning.passes.grace.div_ceil(SECOND).try_into().unwrap_or(u32::MAX),
             incarnations: state.identity.incarnation.iter().chain(mates).cloned().collect(),
             ..Standing::of(&state.map, state.identity.condition)
         };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut, Range};
 
+use super::drops::Drops;
 use super::duties::{Duty, Role};
 use crate::map::{NodeId, SlotSet, slot};
 use crate::record::{Id, Key, Namespace};
@@ -66,8 +67,7 @@ pub(crate) struct Sets {
     /// The [guests](super::guests), which are not among those.
     pub(super) guests: BTreeSet<Namespace>,
     pub(super) last_serial: u64,
-    /// The namespaces with dead tops that the store has yet to be told of, and when it may be.
-    pub(super) undropped: (BTreeSet<Namespace>, Micros),
+    pub(super) drops: Drops,
 }
 
 impl Sets {
@@ -114,9 +114,7 @@ impl Sets {
 
     /// When a commit must begin, as of the last poll.
     pub(crate) fn commit_by(&self) -> Micros {
-        let (undropped, at) = &self.undropped;
-        let drops = if undropped.is_empty() { Micros::MAX } else { *at };
-        self.each.iter().map(|set| set.passes.commit_by()).fold(drops, Micros::min)
+        self.each.iter().map(|set| set.passes.commit_by()).fold(self.drops.commit_by(), Micros::min)
     }
 
     /// How many entries the passes and acceptors hold in memory.

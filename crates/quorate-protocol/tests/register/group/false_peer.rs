@@ -72,6 +72,7 @@ impl FalsePeer {
                 watermark: draw(),
                 endorsed: draw(),
                 horizon,
+                ripe: horizon.ballot,
             };
         }
         let condition = if self.invents(0.05) { Condition::Unproven } else { Condition::Voting };
@@ -99,7 +100,14 @@ impl FalsePeer {
             for Report { namespace, evidence, .. } in &mut reports {
                 let (scope, incarnations) = latest.clone();
                 let (namespace, watermark, clock) = (*namespace, Ballot::MAX, u64::MAX);
-                let body = Endorsement { scope, namespace, watermark, clock, incarnations };
+                let body = Endorsement {
+                    scope,
+                    namespace,
+                    watermark,
+                    ripe: watermark,
+                    clock,
+                    incarnations,
+                };
                 evidence.endorsement = Some(Statement::new(&cluster(), &self.secret, body));
             }
         }

@@ -91,7 +91,8 @@ impl Member {
         self.passes =
             passes(self.node, &self.secret, &self.group, self.settings, &self.disk, self.starts);
         for namespace in NAMESPACES {
-            let new = || (Ledger::new(merge.map_or(Condition::Voting, |it| it.0)), [None, None]);
+            let new =
+                || (Ledger::new(merge.map_or(Condition::Voting, |it| it.0)), Default::default());
             let (mut ledger, certificates) =
                 self.disk.ledgers.get(&namespace).cloned().unwrap_or_else(new);
             orders.restore.into_iter().for_each(|(era, floor)| ledger.restore(era, floor));

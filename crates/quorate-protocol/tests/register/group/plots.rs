@@ -75,7 +75,7 @@ impl Group {
         for member in &mut self.members {
             member.cut_power(false);
             let ledger = Ledger::of_unproven_tops(Condition::Voting, ceiling);
-            member.disk.ledgers.insert(NAMESPACE, (ledger, [None, None]));
+            member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
             if holders.contains(&member.node) {
                 member.disk.store(record.clone(), State::Final);
                 member.accepted.insert(record.rank().fingerprint);

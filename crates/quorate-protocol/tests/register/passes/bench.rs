@@ -167,7 +167,14 @@ pub fn endorsement(
     known: [u32; 4],
 ) -> Statement<Endorsement> {
     let (scope, incarnations) = (scope(&map(1)).digest(), known.to_vec());
-    let body = Endorsement { scope, namespace: NAMESPACE, watermark, clock, incarnations };
+    let body = Endorsement {
+        scope,
+        namespace: NAMESPACE,
+        watermark,
+        ripe: watermark,
+        clock,
+        incarnations,
+    };
     Statement::new(&cluster(), &server(member), body)
 }
 
@@ -283,6 +290,7 @@ impl Bench {
         self.each(peers, |peer| {
             (peer.stance.bounds.horizon, peer.stance.bounds.watermark) =
                 (Horizon { ballot, clock }, ballot);
+            peer.stance.bounds.ripe = ballot;
             peer.evidence.certificates[0] = Some(certificate(ballot, clock));
         });
     }

@@ -143,7 +143,7 @@ fn many_namespaces_share_the_sessions() {
         for name in &names {
             let stored = Stored {
                 ledger: Ledger::new(Condition::Voting),
-                certificates: [None, None],
+                certificates: Default::default(),
                 open: Vec::new(),
             };
             member.passes.open(now, &member.disk, *name, stored);

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::pass::Request as Asked;
 use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::incarnation::Condition;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::pass::{Cause, Settings};
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -51,6 +52,13 @@ fn plant(group: &mut Group, write: HashedWrite, nodes: &[usize]) {
 
 fn is_dropped(group: &Group) -> bool {
     group.members.iter().all(|member| member.disk.top(&key(1)).is_none())
+}
+
+/// Not even a hurried era lets a drop pass a member.
+fn assert_drops_nothing(group: &mut Group) {
+    group.run_for(10 * SECOND);
+    assert!(group.member(0).bounds().horizon.ballot.era > Era::FIRST);
+    assert!(group.members.iter().all(|member| member.disk.drops == 0));
 }
 
 fn assert_stays_absent(group: &mut Group) {
@@ -184,13 +192,13 @@ fn an_accept_that_one_member_holds_does_not_return_after_its_key_is_dropped() {
     call(&mut group, 1, Call::Put(0));
     group.set_manner(Manner::Hiding);
     group.hurry();
-    assert!(
-        group.run_until(20 * SECOND, |group| group.member(0).disk.drops
-            + group.member(1).disk.drops
-            == 2)
-    );
+    assert_drops_nothing(&mut group);
+    let with_the_accept = group.member(2).disk.clone();
     group.set_manner(Manner::Flattering);
     group.heal();
+    group.announce();
+    assert_stays_absent(&mut group);
+    group.reboot(2, Condition::Unproven, Some(with_the_accept));
     group.announce();
     assert_stays_absent(&mut group);
 }
@@ -210,11 +218,7 @@ fn an_old_value_that_comes_late_to_a_rebuild_does_not_return() {
     group.trap = None;
     call(&mut group, 1, Call::Put(0));
     group.hurry();
-    assert!(
-        group.run_until(20 * SECOND, |group| group.member(0).disk.drops
-            + group.member(1).disk.drops
-            == 2)
-    );
+    assert_drops_nothing(&mut group);
     group.held = late;
     group.release();
     assert!(group.run_until(20 * SECOND, |group| group.member(2).merge.is_none()));

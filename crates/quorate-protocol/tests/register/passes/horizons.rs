@@ -246,3 +246,22 @@ fn answers_count_only_at_or_above_the_members_horizon() {
     bench.run();
     assert_eq!(bench.top().0, Rank::ABSENT);
 }
+
+/// It would show the peer's dropped keys as absent, under a horizon that says that they never had a write.
+#[test]
+fn a_peer_counts_only_once_the_member_knows_what_it_may_have_dropped() {
+    for (ripe, clock) in [(15, 7), (12, 9)] {
+        let mut bench = Bench::new();
+        bench.start(Some(Condition::Lost));
+        bench.seal(PEERS, 20);
+        for (peer, ripe, clock) in [(1, ripe, clock), (2, 12, 7)] {
+            let bounds = &mut bench.peer(peer).stance.bounds;
+            (bounds.horizon, bounds.ripe) = (Horizon { ballot: ballot(15), clock }, ballot(ripe));
+        }
+        bench.run();
+        assert!(!bench.member.votes());
+        bench.show_horizon([1], ballot(15), 9);
+        bench.run();
+        assert!(bench.member.votes());
+    }
+}

@@ -309,7 +309,7 @@ fn a_merge_makes_an_undecided_old_record_a_copy() {
     let mut bench = Bench::new();
     bench.member.disk.store(Held::Batched(put(10), 0), Final);
     let ledger = Ledger::of_unproven_tops(Voting, ballot(20));
-    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, [None, None]));
+    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
     bench.start(Some(Unproven));
     bench.each(PEERS, |peer| peer.stance.condition = Unproven);
     bench.seal(PEERS, 20);

@@ -2,7 +2,6 @@
 
 use super::Pass;
 use crate::formats::ballot::Ballot;
-use crate::formats::bounds::Horizon;
 use crate::formats::pass::Stance;
 use crate::incarnation::Condition;
 use crate::map::NodeId;
@@ -13,6 +12,7 @@ use crate::replica::pass::endorser::claims;
 use crate::replica::pass::pace::DISK_WAIT;
 use crate::replica::pass::source::Source;
 use crate::replica::pass::view::{Context, View};
+use crate::rules::endorse::attested;
 use crate::rules::pass::{Basis, Cover, merged_from_everyone, merged_voters, target};
 use crate::storage::Damaged;
 use crate::time::{Micros, Now};
@@ -191,16 +191,12 @@ impl Pass {
 
     /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.
     fn follow_horizons(&mut self, view: &View) {
-        let shown = |part: fn(Horizon) -> Horizon| {
-            let stances = (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
-            let valid = stances.filter(|(_, it)| self.shares_history(it));
-            let parts = valid.map(|(member, it)| (member, part(it.bounds.horizon)));
-            view.faults()
-                .reached_by_honest(parts.map(|(member, it)| (member, (it.ballot, it.clock))))
-        };
-        let ballot = shown(|it| Horizon { clock: 0, ..it }).unwrap_or_default().0;
-        let clock = shown(|it| Horizon { ballot: Ballot::ZERO, ..it }).unwrap_or_default().1;
-        self.books.raise_horizon(Horizon { ballot, clock });
+        let stances = (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
+        let valid = stances.filter(|(_, it)| self.shares_history(it));
+        let shown = Vec::from_iter(valid.map(|(member, it)| (member, it.bounds)));
+        let (horizon, ripe) = attested(view.faults(), &shown);
+        self.books.raise_horizon(horizon);
+        self.books.raise_ripe(ripe);
     }
 
     fn must_compare(&self, cx: Context, goal: Ballot) -> bool {

@@ -22,7 +22,7 @@ use crate::record::{Id, Namespace};
 use crate::time::Micros;
 
 /// What tells one report from another.
-type Shown = (Stance, [Option<Signature>; 2], [Option<Horizon>; 2]);
+type Shown = (Stance, [Option<Signature>; 2], [Option<(Horizon, Ballot)>; 3]);
 
 pub(super) struct Pass {
     books: Books,
@@ -185,7 +185,8 @@ impl Pass {
     /// Whether its report has changed since the last call.
     pub(super) fn has_new_report(&mut self, view: &View) -> bool {
         let ceiling = self.books.latest().signed_ceiling.as_ref().map(|it| it.signature);
-        let horizons = self.books.certificates().each_ref().map(|it| Some(it.as_ref()?.horizon()));
+        let certificates = self.books.certificates().each_ref();
+        let horizons = certificates.map(|it| it.as_ref().map(|it| (it.horizon(), it.ripe())));
         let shown =
             (self.stance(view), [ceiling, self.endorser.own().map(|it| it.signature)], horizons);
         self.last_shown.replace(shown) != Some(shown)
@@ -196,6 +197,7 @@ impl Pass {
     pub(super) fn can_count(&self, stance: &Stance) -> bool {
         self.shares_history(stance)
             && stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
+            && self.books.explains_drops(stance.bounds.ripe_horizon())
     }
 
     /// Whether no restore lies between the member and the replica. One that the member's horizon has passed

@@ -1,0 +1,77 @@
+//! Checks that whatever lets an honest replica drop keys has been earned.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::map::NodeId;
+use quorate_protocol::storage::Commit;
+use quorate_protocol::time::Micros;
+
+use super::Check;
+use crate::sim::env::Host;
+use crate::sim::world::{EPOCH, World};
+
+#[derive(Default)]
+pub struct Horizons {
+    /// When each server's disk first had each watermark, lowest first.
+    watermarks: BTreeMap<NodeId, Vec<(Ballot, Micros)>>,
+    /// The latest time that a client has signed.
+    pub signed_clock: Micros,
+}
+
+impl Horizons {
+    fn reached_at(&self, node: &NodeId, ballot: Ballot) -> Option<Micros> {
+        let all = self.watermarks.get(node)?;
+        all.get(all.partition_point(|it| it.0 < ballot)).map(|(_, at)| *at)
+    }
+}
+
+impl World {
+    /// Sees the ledgers of the users' namespace in a commit that has become durable.
+    pub fn observe_ledgers(&mut self, index: usize, commit: &Commit) {
+        let (node, namespace) = (self.servers[&index].node, self.keys[0].namespace);
+        let notes = commit.notes.iter().filter(|(name, _)| name.ends_with(&namespace.0));
+        for ledger in notes.filter_map(|(_, note)| borsh::from_slice::<Ledger>(note.as_ref()?).ok())
+        {
+            let reached = self.oracle.horizons.watermarks.entry(node).or_default();
+            if reached.last().is_none_or(|last| last.0 < ledger.watermark) {
+                reached.push((ledger.watermark, self.env.now));
+            }
+            if !self.servers[&index].liar
+                && let Some(flaw) = self.judge_horizon(&ledger)
+            {
+                self.oracle.fail(Check::Horizon, format!("{node}'s horizon {flaw}: {ledger:?}"));
+            }
+        }
+    }
+
+    fn judge_horizon(&mut self, Ledger { horizon, ripe, .. }: &Ledger) -> Option<&'static str> {
+        if horizon.ballot == Ballot::ZERO {
+            return None;
+        }
+        let (mut ahead, mut swing) = (0, 0);
+        for index in Vec::from_iter(self.servers.keys().copied()) {
+            let process = self.process(Host::Server(index));
+            ahead = process.most_ahead.max(ahead);
+            swing = (process.most_ahead + process.most_behind).max(swing);
+        }
+        let (known, now) = (&self.oracle.horizons, self.env.now);
+        let grace = self.plan.replica.passes.grace.saturating_sub(swing + self.plan.clock_grain);
+        let backers = known.watermarks.keys().filter_map(|it| known.reached_at(it, horizon.ballot));
+        let has_waited = |node: &NodeId| {
+            self.servers[&(node.0 as usize)].liar
+                || known.reached_at(node, *ripe).is_some_and(|at| at + grace <= now)
+        };
+        let mut groups = self.operator.maps.iter().flat_map(|map| map.layout.groups.values());
+        if backers.count() <= self.plan.faults.into() {
+            Some("is backed by no f+1 watermarks")
+        } else if *ripe > Ballot::ZERO && !groups.any(|members| members.iter().all(has_waited)) {
+            Some("is ripe before all members have had it for a grace")
+        } else if horizon.clock > known.signed_clock.min(EPOCH + now + ahead) {
+            Some("is ahead of every writer's clock, or of every server's")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Dead keys leave whole replicas, and what clients and liars can then make of that.
+
+use std::sync::Arc;
+
+use quorate_protocol::client::{Decision, Operation, Replacement, Write};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::replica::Tuning;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::{Reply, Request};
+
+use crate::eras::{self, second_era};
+use crate::group::{Group, LONG_AGO, NEVER, id};
+use crate::passes::{held, write};
+use crate::wired::Wired;
+use crate::{gains, writes};
+
+const GRACE: Micros = 4 * SECOND;
+
+fn tuning() -> Tuning {
+    let mut tuning = Tuning::default();
+    (tuning.passes.grace, tuning.passes.acceptor.minimum_lag) = (GRACE, SECOND);
+    tuning.passes.drops_dead_keys = true;
+    tuning
+}
+
+fn join(group: Group) -> Wired {
+    let writer = group.writer(1);
+    Wired::join(group, &writer, 0)
+}
+
+/// A write that may be dropped from `time`.
+fn dying(time: Micros) -> Operation {
+    let new = Replacement { discard_after: Some(time), ..Replacement::new("dead") };
+    Write::new(move |_| Decision::Write(new.clone())).into()
+}
+
+/// A group in which key 1 has just been deleted.
+fn deleted() -> Wired {
+    let mut wired = join(Group::tuned(tuning()));
+    wired.perform(1, dying(0));
+    wired
+}
+
+fn holders(wired: &Wired) -> usize {
+    (0..4).filter(|member| held(&wired.group, *member, 1).is_some()).count()
+}
+
+#[track_caller]
+fn run_until_dropped(wired: &mut Wired) {
+    let deadline = wired.group.now + 5 * GRACE;
+    while holders(wired) > 0 {
+        assert!(wired.group.now < deadline, "the key is never dropped");
+        wired.run(SECOND / 10);
+    }
+}
+
+fn rotate(group: &mut Group) {
+    let charter = second_era(group, 0, &[group.writer(1).key.public()]);
+    eras::tell(group, 0..4, &charter);
+    eras::complete(group, 0..4, 2);
+}
+
+#[test]
+fn an_era_drops_no_key_before_its_grace_is_over() {
+    let mut wired = deleted();
+    wired.run(GRACE);
+    wired.perform(1, dying(0));
+    let began = wired.group.now;
+    rotate(&mut wired.group);
+    wired.run(began + GRACE - wired.group.now);
+    assert_eq!(holders(&wired), 4);
+    run_until_dropped(&mut wired);
+}
+
+#[test]
+fn the_first_put_of_a_key_learns_that_an_era_has_passed_it() {
+    let mut wired = deleted();
+    run_until_dropped(&mut wired);
+    wired.is_lost = |_, request| matches!(request, Request::Write { .. });
+    wired.submit(1, Operation::put("put".into()));
+    wired.run(SECOND / 2);
+    rotate(&mut wired.group);
+    wired.is_lost = |_, _| false;
+    wired.finish(1).unwrap();
+    assert_eq!(wired.perform(1, Operation::Get), Some("put".into()));
+}
+
+#[test]
+fn no_key_is_dropped_while_a_member_is_away() {
+    let mut wired = join(Group::tuned(tuning()));
+    wired.perform(1, Operation::put("old".into()));
+    wired.group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+    wired.is_lost = |member, _| member == 3;
+    wired.perform(1, dying(0));
+    wired.run(4 * GRACE);
+    assert_eq!(holders(&wired), 4);
+    wired.group.set_script(|_, _, _| MILLISECOND);
+    wired.restart(3);
+    run_until_dropped(&mut wired);
+}
+
+#[test]
+fn a_liar_makes_discard_times_neither_finer_nor_coarser() {
+    for lie in [0, u32::MAX] {
+        let group = Group::tuned(tuning());
+        let writer = group.writer(1);
+        let mut wired = Wired::connect(group, &writer, 0);
+        wired.tamper = Box::new(move |member, replies| {
+            replies.retain(|_| member != 0);
+            for reply in replies {
+                if let (3, Reply::Standing(standing)) = (member, reply) {
+                    Arc::make_mut(standing).grace = lie;
+                }
+            }
+        });
+        // Not every right clock has passed this deadline at the next multiple of the grace.
+        wired.perform(1, dying(10 * GRACE - 1));
+        let top = wired.group.disks[1].top(&writer.key_of(1)).unwrap();
+        assert_eq!(top.header().discard.unwrap().time(), 11 * GRACE);
+    }
+}
+
+/// Scylla's issue 6154: a write is held back until a rival's has been deleted and dropped, and all have restarted.
+#[test]
+fn a_write_that_was_held_back_does_not_return_after_a_drop() {
+    let mut wired = join(Group::tuned(tuning()));
+    let (writer, ballot) = (wired.group.writer(1), writes::ballot(wired.group.now - 1));
+    let late = writes::item(id(1), ballot, "late");
+    wired.perform(1, dying(0));
+    run_until_dropped(&mut wired);
+    wired.group.disks[3].plant(writer.sign(late.clone()));
+    (0..4).for_each(|member| wired.restart(member));
+    assert!(!(0..3).any(|member| write(&mut wired.group, &writer, member, late.clone())));
+    wired.is_lost = |member, _| member == 0;
+    assert_eq!(wired.perform(1, Operation::Get), None);
+    wired.group.wipe(0);
+    wired.run(LONG_AGO);
+    assert!(wired.group.is_voting(0) && held(&wired.group, 0, 1).is_none());
+}
+
+/// A store may take long over an order, and would meanwhile drop the other group's deletes too.
+#[test]
+fn the_order_to_drop_is_withdrawn_before_another_groups_keys_are_copied() {
+    let mut wired = join(gains::beside_another(tuning()));
+    wired.perform(1, dying(0));
+    run_until_dropped(&mut wired);
+    gains::begin_copy(&mut wired.group);
+    assert_eq!(wired.group.disks[0].last_order().below, Ballot::ZERO);
+}

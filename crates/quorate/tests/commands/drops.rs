@@ -1,0 +1,157 @@
+//! Deleted and expired keys leave the servers, and stay gone.
+
+use std::fs;
+use std::time::Duration;
+
+use quorate::dev::NodeEntry;
+use quorate_client::Client;
+
+use crate::harness::{Dev, empty, eventually};
+use crate::rotation::restores::{copy, restore};
+
+pub const SHORT_GRACE: &str =
+    "--replica-tuning grace_seconds=1 --replica-tuning drop_dead_keys=true";
+const KEYS: usize = 40;
+
+fn start() -> (Dev, Client) {
+    let dev = Dev::start(&format!("--gateways 0 {SHORT_GRACE}"));
+    let client = Client::open(dev.manifest().client_config).unwrap();
+    (dev, client.with_timeout(Duration::from_secs(60)))
+}
+
+fn names() -> impl Iterator<Item = String> {
+    (0..KEYS).map(|key| format!("key{key}"))
+}
+
+fn put_all(client: &Client) {
+    names().for_each(|name| drop(client.put(name, "value").wait().unwrap()));
+}
+
+/// Waits until the servers hold four copies of so many records.
+pub fn await_records(dev: &Dev, count: usize) {
+    eventually("the dead keys are dropped", || {
+        let report = dev.run("status --json").json();
+        let each = report["nodes"].as_array().unwrap().iter().map(|it| it["records"].as_u64());
+        each.sum::<Option<u64>>() == Some(4 * count as u64)
+    });
+}
+
+fn drop_every_other(dev: &Dev, client: &Client) {
+    names().step_by(2).for_each(|name| drop(client.delete(name).wait().unwrap()));
+    await_records(dev, KEYS / 2);
+}
+
+#[track_caller]
+fn assert_every_other_is_left(dev: &Dev) {
+    let client = Client::open(dev.manifest().client_config).unwrap();
+    let client = client.with_timeout(Duration::from_secs(60));
+    let found = names().filter(|name| client.get(name).wait().unwrap().is_some());
+    assert_eq!(Vec::from_iter(found), Vec::from_iter(names().skip(1).step_by(2)));
+}
+
+/// Does something to each disk while the cluster is stopped.
+fn with_disks(dev: &mut Dev, act: impl Fn(usize, &NodeEntry)) {
+    dev.stop();
+    dev.manifest().nodes.iter().enumerate().for_each(|(place, node)| act(place, node));
+    dev.resume(SHORT_GRACE);
+}
+
+fn restore_all(dev: &mut Dev) {
+    with_disks(dev, |_, node| {
+        restore(node);
+        empty(&node.runtime_dir);
+    });
+    eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+}
+
+#[test]
+fn expired_values_that_nobody_reads_give_their_quota_back() {
+    let (dev, client) = start();
+    let namespace = dev.run("put kept 1 --json").json()["certificate"]["namespace"].clone();
+    for name in names() {
+        let put = client.put_expiring(name, vec![0; 4096], Duration::from_secs(1));
+        futures_executor::block_on(put).unwrap();
+    }
+    dev.run(&format!("namespace quota {} 64KiB", namespace.as_str().unwrap())).ok();
+    await_records(&dev, 1);
+    eventually("there is room", || dev.run("put more 1").code == 0);
+    assert_eq!(dev.run("list").ok().lines().count(), 2);
+}
+
+#[test]
+fn an_audit_blames_nobody_for_a_dropped_key() {
+    let (dev, _writer) = start();
+    let config = dev.manifest().client_config;
+    let settings = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("certificate_log = 'certificates.log'\n{settings}")).unwrap();
+    ["put kept 1", "put gone 1", "del gone"].iter().for_each(|it| drop(dev.run(it).ok()));
+    await_records(&dev, 1);
+    let audit = dev.run("audit --json");
+    audit.ok();
+    let rows = audit.json();
+    assert!(rows.as_array().unwrap().iter().any(|row| row["kept"].as_u64() > Some(0)), "{rows}");
+}
+
+/// As in etcd's issue 18089, the deletes that the second backup must show have left no trace.
+#[test]
+fn an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base() {
+    let (dev, client) = start();
+    put_all(&client);
+    dev.run("backup-key key").ok();
+    dev.run("backup first --recipient key.pub").ok();
+    drop_every_other(&dev, &client);
+    dev.run("backup second --base first --recipient key.pub").ok();
+    put_all(&client);
+    dev.run("restore second --identity key --overwrite").ok();
+    assert_every_other_is_left(&dev);
+}
+
+#[test]
+fn disks_from_before_a_drop_bring_their_keys_back_and_drop_again() {
+    let (mut dev, client) = start();
+    put_all(&client);
+    with_disks(&mut dev, |_, node| copy(node));
+    drop_every_other(&dev, &client);
+    restore_all(&mut dev);
+    assert!(names().all(|name| client.get(name).wait().unwrap().is_some()));
+    drop_every_other(&dev, &client);
+    assert_every_other_is_left(&dev);
+}
+
+#[test]
+fn copies_from_both_sides_of_a_drop_bring_no_key_back() {
+    let (mut dev, client) = start();
+    put_all(&client);
+    with_disks(&mut dev, |place, node| (place < 2).then(|| copy(node)).unwrap_or_default());
+    drop_every_other(&dev, &client);
+    with_disks(&mut dev, |place, node| (place >= 2).then(|| copy(node)).unwrap_or_default());
+    restore_all(&mut dev);
+    assert_every_other_is_left(&dev);
+}
+
+#[test]
+fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
+    let (mut dev, client) = start();
+    put_all(&client);
+    with_disks(&mut dev, |_, node| copy(node));
+    dev.run("dev grow --dir cluster").ok();
+    drop_every_other(&dev, &client);
+    let map = client.map();
+    let has_moved = |name: &String| map.layout.group_of(&client.id(name)) == 1;
+    dev.stop();
+    let (old, new): (Vec<_>, Vec<_>) =
+        dev.manifest().nodes.into_iter().partition(|node| node.group == 0);
+    for node in &old {
+        restore(node);
+        empty(&node.runtime_dir);
+    }
+    new[..2].iter().for_each(|node| empty(&node.data_dir));
+    let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
+    eventually("it is salvaged", || {
+        dev.run("salvage --group 1 --accept-loss");
+        dev.run("cluster status --strict").code == 0
+    });
+    for (place, name) in names().enumerate().filter(|(_, name)| has_moved(name)) {
+        assert_eq!(client.get(&name).wait().unwrap().is_some(), place % 2 == 1, "{name}");
+    }
+}

@@ -1,0 +1,27 @@
+//! Keys that a gateway has written, and the servers have dropped.
+
+use super::{Gateway, Peer};
+use crate::drops::{SHORT_GRACE, await_records};
+use crate::harness::Dev;
+
+#[test]
+fn a_watch_notices_a_key_that_was_written_deleted_and_dropped() {
+    let dev = Dev::start(&format!("--gateways 0 {SHORT_GRACE}"));
+    let gateway = Gateway::start(&dev);
+    let [mut of_absent, mut of_present, mut other] =
+        [(); 3].map(|()| Peer::connect(gateway.address));
+    assert_eq!([other.ask("SET kept 1"), other.ask("SET present 1")], ["+OK"; 2]);
+    assert_eq!([of_absent.ask("WATCH absent"), of_present.ask("WATCH present")], ["+OK"; 2]);
+    assert_eq!([other.ask("SET absent 1"), other.ask("SET session 1 PX 100")], ["+OK"; 2]);
+    assert_eq!([other.ask("DEL absent"), other.ask("DEL present")], [":1"; 2]);
+    await_records(&dev, 1);
+    for mut watcher in [of_absent, of_present] {
+        assert_eq!([watcher.ask("MULTI"), watcher.ask("SET kept 2")], ["+OK", "+QUEUED"]);
+        assert_eq!(watcher.ask("EXEC"), "*-1");
+    }
+    assert_eq!([other.ask("WATCH absent"), other.ask("MULTI")], ["+OK"; 2]);
+    assert_eq!(
+        [other.ask("INCR present"), other.ask("EXEC"), other.reply()],
+        ["+QUEUED", "*1", ":1"]
+    );
+}
