@@ -10,10 +10,13 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import time
+import tomllib
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import NamedTuple
 
@@ -24,7 +27,7 @@ SESSION = b"s" * 1000
 GRACES = 10
 # A store keeps a segment or two of garbage, and an allocator some free pages.
 DISK_SLACK = 24 << 20
-MEMORY_SLACK = 48 << 20
+MEMORY_SLACK = 64 << 20
 numbers = itertools.count()
 
 
@@ -33,10 +36,14 @@ class Size(NamedTuple):
 
     records: int
     disk: int
+    index_bytes: int
     memory: int
 
     def __str__(self) -> str:
-        return f"{self.records} records, {self.disk >> 20} MiB of log, {self.memory >> 20} MiB of memory"
+        return (
+            f"{self.records} records, {self.disk >> 20} MiB of log, "
+            f"{self.index_bytes >> 10} KiB of index, {self.memory >> 20} MiB of memory"
+        )
 
 
 def honest(cluster: Cluster) -> list[Replica]:
@@ -64,6 +71,14 @@ def log_bytes(replica: Replica) -> int:
     return total
 
 
+def index_bytes(replica: Replica) -> int:
+    address = tomllib.loads(Path(replica.process.command[-1]).read_text())["metrics"]
+    with closing(HTTPConnection(address)) as connection:
+        connection.request("GET", "/metrics")
+        page = connection.getresponse().read().decode()
+    return int(float(re.findall(r"^quorate_replica_store_index_bytes\S* (\S+)", page, re.MULTILINE)[0]))
+
+
 def memory(replica: Replica) -> int:
     assert replica.process.child
     status = Path(f"/proc/{replica.process.child.pid}/status").read_text()
@@ -74,7 +89,7 @@ def measure(cluster: Cluster) -> Size:
     replicas = honest(cluster)
     count = records(cluster)
     require(count is not None, "an honest replica does not answer")
-    return Size(count or 0, max(map(log_bytes, replicas)), max(map(memory, replicas)))
+    return Size(count or 0, *(max(map(it, replicas)) for it in (log_bytes, index_bytes, memory)))
 
 
 def visit(link: Link, visitors: int) -> list[str]:
@@ -124,7 +139,11 @@ def level_off(cluster: Cluster, grace: int, rate: int) -> list[str]:
 
     def has_shrunk() -> bool:
         now = measure(cluster)
-        return now.disk <= before.disk + DISK_SLACK and now.memory <= before.memory + MEMORY_SLACK
+        return (
+            now.disk <= before.disk + DISK_SLACK
+            and now.index_bytes <= 1.25 * before.index_bytes
+            and now.memory <= before.memory + MEMORY_SLACK
+        )
 
     took = wait_until_dropped(cluster)
     print(f"{took:.0f} s later: {measure(cluster)}")
@@ -142,7 +161,7 @@ def mount(replica: Replica) -> None:
 
 
 def move_to_images(cluster: Cluster) -> None:
-    """Gives each honest replica a file system of its own, which can lose power."""
+    """Gives each honest replica a file system of its own, which can lose power, and metrics."""
     for replica in honest(cluster):
         replica.process.kill()
         image = replica.data_dir.with_suffix(".ext4")
@@ -150,6 +169,9 @@ def move_to_images(cluster: Cluster) -> None:
         os.truncate(image, 1 << 30)
         system("mkfs.ext4", "-q", "-d", replica.data_dir, image)
         mount(replica)
+        config = Path(replica.process.command[-1])
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            config.write_text(f'metrics = "127.0.0.1:{free.getsockname()[1]}"\n{config.read_text()}')
         replica.process.start()
     cluster.wait_until_voting()
 

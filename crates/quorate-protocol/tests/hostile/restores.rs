@@ -34,8 +34,11 @@ fn update_beside_an_erased_era(savers: Range<usize>) -> Option<Vec<u8>> {
     group.disks = copies;
     (0..4).for_each(|member| group.reboot(member));
     group.run(5 * SECOND);
-    group.set_script(|_, _, _| NEVER);
+    let reached = savers.clone();
+    group.set_script(move |_, to, _| if reached.contains(&to) { MILLISECOND } else { NEVER });
     save(&mut group, savers, 1, "saved");
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
     group.disks[LIAR].plant(writer.sign(erased.clone()));
     eras::tell(&mut group, 0..4, &charter);
     writer.call_in(&mut group, LIAR, 2);

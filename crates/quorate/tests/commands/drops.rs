@@ -80,7 +80,8 @@ fn expired_values_that_nobody_reads_give_their_quota_back() {
 
 #[test]
 fn an_audit_blames_nobody_for_a_dropped_key() {
-    let (dev, _writer) = start();
+    let (dev, writer) = start();
+    writer.get("kept").wait().unwrap();
     let config = dev.manifest().client_config;
     let settings = fs::read_to_string(&config).unwrap();
     fs::write(&config, format!("certificate_log = 'certificates.log'\n{settings}")).unwrap();

@@ -1,0 +1,59 @@
+# Dropping dead keys
+
+## The problem
+
+A deleted or expired key [kept its record for ever](bugs/deleted-keys-keep-their-memory.md). [Passes](passes.md) had the rules for dropping it, but they were switched off, and five gaps were known.
+
+| Gap | What became of it |
+|---|---|
+| The first write of a key ended as unknown if an era's horizon passed it | An era drops nothing |
+| A hurried era could drop [a gateway's cutoffs](given-up-writes.md), so annotated writes were kept for a day whatever the grace was | The same, and the gateway learns the grace |
+| Clients rounded discard times to a day whatever the grace was | They learn it |
+| An old owner's leftovers could bring dropped keys back | A salvage takes none while f+1 of its own group are intact |
+| Restores had not been tested with drops | They are, on real processes and in the simulator |
+
+## An era drops nothing
+
+The design had one horizon with two jobs. It closes the past, so that a thief can plant nothing there, and it lets dead keys go. A revocation must do the first within seconds, so it did the second too.
+Then nobody could tell whether an absent key had just been written, deleted and dropped. Every revocation or rotation would have ended the first writes of keys as unknown, and failed all watches of absent keys.
+
+| Option | Why, or why not |
+|---|---|
+| A call trusts that nothing is dropped within seconds of its write | It rests on the clock of whoever deleted the key |
+| No discard time precedes its write's counter | One client whose clock was once a year ahead would stop drops for a year |
+| Two horizons, each used only where its job needs it | It would spare a returning member its comparison after an era. But it changes the rules that were modelled |
+| **A horizon says how much of it is ripe** | Chosen. Every modelled rule keeps the whole horizon. Only drops, and clients that ask what may have been dropped, use the ripe part. To the model that is a slower clock |
+
+It costs a ballot in each endorsement and in a replica's bounds, and a third certificate. Liars can sign a high watermark beside a ripe part of zero, so the best certificate for one part is not the best for another.
+
+Two tests had dropped a key behind a member that was cut off, by hurrying an era. That can no longer happen. Each now asserts so, and gets its stale write to the member after the drop.
+
+## Learning the grace
+
+Each member states its grace in its standing. Once 2f+1 have, a client takes the (f+1)th shortest, which lies between two honest members' graces. So liars can neither learn deadlines more exactly nor make keys stay longer.
+A field in the map would have the operator's signature, but maps of every release must stay readable, and a change of the grace would be a change of the map.
+
+A ripe horizon is a grace old by the servers' own clocks, so a cutoff now lasts for a grace with no help from its discard time. The gateway refuses a write after half of that. With a grace of seconds that would refuse
+ordinary writes, so an annotated write is kept for at least 30 s. Refusing only the writes that a horizon has passed would be exact, but the key may have been made anew since by a client that knew a later horizon than the gateway does.
+
+## What went wrong
+
+The author found these by reading, before any key had been dropped.
+
+- **A replica could show a key as absent under too early a clock.** A peer counted once the replica had its horizon's ballot. The replica could then take "absent" from peers that had dropped the key under a later clock.
+  `resolve` would have read a dropped receipt as a commit. A peer now counts only once the replica has every part.
+- **An order to drop outlived its sets.** The store drops by namespace, and works through an order in the background. When a group began to copy other slots, nothing lowered that order, so it could drop a copied delete that
+  its old group's horizon had not passed. An old owner's leftovers were dropped under the horizon of its other slots too. `replica/sync/drops.rs` now owns the orders.
+- **A value could be dropped at its very deadline,** while a client whose clock was 100 ms behind still found its transaction's other keys. Discard times now allow for that.
+- **A restore kept each copy's own clock and ripe part,** whose certificates it had voided. Both now begin again.
+
+## Other systems' faults
+
+| Report | Test |
+|---|---|
+| Scylla 24415 | `an_accept_that_one_member_holds_does_not_return_after_its_key_is_dropped` |
+| Scylla 21090 | `an_old_value_that_comes_late_to_a_rebuild_does_not_return`, and the store's `tops/drops.rs` |
+| etcd 17780, Scylla 14870 | `no_bound_goes_back_when_the_power_is_cut_at_any_commit_of_a_drop`, and the store's `tops/power.rs` |
+| Scylla 6154 and 6149 | `a_losing_accept_that_comes_after_the_drop_is_refused`, `a_write_that_was_held_back_does_not_return_after_a_drop` |
+| CockroachDB 103817 and 37784, TiKV 11187, Kvrocks 1298 | `tests/commits/{attempts,endings}.rs` |
+| etcd 18089 | There is no change stream. `an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base` and `a_list_of_fingerprints_begins_again` cover what resumes |
