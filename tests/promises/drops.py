@@ -76,7 +76,9 @@ def index_bytes(replica: Replica) -> int:
     with closing(HTTPConnection(address)) as connection:
         connection.request("GET", "/metrics")
         page = connection.getresponse().read().decode()
-    return int(float(re.findall(r"^quorate_replica_store_index_bytes\S* (\S+)", page, re.MULTILINE)[0]))
+    return int(
+        float(re.findall(r"^quorate_replica_store_index_bytes\S* (\S+)", page, re.MULTILINE)[0])
+    )
 
 
 def memory(replica: Replica) -> int:
@@ -171,7 +173,9 @@ def move_to_images(cluster: Cluster) -> None:
         mount(replica)
         config = Path(replica.process.command[-1])
         with socket.create_server(("127.0.0.1", 0)) as free:
-            config.write_text(f'metrics = "127.0.0.1:{free.getsockname()[1]}"\n{config.read_text()}')
+            config.write_text(
+                f'metrics = "127.0.0.1:{free.getsockname()[1]}"\n{config.read_text()}'
+            )
         replica.process.start()
     cluster.wait_until_voting()
 
@@ -211,7 +215,9 @@ def survive(cluster: Cluster, fault: Callable[[Cluster], None], earlier: list[st
     check(cluster, earlier + dead)
     took = wait_until_dropped(cluster)
     check(cluster, earlier + dead)
-    print(f"{fault.__name__} with {left} keys to drop: none came back, and all went in {took:.0f} s")
+    print(
+        f"{fault.__name__} with {left} keys to drop: none came back, and all went in {took:.0f} s"
+    )
 
 
 def main() -> None:
