@@ -27,7 +27,8 @@ pub fn check_held(sim: &Sim, space: &Namespace, history: &History) {
         || space.statuses.iter().any(Register::has_undecided)
     {
         sim.count("backups beside an undecided write");
-    } else if !(0..space.keys.len()).filter_map(|key| space.open_intent(key)).any(has_premises) {
+    } else if !(0..space.keys.len()).filter_map(|key| space.open_intent(sim, key)).any(has_premises)
+    {
         let live = versions().filter(|(_, version)| !version.has_expired(during.start));
         history
             .add_read(during.clone(), live.map(|(key, version)| (key, version.content)).collect());

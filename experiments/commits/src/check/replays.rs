@@ -11,7 +11,7 @@ use crate::sim::{Sim, Time};
 
 const DEADLINE: Time = 300;
 /// The rounds after which a new client has saved its intents.
-const LOCKING: u32 = 3;
+pub const LOCKING: u32 = 3;
 
 type Schedule = fn(&Stage);
 
@@ -134,7 +134,7 @@ fn rollback_behind_next_owner(stage: &Stage) {
     sim.alone(stage.exec(None, vec![set(fee, 2, None)]));
     stage.space.keys[account].is_stalled.set(true);
     sim.alone(payment);
-    if stage.space.open_intent(account).is_some() {
+    if stage.space.open_intent(sim, account).is_some() {
         stage.history.report(Violation::Stuck);
     }
 }

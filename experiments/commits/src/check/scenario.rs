@@ -1,7 +1,9 @@
 //! One seed: random calls under faults, and then checks of what those left behind.
 
+use std::pin::pin;
 use std::rc::Rc;
 
+use super::replays::LOCKING;
 use super::workload::Workload;
 use super::{Violation, backups};
 use crate::protocol::envelope::Envelope;
@@ -44,6 +46,9 @@ impl Scenario<'_> {
         self.read_without_writers()?;
         if self.sim.random.one_in(8) {
             self.work_beside_a_stall()?;
+        }
+        if self.sim.random.one_in(8) {
+            self.erase_entries()?;
         }
         self.recover()?;
         self.check_no_garbage()
@@ -155,7 +160,7 @@ impl Scenario<'_> {
     }
 
     fn may_wait(&self, key: Key) -> Option<&'static str> {
-        let (now, intent) = (self.sim.now(), self.space.open_intent(key)?);
+        let (now, intent) = (self.sim.now(), self.space.open_intent(self.sim, key)?);
         if intent.premises.until <= now || intent.old.has_expired(now) {
             return Some("gets with no writer left that wait at a deadline");
         }
@@ -179,6 +184,35 @@ impl Scenario<'_> {
             Violation::Slow,
         )?;
         self.space.keys[0].is_stalled.set(false);
+        Ok(())
+    }
+
+    /// An owner dies before it sends its commit, and a restore erases its entry. Later eras may follow.
+    fn erase_entries(&self) -> Result<(), Violation> {
+        let (sim, keys) = (self.sim, Vec::from_iter(0..self.space.keys.len()));
+        // The attempt would decide an earlier commit, which the restore would then lose.
+        if self.space.statuses.iter().any(|status| status.has_undecided()) {
+            return Ok(());
+        }
+        let call = self.workload.history.calls.borrow().len();
+        self.space.restore_statuses(|| {
+            sim.alone_for(LOCKING, pin!(self.workload.transact(&self.client(), &keys, 0, 0)));
+        });
+        self.workload.history.answer(call, Outcome::NotApplied, sim.now());
+        sim.count("restores of the status records");
+        if sim.random.one_in(2) {
+            self.alone(self.workload.transact(&self.client(), &keys[..1], 0, 0))?;
+        }
+        backups::check_held(sim, &self.space, &self.workload.history);
+        for &key in &keys {
+            self.alone(self.workload.get(&self.client(), key))?;
+            // No sweep finds an intent that has no entry.
+            self.alone(self.client().settle(key))?;
+        }
+        for &key in &keys[..sim.random.below(keys.len() + 1)] {
+            self.alone(self.workload.transact(&self.client(), &[key], 0, 0))?;
+            self.space.lose_receipts();
+        }
         Ok(())
     }
 

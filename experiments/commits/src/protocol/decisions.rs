@@ -19,7 +19,7 @@ impl Copies {
         if copy.ballot < id.ballot && sim.keeps(Rule::CopyCoversAttempt) {
             return None;
         }
-        let state = copy.body.entry(id).map_or(State::Committed, |entry| entry.state);
+        let state = copy.body.state(sim, id).unwrap_or(State::Committed);
         (state != State::Open || !sim.keeps(Rule::OpenIsNotFinal)).then_some(state)
     }
 }

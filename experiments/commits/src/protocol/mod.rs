@@ -12,7 +12,7 @@ pub mod status;
 pub mod transaction;
 pub mod writes;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -42,8 +42,8 @@ pub struct Namespace {
     pub statuses: [Register<Rc<Status>>; STATUS_RECORDS],
     pub receipts: RefCell<BTreeMap<Id, Rc<Register<Option<Receipt>>>>>,
     receipt_lifetime: Time,
-    /// No id above this ballot precedes a restore or a salvage. It stands for the start of an era.
-    restored_at: Cell<Time>,
+    /// The last ballot of each era that a restore or a salvage has ended.
+    restores: RefCell<Vec<Time>>,
 }
 
 impl Namespace {
@@ -54,21 +54,34 @@ impl Namespace {
             statuses: std::array::from_fn(|_| Register::new(Rc::default())),
             receipts: RefCell::default(),
             receipt_lifetime,
-            restored_at: Cell::new(0),
+            restores: RefCell::default(),
         }
     }
 
     /// The key's intent, if its entry is open. Only checks may look.
-    pub fn open_intent(&self, key: Key) -> Option<Intent> {
+    pub fn open_intent(&self, sim: &Sim, key: Key) -> Option<Intent> {
         let Envelope::Intent(intent) = self.keys[key].stored()? else { return None };
-        (self.statuses[intent.id.record].stored()?.state(intent.id) == Some(State::Open))
+        (self.statuses[intent.id.record].stored()?.state(sim, intent.id) == Some(State::Open))
             .then_some(intent)
     }
 
     /// A restore or a salvage of the group that holds the receipts.
     pub fn lose_receipts(&self) {
         self.receipts.take();
-        self.restored_at.set(self.statuses.iter().map(Register::ceiling).max().unwrap_or(0));
+        self.restores.borrow_mut().extend(self.statuses.iter().map(Register::ceiling).max());
+    }
+
+    /// Restores the status records' group from copies that were made before `erased` ran.
+    pub fn restore_statuses(&self, erased: impl FnOnce()) {
+        let copies = self.statuses.each_ref().map(Register::copy);
+        erased();
+        self.lose_receipts();
+        let floor = self.restores.borrow().last().copied().unwrap_or(0);
+        self.statuses.iter().zip(copies).for_each(|(status, copy)| status.restore(copy, floor));
+    }
+
+    fn era_of(&self, ballot: Time) -> usize {
+        self.restores.borrow().iter().filter(|&&last| last < ballot).count()
     }
 
     fn receipt(&self, id: Id) -> Rc<Register<Option<Receipt>>> {

@@ -95,7 +95,7 @@ impl Client<'_> {
             }
         });
         let (status, are_unchanged) = sim.both(self.read_status(intent.id.record), checking).await;
-        let state = status.state(intent.id);
+        let state = status.state(self.sim, intent.id);
         if state == Some(State::Open) && !reads.is_empty() {
             sim.count(if are_unchanged {
                 "checks of listed keys that passed"

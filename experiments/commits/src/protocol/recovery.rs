@@ -100,7 +100,7 @@ impl Client<'_> {
             return Outcome::Unknown;
         }
         let mut status = self.read_status(id.record).await;
-        if status.state(id) == Some(State::Open) && self.sim.keeps(Rule::ResolveAborts) {
+        if status.state(self.sim, id) == Some(State::Open) && self.sim.keeps(Rule::ResolveAborts) {
             status = self.abort(id).await;
         }
         self.outcome(id, &status).await
@@ -108,13 +108,13 @@ impl Client<'_> {
 
     /// It is unknown only if a receipt may have been dropped or lost.
     pub(super) async fn outcome(&self, id: Id, status: &Status) -> Outcome {
-        let outcome = match status.state(id) {
+        let outcome = match status.state(self.sim, id) {
             Some(State::Open | State::Aborted) => Outcome::NotApplied,
             Some(State::Committed) => Outcome::Applied,
             None => self.outcome_by_receipt(id).await,
         };
         let precedes_restore =
-            id.ballot <= self.space.restored_at.get() && self.sim.keeps(Rule::UnknownAfterRestore);
+            id.era < self.space.era_of(Time::MAX) && self.sim.keeps(Rule::UnknownAfterRestore);
         if precedes_restore { Outcome::Unknown } else { outcome }
     }
 

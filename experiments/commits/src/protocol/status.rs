@@ -13,7 +13,12 @@ pub struct Id {
     pub namespace: u8,
     pub record: usize,
     pub ballot: Time,
+    /// How many restores precede that ballot.
+    pub era: usize,
 }
+
+/// For how many eras a record knows which entries were erased.
+const RECENT_ERAS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum State {
@@ -37,6 +42,10 @@ pub struct Status {
     pub entries: Vec<Entry>,
     /// The ballot in the highest id whose entry was removed without a commit.
     pub last_abort: Time,
+    /// The last attempt that was added in each recent era. One that these don't reach had its entry erased.
+    added: Vec<Id>,
+    /// They say nothing of attempts up to this ballot.
+    forgotten: Time,
 }
 
 impl Status {
@@ -45,7 +54,28 @@ impl Status {
         Self {
             entries: Vec::new(),
             last_abort: if sim.keeps(Rule::RubbishRaisesLastAbort) { ballot } else { 0 },
+            added: Vec::new(),
+            forgotten: if sim.keeps(Rule::RubbishForgetsEras) { ballot } else { 0 },
         }
+    }
+
+    /// Notes that this write adds an attempt's entry.
+    pub fn note_added(&mut self, sim: &Sim, id: Id) {
+        self.added.retain(|last| last.era != id.era);
+        self.added.push(id);
+        if self.added.len() > RECENT_ERAS {
+            let oldest = self.added.remove(0);
+            if sim.keeps(Rule::ForgottenErasSayNothing) {
+                self.forgotten = oldest.ballot;
+            }
+        }
+    }
+
+    fn is_erased(&self, sim: &Sim, id: Id) -> bool {
+        let reaches = |last: &Id| {
+            last.ballot >= id.ballot && (last.era == id.era || !sim.keeps(Rule::LastAddedInEachEra))
+        };
+        id.ballot > self.forgotten && !self.added.iter().any(reaches)
     }
 
     pub fn entry(&self, id: Id) -> Option<&Entry> {
@@ -53,7 +83,10 @@ impl Status {
     }
 
     /// `None` means that the attempt is gone: it has committed, or has been rolled back on every key.
-    pub fn state(&self, id: Id) -> Option<State> {
+    pub fn state(&self, sim: &Sim, id: Id) -> Option<State> {
+        if self.is_erased(sim, id) && sim.keeps(Rule::ErasedEntryAborts) {
+            return Some(State::Aborted);
+        }
         self.entry(id)
             .map(|entry| entry.state)
             .or((id.ballot > self.last_abort).then_some(State::Committed))

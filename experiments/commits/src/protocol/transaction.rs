@@ -136,7 +136,7 @@ impl Client<'_> {
 
     /// Adds the entry. A preempted try may have added one too, so the next try removes that.
     async fn open(&self, keys: &[Key]) -> Entry {
-        let id = Id { namespace: self.space.name, record: self.record, ballot: 0 };
+        let id = Id { namespace: self.space.name, record: self.record, ballot: 0, era: 0 };
         let mut entry = Entry {
             id,
             state: State::Open,
@@ -145,7 +145,8 @@ impl Client<'_> {
         };
         self.update_status(self.record, |status, ballot| {
             status.entries.retain(|other| other.id != entry.id);
-            entry.id.ballot = ballot;
+            (entry.id.ballot, entry.id.era) = (ballot, self.space.era_of(ballot));
+            status.note_added(self.sim, entry.id);
             status.entries.extend(self.sim.keeps(Rule::EntryFirst).then(|| entry.clone()));
         })
         .await;
@@ -229,7 +230,7 @@ impl Client<'_> {
         }
         let mut was_open = false;
         let change = |status: &mut Status, _| {
-            was_open = status.state(id) == Some(State::Open);
+            was_open = status.state(sim, id) == Some(State::Open);
             status.commit(sim, id, &untidy);
         };
         let status = self.update_status(id.record, change).await;

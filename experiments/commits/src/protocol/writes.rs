@@ -29,13 +29,13 @@ impl Client<'_> {
         let Envelope::Intent(Intent { id, old, new, .. }) = parent else { return parent.old() };
         let mut state = self.copies().decision(self.sim, id);
         if state.is_none() {
-            state = self.read_status(id.record).await.state(id);
+            state = self.read_status(id.record).await.state(self.sim, id);
         }
         while state == Some(State::Open) && self.sim.keeps(Rule::AbortBeforeReplacing) {
             let is_impatient = self.sim.random.one_in(5);
             state =
                 if is_impatient { self.abort(id).await } else { self.read_status(id.record).await }
-                    .state(id);
+                    .state(self.sim, id);
         }
         match state {
             Some(State::Open | State::Aborted) => old,

@@ -204,6 +204,18 @@ impl<T: Body> Register<T> {
         state.drop_if_dead(sim);
     }
 
+    /// What a copy of the disks holds.
+    pub fn copy(&self) -> Write<T> {
+        self.state.borrow().decided.clone()
+    }
+
+    /// Goes back to a copy, and begins an era above `floor`.
+    pub fn restore(&self, copy: Write<T>, floor: Time) {
+        let state = &mut *self.state.borrow_mut();
+        state.decide(copy);
+        state.promised = floor + 1;
+    }
+
     /// Any current candidate, which may be undecided.
     pub fn candidate(&self, sim: &Sim) -> T {
         let state = self.state.borrow();
