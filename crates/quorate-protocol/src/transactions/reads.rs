@@ -93,7 +93,6 @@ fn is_in_time(intent: &Intent, times: Times) -> bool {
 /// What a backup keeps of an intent, given the status record that it copied under the same hold. That is
 /// what a crash of all clients could leave.
 pub fn backed_up<'a>(intent: &'a Intent, status: &Status) -> &'a Version {
-    let is_uncommitted =
-        status.entry(intent.id.serial).is_some_and(|listed| listed.state != State::Committed);
+    let is_uncommitted = status.state(intent.id.serial).is_some_and(|it| it != State::Committed);
     if is_uncommitted { &intent.old } else { &intent.new }
 }

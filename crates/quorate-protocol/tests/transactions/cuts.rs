@@ -15,10 +15,10 @@ fn user(name: &str) -> Id {
 }
 
 /// The world as it was at one instant.
-struct Copy(Decisions, BTreeMap<Id, Copied>);
+pub struct Copy(Decisions, BTreeMap<Id, Copied>);
 
 impl Copy {
-    fn of(world: &World) -> Self {
+    pub fn of(world: &World) -> Self {
         let tops = world.registers.tops();
         let writes: BTreeMap<_, _> = tops
             .filter_map(|(key, top)| Some((key, (top.plaintext.clone()?, top.origin))))
@@ -27,6 +27,10 @@ impl Copy {
         decisions.begin(Times { earlier: world.time, later: world.time });
         writes.values().for_each(|write| decisions.note(write).unwrap());
         Self(decisions, writes)
+    }
+
+    pub fn content(&self, name: &str) -> Option<Content<Vec<u8>>> {
+        self.0.resolve(user(name), self.1.get(&user(name))?.clone()).unwrap().content
     }
 
     fn overtaken(&self) -> Vec<Overtaken> {
@@ -44,9 +48,10 @@ impl Copy {
             world.wait(followed).ok()?.into_iter().for_each(|(id, state)| self.0.place(id, state));
         }
         meanwhile(world);
-        let stored = self.1.remove(&user(name));
-        let content = stored.and_then(|it| self.0.resolve(user(name), it).unwrap().content);
-        Some(content.is_some_and(|it| it.deadline.is_none_or(|it| !self.0.has_passed(it))))
+        Some(
+            self.content(name)
+                .is_some_and(|it| it.deadline.is_none_or(|it| !self.0.has_passed(it))),
+        )
     }
 }
 

@@ -4,7 +4,8 @@ use quorate_protocol::composite::{PATIENCE, Spawner};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, World, id, is_status, names, put};
+use crate::cuts::Copy;
+use crate::world::{Ask, World, declare, id, is_status, names, put};
 
 /// A world in which `a` and `b` hold 1, and its writer.
 fn pair() -> (World, Spawner) {
@@ -36,22 +37,55 @@ fn restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_c
     assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
 }
 
+/// The key `a` stands for a group whose disks are copied while a transaction that never commits has locked it.
+#[test]
+#[should_panic(expected = "half of a transaction")]
+fn known_issue_restoring_one_groups_disks_commits_a_lock_that_was_rolled_back() {
+    let (mut world, writer) = pair();
+    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
+    let mut keys = declare("a b watched");
+    keys[2].may_write = false;
+    keys[2].required = world.wait(writer.watch(world.deadline(), "watched".into())).ok();
+    let refusal = writer.transact_declared(world.deadline(), keys, |all| all[..2].fill(None));
+    world.pass(20 * MILLISECOND);
+    assert!(world.is_locked("a"));
+    let copy = world.top(id(Space::User, b"a"));
+    world.put("watched", vec![1]);
+    world.heal();
+    assert!(world.wait(refusal).unwrap().is_none());
+    world.pass(SECOND);
+    assert!(!world.is_locked("a") && world.entries().is_empty());
+    world.registers.plant(id(Space::User, b"a"), copy.origin, copy.plaintext.unwrap());
+    let seen = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
+    assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
+}
+
 /// The status records stand for a group whose disks were copied before a transaction that locked only `a`.
+fn with_an_erased_entry() -> World {
+    let (mut world, writer) = pair();
+    let records = Vec::from_iter(world.registers.tops().map(|it| it.0).filter(|it| is_status(*it)));
+    let copies = Vec::from_iter(records.into_iter().map(|record| (record, world.top(record))));
+    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
+    drop(world.set(&writer, "a b", (2, None)));
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    for (record, copy) in copies {
+        world.registers.plant(record, copy.origin, copy.plaintext.unwrap());
+    }
+    assert!(world.is_locked("a") && world.entries().is_empty());
+    world
+}
+
+#[test]
+fn a_backup_lacks_a_transaction_whose_entry_a_restore_has_erased() {
+    let world = with_an_erased_entry();
+    assert_eq!(Copy::of(&world).content("a"), world.stored("b"), "half of a transaction");
+}
+
 #[test]
 fn a_transaction_whose_entry_a_restore_has_erased_takes_no_effect() {
     for later_transactions in [0, 600] {
-        let (mut world, writer) = pair();
-        let records =
-            Vec::from_iter(world.registers.tops().map(|it| it.0).filter(|it| is_status(*it)));
-        let copies = Vec::from_iter(records.into_iter().map(|record| (record, world.top(record))));
-        world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
-        drop(world.set(&writer, "a b", (2, None)));
-        world.pass(20 * MILLISECOND);
-        world.crash();
-        for (record, copy) in copies {
-            world.registers.plant(record, copy.origin, copy.plaintext.unwrap());
-        }
-        assert!(world.is_locked("a") && world.entries().is_empty());
+        let mut world = with_an_erased_entry();
         let writer = world.client(true, PATIENCE);
         for _ in 0..later_transactions {
             world.wait(world.set(&writer, "c d", (3, None))).unwrap();
