@@ -205,16 +205,22 @@ fn complaint(output: &Output, prefixes: &[&str]) -> Catch {
 struct Workshop {
     root: PathBuf,
     threads: NonZeroUsize,
+    /// The arguments of the tests that have passed with no mutant.
+    passed: BTreeSet<String>,
 }
 
 impl Workshop {
-    fn build(source: &Path, threads: NonZeroUsize) -> anyhow::Result<Self> {
-        let copy = Self { root: source.join("target/mutants"), threads };
-        mirror(source, &copy.root, &mutated(source)?)?;
-        eprintln!("building in {}", copy.root.display());
-        let built = copy.cargo("build").arg("--package=quorate-lab").output()?;
+    fn new(source: &Path, threads: NonZeroUsize) -> anyhow::Result<Self> {
+        let root = source.join("target/mutants");
+        mirror(source, &root, &mutated(source)?)?;
+        eprintln!("building in {}", root.display());
+        Ok(Self { root, threads, passed: BTreeSet::new() })
+    }
+
+    fn build_simulator(&self) -> anyhow::Result<()> {
+        let built = self.cargo("build").arg("--package=quorate-lab").output()?;
         ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-        Ok(copy)
+        Ok(())
     }
 
     /// Optimising across crates would take longer than all the runs that it speeds up.
@@ -250,7 +256,11 @@ impl Workshop {
     }
 
     /// The schedules take one thread, so several mutants meet them at once.
-    fn run_schedules<'a>(&self, names: Vec<&'a str>) -> BTreeMap<&'a str, Catch> {
+    fn run_schedules<'a>(
+        &self,
+        mut names: Vec<&'a str>,
+    ) -> anyhow::Result<BTreeMap<&'a str, Catch>> {
+        names.extend((!names.is_empty()).then_some(""));
         let (queue, catches) = (Mutex::new(names), Mutex::new(BTreeMap::new()));
         let next = || queue.lock().expect("nothing panics").pop();
         thread::scope(|scope| {
@@ -263,15 +273,21 @@ impl Workshop {
                 });
             }
         });
-        catches.into_inner().expect("nothing panics")
+        let mut catches = catches.into_inner().expect("nothing panics");
+        let control = catches.remove("").transpose()?.flatten();
+        ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
+        Ok(catches)
     }
 
     /// The tests that `arguments` name, if they pass without mutant `name` and fail with it.
-    fn test(&self, name: &str, arguments: &str) -> Catch {
+    fn test(&mut self, name: &str, arguments: &str) -> Catch {
         let run = |name| self.cargo("test").args(arguments.split(' ')).env(VARIABLE, name).output();
-        let control = complaint(&run("")?, &["test result: FAILED"])?;
-        ensure!(control.is_none(), "the unbroken source fails `cargo test {arguments}`");
+        if !self.passed.contains(arguments) {
+            let control = complaint(&run("")?, &["test result: FAILED"])?;
+            ensure!(control.is_none(), "the unbroken source fails `cargo test {arguments}`");
+        }
         let catch = complaint(&run(name)?, &["test result: FAILED"])?;
+        self.passed.insert(arguments.into());
         Ok(catch.map(|_| format!("cargo test {arguments}")))
     }
 }
@@ -285,33 +301,34 @@ impl Args {
         }
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
-        let copy = Workshop::build(&self.source, threads)?;
-
-        let simulated = mutants.iter().filter(|(_, mutant)| mutant.test.is_none() && !mutant.model);
-        let names = simulated.map(|(name, _)| name.as_str()).chain([""]);
-        let mut directed = copy.run_schedules(names.collect());
-        let seeds = format!("--seeds=0..{}", self.seeds.min(500));
-        let control =
-            directed.remove("").transpose()?.flatten().or(copy.simulate("", &seeds, None)?);
-        ensure!(control.is_none(), "the unbroken protocol fails: {control:?}");
-        let mut hunt = |name: &str, seeds: u64, mode| match directed.remove(name) {
-            Some(Ok(None)) | None => copy.try_seeds(name, seeds, mode),
-            Some(caught) => caught,
-        };
+        let mut copy = Workshop::new(&self.source, threads)?;
         let mut escaped = Vec::new();
-        for (name, Mutant { rule, eras, model, test, .. }) in &mutants {
-            let catch = match test {
-                Some(arguments) => copy.test(name, arguments)?,
-                None if *model => hunt(name, 100 * self.seeds, Some("--model"))?,
-                None => hunt(name, self.seeds, eras.then_some("--eras"))?,
-            };
-            match catch {
-                Some(catch) => println!("caught   {name:<28} {catch}"),
-                None => {
-                    println!("ESCAPED  {name:<28} {rule}");
-                    escaped.push(name.as_str());
-                }
+        let mut report = |name: &String, catch: Option<String>| match catch {
+            Some(catch) => println!("caught   {name:<28} {catch}"),
+            None => {
+                println!("ESCAPED  {name:<28} {}", mutants[name].rule);
+                escaped.push(name.clone());
             }
+        };
+        let mut simulated = Vec::new();
+        for (name, mutant) in &mutants {
+            match &mutant.test {
+                Some(arguments) => report(name, copy.test(name, arguments)?),
+                None => simulated.push((name, mutant)),
+            }
+        }
+        if !simulated.is_empty() {
+            copy.build_simulator()?;
+        }
+        let scheduled = simulated.iter().filter(|it| !it.1.model).map(|it| it.0.as_str());
+        let mut directed = copy.run_schedules(scheduled.collect())?;
+        for (name, Mutant { eras, model, .. }) in simulated {
+            let catch = match directed.remove(name.as_str()).transpose()?.flatten() {
+                None if *model => copy.try_seeds(name, 100 * self.seeds, Some("--model"))?,
+                None => copy.try_seeds(name, self.seeds, eras.then_some("--eras"))?,
+                caught => caught,
+            };
+            report(name, catch);
         }
         ensure!(escaped.is_empty(), "nothing caught {}", escaped.join(", "));
         Ok(())
