@@ -28,6 +28,20 @@ fn a_record_is_shown_only_once_it_is_durable() {
     assert!(is_shown(&mut group));
 }
 
+#[test]
+fn a_vote_waits_for_the_disk() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let caller = writer.call(&mut group, 0);
+    group.run(SECOND);
+    group.commit_time = SECOND;
+    group.send(caller, writer.write(writes::item(id(0), writes::ballot(1), "")));
+    group.run(SECOND - 10 * MILLISECOND);
+    assert!(!group.replies(caller).iter().any(writes::is_vote));
+    group.run(2 * SECOND);
+    assert!(group.replies(caller).iter().any(writes::is_vote));
+}
+
 /// The store shows a commit before the replica hears of it. No answer may then go back behind an earlier
 /// one, or call the new write final.
 #[test]

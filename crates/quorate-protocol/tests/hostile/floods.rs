@@ -79,8 +79,7 @@ fn a_client_takes_in_the_last_of_a_burst_of_standings_later() {
 
 #[test]
 fn a_replica_checks_few_of_a_liars_forgeries() {
-    // Certificates come to it only among facts.
-    for forgery in forgeries(&Group::new()).into_iter().filter(|it| !matches!(it, Reply::Era(_))) {
+    for forgery in forgeries(&Group::new()) {
         let mut group = Group::new();
         for _ in 0..FLOOD {
             group.tell(3, Event::PeerReply(group.node(0), forgery.clone()));

@@ -2,10 +2,10 @@
 
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Key;
-use quorate_protocol::time::SECOND;
-use quorate_protocol::wire::{Cursor, Reply, Request};
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Cursor, Refusal, Reply, Request};
 
-use crate::group::{Group, id};
+use crate::group::{Group, NEVER, id};
 use crate::writes;
 use crate::writes::Writer;
 
@@ -53,4 +53,20 @@ fn a_cursor_lists_what_has_changed_and_holds_only_in_its_own_incarnation() {
     group.wipe(0);
     group.run(10 * SECOND);
     assert_eq!(list(&mut group, &writer, cursor).0, all);
+}
+
+#[test]
+fn a_replica_lists_nothing_until_it_has_merged() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    put(&mut group, &writer, 0, 1);
+    group.set_script(|_, to, _| if to == 0 { NEVER } else { MILLISECOND });
+    group.wipe(0);
+    group.run(SECOND);
+    let (caller, slots, cursor) =
+        (writer.connect(&mut group, 0), SlotSet::from_fn(|_| true), Cursor::default());
+    group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: false });
+    group.run(SECOND);
+    let refusals = Vec::from_iter(group.answers(caller).iter().map(writes::refused));
+    assert_eq!(refusals, [Some(Refusal::CatchingUp)]);
 }

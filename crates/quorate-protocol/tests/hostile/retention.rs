@@ -147,6 +147,7 @@ fn a_read_drops_the_values_of_a_member_whose_answers_stop_counting() {
     let mut scene = Scene::new(MAX_VALUE);
     for _ in 0..10 {
         let request = scene.step()[0];
+        assert_eq!(scene.kept_bytes(), 0);
         (0..4).for_each(|_| scene.lie(request));
         assert_eq!(scene.kept_bytes(), 4 * MAX_VALUE);
         scene.stand(LIAR, Condition::Unproven);

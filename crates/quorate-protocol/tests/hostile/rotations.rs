@@ -109,6 +109,19 @@ fn a_writer_that_was_left_behind_gets_no_promise() {
     assert_eq!(prepare(&mut group, &thief, (2, 20), 19), None);
 }
 
+/// A restart refuses every ballot below the ceiling, so the highest would block the era for good.
+#[test]
+fn a_writer_that_was_left_behind_raises_no_ceiling() {
+    let mut group = Group::new();
+    let (writer, thief) = (group.writer(1), group.writer(1).sibling(key(77)));
+    rotate(&mut group);
+    assert_eq!(prepare(&mut group, &thief, (2, Micros::MAX - LATER), 19), None);
+    group.run(SECOND);
+    group.restart(0);
+    group.run(SECOND);
+    assert_eq!(prepare(&mut group, &writer, (2, 20), 10), Some(Verdict::Promised));
+}
+
 #[test]
 fn a_ceiling_is_a_minimum_after_a_merge_until_the_next_rotation() {
     let mut group = Group::new();

@@ -470,11 +470,17 @@ fn an_eviction_drops_everything_and_no_liar_or_order_revives_it() {
 /// The peers list their facts, then are told of the eviction, and then give a feed without the records.
 #[test]
 fn a_merge_that_an_eviction_overtakes_never_finds_the_keys_absent() {
-    for delay in (0..400).step_by(25) {
+    for (delay, is_listed) in (0..400).step_by(25).flat_map(|it| [(it, true), (it, false)]) {
         let mut group = group();
         let writer = group.writer(1);
         store(&mut group, &writer, 0..4, 0..3);
-        group.set_script(|_, _, _| 50 * MILLISECOND);
+        // The merge may have listed its peers' facts before they had the order.
+        group.set_script(move |_, _, reply| {
+            if let Reply::Facts { facts, .. } = reply {
+                facts.retain(|fact| is_listed || !matches!(fact, Fact::Order(_)));
+            }
+            50 * MILLISECOND
+        });
         group.wipe(3);
         group.run(delay * MILLISECOND);
         (0..3).for_each(|member| order(&mut group, member, 1, Terms::Evicted));

@@ -18,9 +18,10 @@ fn with_many_locks() -> World {
     let mut world = World::new();
     let owner = world.client(true, PATIENCE);
     world.hold(|_, ask| ask == Ask::Commit);
-    let mut keys = declare(&many_keys());
-    keys[KEYS - 30..].iter_mut().for_each(|key| key.may_write = false);
-    let write = |all: &mut [_]| all[..KEYS - 30].fill(Some(Content::string(vec![1])));
+    let mut keys =
+        declare(&(many_keys() + &String::from_iter((0..30).map(|it| format!(" r{it}")))));
+    keys[KEYS..].iter_mut().for_each(|key| key.may_write = false);
+    let write = |all: &mut [_]| all[..KEYS].fill(Some(Content::string(vec![1])));
     drop(owner.transact_declared(world.deadline(), keys, write));
     world.pass(20 * MILLISECOND);
     world.crash();

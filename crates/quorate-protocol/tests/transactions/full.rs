@@ -1,6 +1,6 @@
 //! A full namespace refuses the transactions that would grow it, and no other work.
 
-use quorate_protocol::composite::PATIENCE;
+use quorate_protocol::composite::{PATIENCE, Update};
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::error::ErrorKind;
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -99,4 +99,19 @@ fn an_intent_counts_no_lock_of_a_member_that_was_refused() {
         ["hot", "hot new", "hot a"].map(|keys| world.set(&client, keys, (1, None)));
     world.wait(other).unwrap();
     assert!(matches!(world.body("a"), Body::Intent(intent) if intent.premises.locks == 2));
+}
+
+/// Release 0.1.0 padded no record, so this one's delete is longer.
+#[test]
+fn a_key_of_the_first_release_that_has_a_long_name_is_deleted() {
+    let (mut world, name) = (World::new(), "n".repeat(164));
+    let (key, old) =
+        (id(Space::User, name.as_bytes()), [name.as_bytes(), &[164, 0, 0, 1]].concat());
+    world.client(true, PATIENCE);
+    world.put(&name, vec![0]);
+    world.registers.plant(key, world.top(key).origin, old.clone().into());
+    world.registers.is_full = true;
+    world.start(0, &name, Update::put(name.as_bytes(), None));
+    world.finish().unwrap();
+    assert!(world.stored(&name).is_none() && world.top(key).plaintext.unwrap().len() > old.len());
 }

@@ -177,10 +177,6 @@ impl Model {
         for kind in vec![Kind::Sweep; sweeps].into_iter().chain([Kind::Resolve, Kind::Audit]) {
             let failures = self.bank.failures.len();
             self.env.now += 30 * SECOND;
-            if kind == Kind::Sweep {
-                // No sweep can see an entry that is still undecided.
-                self.registers.seal(self.now().wall, None);
-            }
             self.begin(0, kind, 60 * SECOND);
             self.drain();
             if self.bank.failures.len() > failures || !self.bank.calls.is_empty() {

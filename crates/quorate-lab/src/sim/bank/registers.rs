@@ -402,6 +402,7 @@ impl Registers {
         let discard_after =
             if top.plaintext.is_some() { top.discard_after } else { Some(now.wall) };
         let identity = Top { ballot, discard_after, ..top.clone() };
+        let adds_nothing = matches!(&decision, Decision::Write(new) if new.adds_nothing);
         let new = match decision {
             Decision::Pending if now.steady < until => {
                 running.stage = Stage::Offered(offer, wakes);
@@ -427,7 +428,7 @@ impl Registers {
         };
         let needed = |new: &Top| match [top, new].map(|it| it.plaintext.as_ref().map(Bytes::len)) {
             [None, _] => Growth::Create,
-            [old, new] if new > old => Growth::Enlarge,
+            [old, new] if new > old && !adds_nothing => Growth::Enlarge,
             _ => Growth::None,
         };
         let ended = match new {
