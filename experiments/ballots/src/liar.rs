@@ -42,6 +42,7 @@ pub fn lie(honest: Answer, heard: &Tally, map: Move, horizon: Horizon, cx: &mut 
         is_granted: rng.percent(95),
         top,
         claim: rng.pick(&[Claim::Final, Claim::Final, Claim::Final, Claim::Copied]),
+        accepted_in: rng.pick(&[model.accepted_in, Some(heard.known), Some(Default::default())]),
         marked: rng.pick(&[None, None, any_mark, signed.marks.contains(&top).then_some(top)]),
         has_voted_for_marked: rng.percent(80),
         clock_error: rng.pick(&[0, 0, model.clock_error, -1_000_000, 1_000_000]),

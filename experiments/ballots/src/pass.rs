@@ -159,7 +159,8 @@ impl Replica {
         let Some(id) = agreed.filter(|_| endorsed <= target) else { return false };
         let is_decided = sealed.claiming(id, Claim::Accepted) >= all
             || sealed.claiming(id, Claim::Final) > cx.f
-            || self.knows_final(id, cx);
+            || self.knows_final(id, cx)
+            || self.pass.was_chosen(id, cx);
         let watermark = self.watermark_with(id, is_decided, target, cx);
         // No writer can decide the key until a quorum votes, so only a disk that is known to be lost waits for one.
         if watermark < endorsed && (self.disk.is_lost || cx.is(EveryMergeWaits)) {
@@ -176,7 +177,7 @@ impl Replica {
     }
 
     fn is_decided(&self, sealed: &Tally, id: Id, cx: &Context) -> bool {
-        is_decided(sealed, id, cx) || self.knows_final(id, cx)
+        is_decided(sealed, id, cx) || self.knows_final(id, cx) || self.pass.was_chosen(id, cx)
     }
 
     fn watermark_with(&self, id: Id, is_decided: bool, target: Ballot, cx: &Context) -> Ballot {

@@ -26,6 +26,8 @@ pub struct Disk {
     pub endorsed: Ballot,
     pub horizon: Horizon,
     pub known: Incarnations,
+    /// What `known` was at the latest accept of any key.
+    pub accepted_in: Incarnations,
     pub map: Move,
     /// It was formatted, and its merge has not ended.
     pub is_lost: bool,
@@ -100,6 +102,7 @@ impl Replica {
             grant: 0,
             top,
             claim: self.claim(cx),
+            accepted_in: (watermark >= cx.restored_at).then_some(self.disk.accepted_in),
             marked,
             has_voted_for_marked: marked.is_some_and(|id| self.headers.contains(&id)),
             clock_error,
@@ -134,6 +137,7 @@ impl Replica {
         if is_granted {
             let is_final = (self.disk.top, self.disk.claim) == (id, Claim::Final);
             self.hold(id, if is_final { Claim::Final } else { Claim::Accepted }, cx);
+            self.disk.accepted_in = self.disk.known;
             self.headers.push(id);
         }
         is_granted

@@ -35,6 +35,8 @@ pub struct Answer {
     pub grant: Grant,
     pub top: Id,
     pub claim: Claim,
+    /// The incarnations that it knew at its latest accept, unless a restore has come since.
+    pub accepted_in: Option<Incarnations>,
     pub marked: Option<Id>,
     /// Its own vote for the marked write comes with the mark.
     pub has_voted_for_marked: bool,
@@ -139,6 +141,21 @@ impl Tally {
     pub fn is_decided(&self, id: Id, cx: &Context) -> bool {
         self.claiming(id, Claim::Accepted) >= cx.quorum() - usize::from(cx.is(FewAccepts))
             || self.claiming(id, Claim::Final) > cx.f - usize::from(cx.is(FewFinals))
+    }
+
+    /// 2f+1 members hold accepts that would have made a certificate, whatever has become of their disks since.
+    pub fn was_chosen(&self, id: Id, cx: &Context) -> bool {
+        self.answers.iter().filter_map(|it| it.accepted_in).any(|latest| {
+            self.has_quorum(cx, |it| {
+                let fits = |known: Incarnations| {
+                    (known[it.member] == latest[it.member] || cx.is(OldAcceptOfAnyIncarnation))
+                        && (known.iter().zip(latest).all(|(a, b)| *a <= b)
+                            || cx.is(OldAcceptKnewLater))
+                };
+                let is_vote = it.claim == Claim::Accepted && it.accepted_in.is_some_and(fits);
+                it.top == id && (is_vote || it.claim == Claim::Final)
+            })
+        })
     }
 
     /// The answers hold 2f+1 signed votes for the write.

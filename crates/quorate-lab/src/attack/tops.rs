@@ -156,7 +156,7 @@ impl Poses {
         let keys =
             |&namespace, ids: &[Id]| Vec::from_iter(ids.iter().map(|&id| Key { namespace, id }));
         match (asked, body) {
-            (pass::Request::Lookup { namespace, ids, .. }, pass::Body::Answers(runs)) => {
+            (pass::Request::Lookup { namespace, ids, .. }, pass::Body::Answers(runs, _)) => {
                 for (run, keys) in runs.iter_mut().zip(keys(namespace, ids).chunks(pass::RUN)) {
                     for (top, &key) in run.iter_mut().flatten().zip(keys) {
                         match self.pose(scene, key, top.1) {

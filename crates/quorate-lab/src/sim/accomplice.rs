@@ -149,7 +149,7 @@ impl Hoard {
                     }
                 }
             }
-            (pass::Request::Lookup { namespace, ids, .. }, pass::Body::Answers(runs)) => {
+            (pass::Request::Lookup { namespace, ids, .. }, pass::Body::Answers(runs, _)) => {
                 let each = runs.iter_mut().zip(ids.chunks(RUN));
                 for (top, id) in each.flat_map(|(run, ids)| run.iter_mut().flatten().zip(ids)) {
                     *top = self.of(namespace, id).map_or(*top, |it| (it.rank(), State::Final));

@@ -6,6 +6,7 @@ use super::ballot::{Ballot, Era};
 use super::bounds::{Ceiling, Horizon};
 use crate::crypto::Signed;
 use crate::incarnation::Condition;
+use crate::map::NodeId;
 use crate::time::Micros;
 
 /// The bounds that outlast a restart. It is committed with the tops that it speaks of.
@@ -33,6 +34,9 @@ pub struct Ledger {
     pub restored: Ballot,
     /// Until the watermark reaches this, the replica calls no lower top final, and compares every key.
     pub suspect_below: Ballot,
+    /// The incarnation that it knew of each member at its latest accept, or nothing. It could have voted then for
+    /// every top that is still an accepted one.
+    pub accepted_in: Vec<(NodeId, u32)>,
 }
 
 impl Ledger {
@@ -51,6 +55,7 @@ impl Ledger {
             claimed: Vec::new(),
             restored: Ballot::ZERO,
             suspect_below: Ballot::ZERO,
+            accepted_in: Vec::new(),
         }
     }
 
@@ -81,6 +86,7 @@ impl Ledger {
         let both = [&self, other];
         let signed = both.iter().filter_map(|it| it.signed_ceiling.clone());
         let suspect = both.iter().filter(|it| it.is_suspect()).map(|it| it.suspect_below);
+        let is_alike = self.accepted_in == other.accepted_in;
         Self {
             condition: self.condition.max(other.condition),
             ceiling: self.ceiling.max(other.ceiling),
@@ -93,6 +99,7 @@ impl Ledger {
             claimed: Vec::new(),
             restored: self.restored.max(other.restored),
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),
+            accepted_in: if is_alike { other.accepted_in.clone() } else { Vec::new() },
         }
     }
 

@@ -138,8 +138,9 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
     /// Answers an opening or a pull.
     Page(Page),
     /// For each run of a lookup, its tops, or nothing if they are final and as expected. A ballot may be
-    /// an upper bound. The namespace's report comes with them.
-    Answers(Vec<Option<Vec<(Rank, State)>>>),
+    /// an upper bound. The namespace's report comes with them, and so do the incarnations that the accepted
+    /// ones were [accepted in](super::ledger::Ledger::accepted_in).
+    Answers(Vec<Option<Vec<(Rank, State)>>>, Vec<(NodeId, u32)>),
     /// The present tops of the first one or more keys, if they have readable ones.
     Writes(Vec<Option<W>>),
     /// The first one or more batches with their signers, if they are still in memory.

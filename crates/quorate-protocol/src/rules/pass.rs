@@ -9,6 +9,7 @@ use super::tally::{Answer, Tally};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::incarnation::Condition;
+use crate::record::Fingerprint;
 
 /// Whose word a pass takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +82,40 @@ pub fn find(tally: &Tally, basis: Basis, declared: &[usize], candidate: Rank) ->
         }
     };
     Some(Finding { is_decided, through })
+}
+
+/// A member's top of one key, on a disk of any age.
+#[derive(Clone, Copy, Debug)]
+pub struct Holding<'a> {
+    /// The member's index in its group.
+    pub member: usize,
+    /// The top.
+    pub top: Fingerprint,
+    /// What the member knows of it.
+    pub state: State,
+    /// The incarnation that it knew of each member, at a time when it voted and had all of its accepted tops.
+    pub accepted_in: Option<&'a [u32]>,
+}
+
+/// The write whose holders could once have given a certificate: 2f+1 votes, none of which knew a later incarnation
+/// of another's member. Such a write stays chosen whatever has become of the disks since.
+///
+/// A final top stands for a vote in any incarnations, since its holder either is right or could claim any. Each
+/// holder's numbers are tried as the latest, so a liar's spoil nothing.
+pub fn once_chosen(faults: Faults, holdings: &[Holding]) -> Option<Fingerprint> {
+    let certifies = |top: Fingerprint, latest: &[u32]| {
+        let is_vote = |it: &&Holding| match it.state {
+            State::Final => true,
+            State::Accepted => it.accepted_in.is_some_and(|known| {
+                known[it.member] == latest[it.member]
+                    && known.iter().zip(latest).all(|(known, latest)| known <= latest)
+            }),
+            State::Copied => false,
+        };
+        let votes = holdings.iter().filter(|it| it.top == top).filter(is_vote);
+        faults.is_quorum(votes.map(|it| it.member))
+    };
+    holdings.iter().find_map(|it| certifies(it.top, it.accepted_in?).then_some(it.top))
 }
 
 /// Whether a salvage takes a current write as decided. The members that are not `lost` may be too few to show

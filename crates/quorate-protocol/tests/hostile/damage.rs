@@ -102,7 +102,7 @@ fn a_peer_is_never_told_that_an_unreadable_key_is_absent() {
         request(pass::Request::Lookup { namespace, ids: vec![key.id], expected: None }),
     );
     let mut answer = group.answers(peer).pop().unwrap();
-    let Some(Body::Answers(runs)) = body(&mut answer) else { panic!("{answer:?}") };
+    let Some(Body::Answers(runs, _)) = body(&mut answer) else { panic!("{answer:?}") };
     let stored = group.disks[1].top(&key).unwrap().rank();
     let (shown, _) = runs[0].as_ref().unwrap()[0];
     assert!(shown.fingerprint == stored.fingerprint && shown.ballot >= stored.ballot);

@@ -209,9 +209,50 @@ fn a_saved_write_spreads_after_a_restart_and_a_lost_disk_if_a_writer_is_connecte
 }
 
 #[test]
-#[should_panic(expected = "repair waits for a writer")]
-fn known_issue_a_saved_write_needs_a_writer_to_spread_after_a_restart_and_a_lost_disk() {
+fn a_saved_write_needs_no_writer_to_spread_after_a_restart_and_a_lost_disk() {
     let (mut group, _) = restart_and_wipe_the_holders();
     group.run(60 * SECOND);
     assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
+}
+
+/// Member 3 misses a write, and its voters have had no time to tell each other.
+fn just_saved() -> Group {
+    let (mut group, writer) = without_repair();
+    (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group
+}
+
+fn is_final_everywhere(group: &mut Group) -> bool {
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(60 * SECOND);
+    (0..4).all(|member| {
+        let caller = group.writer(1).connect(group, member);
+        group.send(caller, writes::read(1, id(0)));
+        let state = writes::shown(&group.answers(caller)[0]).map(|it| it.state);
+        (held(group, member, 0), state) == (Some(1), Some(State::Final))
+    })
+}
+
+#[test]
+fn a_write_that_was_just_saved_becomes_final_whichever_members_lose_power() {
+    for rebooted in 0..16 {
+        let mut group = just_saved();
+        for member in 0..4 {
+            match rebooted >> member & 1 {
+                1 => group.reboot(member),
+                _ => group.restart(member),
+            }
+        }
+        assert!(is_final_everywhere(&mut group), "{rebooted:04b}");
+    }
+}
+
+/// What is left looks just like a write that two members accepted before its client died.
+#[test]
+#[should_panic(expected = "repair waits for a writer")]
+fn known_issue_a_write_needs_a_writer_if_its_voters_crash_at_once_and_one_loses_its_disk() {
+    let mut group = just_saved();
+    group.wipe(0);
+    (1..4).for_each(|member| group.restart(member));
+    assert!(is_final_everywhere(&mut group), "repair waits for a writer");
 }

@@ -84,10 +84,9 @@ fn a_new_server_refuses_to_be_vouched_for() {
     dev.run("vouch node-4 --only-copy").fails(2, "refused");
 }
 
-/// No member has yet noted that the put is final, and a merge turns their accepts into copies.
+/// No member has yet noted that the put is final, so only their accepts show it.
 #[test]
-#[should_panic(expected = "unfinished")]
-fn known_issue_a_reader_waits_for_a_writer_after_a_power_cut_that_closely_follows_a_put() {
+fn a_reader_needs_no_writer_after_a_power_cut_that_closely_follows_a_put() {
     let mut dev = Dev::start("--gateways 0");
     dev.run("namespace issue reader --owner cluster/client/dev.owner --role reader").ok();
     let config = "map_file = 'cluster/operator/cluster.map'\ncredential_file = 'reader'";

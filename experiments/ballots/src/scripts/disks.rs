@@ -35,6 +35,20 @@ fn an_old_disks_accept_counts_for_nothing() {
 }
 
 #[test]
+fn accepts_on_disks_decide_only_if_their_incarnations_fit() {
+    for mutation in [OldAcceptOfAnyIncarnation, OldAcceptKnewLater] {
+        assert_only_mutation_fails(mutation, |mut script| {
+            let write = script.sign(1);
+            let old_disk = accept_and_lose(&mut script, write, B, &[A, C]);
+            accept_behind_a_prepare(&mut script, write);
+            script.reboot(B, old_disk);
+            script.pass(B, &[A, B, C], write);
+            script.0.replicas[B].disk.claim == Claim::Final
+        });
+    }
+}
+
+#[test]
 fn a_vote_signs_the_incarnations_that_its_member_knows() {
     assert_only_mutation_fails(VotesOmitIncarnations, |mut script| {
         let write = script.sign(1);

@@ -46,6 +46,8 @@ use crate::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
+/// How long a new state waits for a commit that is needed anyway. A restart forgets it until then.
+const STATES_WAIT: Micros = 50 * MILLISECOND;
 /// How many keys are worth [prefetching](Acceptor::prefetch) together.
 pub const PREFETCHED: usize = 64;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
@@ -120,6 +122,8 @@ pub struct Acceptor {
     last_recall: Recall,
     recent: Recent,
     changes: Changes,
+    /// When those must be on their way to the disk, if they are only new states.
+    states_due: Option<Micros>,
     staged: Pending,
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
@@ -160,6 +164,7 @@ impl Acceptor {
             last_recall: Recall(0),
             recent: Recent::new(seed),
             changes: Changes::default(),
+            states_due: None,
             staged: Pending::default(),
             in_flight: None,
             notices: Vec::new(),
@@ -488,7 +493,12 @@ impl Acceptor {
         }
     }
 
-    /// Whether a commit is needed. New states can wait for one that is needed anyway.
+    /// When new states need a commit, as of the last poll.
+    pub fn states_due(&self) -> Option<Micros> {
+        self.states_due
+    }
+
+    /// Whether a commit is needed at once.
     pub fn wants_commit(&self) -> bool {
         let Pending { ceiling, tops, acceptances, .. } = &self.staged;
         ceiling.is_some() || !tops.is_empty() || !acceptances.is_empty()
@@ -497,7 +507,7 @@ impl Acceptor {
     /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
     pub fn take_changes(&mut self) -> Changes {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
-        self.in_flight = Some(take(&mut self.staged));
+        (self.in_flight, self.states_due) = (Some(take(&mut self.staged)), None);
         take(&mut self.changes)
     }
 
@@ -540,6 +550,9 @@ impl Acceptor {
             self.next_tick = now + TICK;
             self.follow_ceiling();
             self.recent.expire(now, &self.settings);
+        }
+        if !self.changes.keys.is_empty() {
+            self.states_due.get_or_insert(now + STATES_WAIT);
         }
         out.append(&mut self.notices);
     }

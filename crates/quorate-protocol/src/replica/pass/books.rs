@@ -11,9 +11,10 @@ use crate::formats::bounds::{Bounds, Ceiling, Horizon, State};
 use crate::formats::horizon::{Certificates, HorizonCertificate};
 use crate::formats::ledger::Ledger;
 use crate::incarnation::Condition;
+use crate::map::NodeId;
 use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
-use crate::storage::writes::{Dead, Update, WriteStore};
+use crate::storage::writes::{Change, Dead, Update, WriteStore};
 use crate::time::Micros;
 
 pub(super) struct Books {
@@ -75,6 +76,11 @@ impl Books {
 
     pub(super) fn certificates(&self) -> &Certificates {
         &self.certificates
+    }
+
+    /// See [`Ledger::accepted_in`]. A suspect top shows as accepted although it may never have been.
+    pub(super) fn accepted_in(&self) -> &[(NodeId, u32)] {
+        if self.durable.is_suspect() { &[] } else { &self.durable.accepted_in }
     }
 
     /// Edits the ledger, which must then be in a commit that begins by `deadline`.
@@ -278,11 +284,20 @@ impl Books {
     /// When it needs a commit to begin.
     pub(super) fn commit_by(&self) -> Micros {
         let is_urgent = self.acceptor.wants_commit() || self.dead != dead_by(&self.durable);
-        if is_urgent { 0 } else { self.commit_by.unwrap_or(Micros::MAX) }
+        let due = self.commit_by.into_iter().chain(self.acceptor.states_due()).min();
+        if is_urgent { 0 } else { due.unwrap_or(Micros::MAX) }
     }
 
-    pub(super) fn take_part(&mut self) -> Part {
+    pub(super) fn take_part(&mut self, view: &View) -> Part {
         let changes = self.acceptor.take_changes();
+        if changes.keys.iter().any(|(_, it)| matches!(it, Change::Top(_, State::Accepted))) {
+            // One that has stopped voting may have left the incarnation in which it accepted.
+            let has_stopped = self.is_merging() || view.has_switched();
+            let known = Vec::from_iter(view.nodes().zip(view.numbers()).filter(|_| !has_stopped));
+            if known != self.latest.accepted_in {
+                self.edit(0).accepted_in = known;
+            }
+        }
         if let Some(ceiling) = changes.ceiling {
             self.edit(0).ceiling = ceiling;
         }

@@ -131,7 +131,7 @@ impl Unchecked {
         let body = match std::mem::replace(&mut self.reply.body, Body::Closed) {
             Body::Closed => Some(Body::Closed),
             Body::Page(page) => Some(Body::Page(page)),
-            Body::Answers(answers) => Some(Body::Answers(answers)),
+            Body::Answers(runs, accepted_in) => Some(Body::Answers(runs, accepted_in)),
             Body::Writes(writes) => self.open_writes(cluster, writes, claims).map(Body::Writes),
             Body::Batches(batches) => self.open_batches(cluster, batches).map(Body::Batches),
         };

@@ -205,7 +205,7 @@ impl Feeder {
                 }
                 None if feed.wants(ids) => {
                     let absent = |run: &[Id]| Some(vec![(Rank::ABSENT, State::Final); run.len()]);
-                    let body = Body::Answers(ids.chunks(RUN).map(absent).collect());
+                    let body = Body::Answers(ids.chunks(RUN).map(absent).collect(), Vec::new());
                     effort += pace::of_probes(ids.len());
                     Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
                 }
@@ -387,7 +387,9 @@ impl Feed {
             (!is_expected).then(|| run.to_vec())
         });
         *effort += pace::of_probes(ids.len());
-        let body = Body::Answers(runs.collect());
+        let has_accept = tops.iter().any(|(_, state)| *state == State::Accepted);
+        let accepted_in = if has_accept { books.accepted_in() } else { &[] };
+        let body = Body::Answers(runs.collect(), accepted_in.to_vec());
         Poll::Ready(Ok((vec![self.report(pass.report(cx.view))], body)))
     }
 }

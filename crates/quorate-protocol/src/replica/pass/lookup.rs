@@ -15,7 +15,7 @@ use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
-use crate::rules::pass::{Basis, Finding, find, is_salvaged, may_replace};
+use crate::rules::pass::{Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
@@ -70,6 +70,8 @@ pub(super) struct Heard {
     /// Whether it knew the latest incarnations.
     pub(super) is_fenced: bool,
     pub(super) tops: Vec<(Rank, State)>,
+    /// The incarnations in which it could have voted for the accepted ones.
+    pub(super) accepted_in: Option<Vec<u32>>,
 }
 
 /// The replica's own top of a key that has no change on its way to the disk.
@@ -150,6 +152,8 @@ struct Evidence {
     basis: Basis,
     /// The members whose disks are lost.
     lost: Vec<usize>,
+    /// The write that the accepts on members' disks show to be chosen, whether or not those members count now.
+    chosen: Option<Fingerprint>,
     own: Own,
 }
 
@@ -398,7 +402,21 @@ impl Lookup {
             }
             tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
-        Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, own })
+        let chosen = self.chosen(cx, pass, index, own);
+        Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, chosen, own })
+    }
+
+    fn chosen(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Fingerprint> {
+        let heard = self.heard.iter().filter(|it| pass.can_count(&it.stance));
+        heard.clone().find(|it| it.tops[index].1 == State::Accepted)?;
+        let known = cx.view.numbers_of_group(pass.books().accepted_in());
+        let mine = cx.view.me().map(|me| (me, (own.top.rank, own.top.state), known.as_deref()));
+        let peers = heard.map(|it| (it.member, it.tops[index], it.accepted_in.as_deref()));
+        let held = peers.chain(mine).map(|(member, (top, state), known)| {
+            let accepted_in = known.filter(|_| !cx.view.is_staying(member));
+            Holding { member, top: top.fingerprint, state, accepted_in }
+        });
+        once_chosen(cx.view.faults(), &Vec::from_iter(held))
     }
 
     /// Learns the exact ballot of a top that is not in the acceptor's table.
@@ -600,7 +618,8 @@ impl Evidence {
             let mut finding = find(&self.tally, self.basis, &cx.view.allowances.declared, rank)?;
             finding.is_decided |=
                 cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, rank);
-            let is_known_final = is_held(&rank) && self.own.top.state == State::Final;
+            let is_known_final = is_held(&rank) && self.own.top.state == State::Final
+                || self.chosen == Some(rank.fingerprint);
             finding.is_decided |= is_known_final && !cx.view.is_overridden;
             (!is_kept || is_held(&rank) || self.own.top.rank < rank).then_some((rank, finding))
         };

@@ -567,7 +567,7 @@ impl Passes {
         self.view.begin_commit();
         self.follower.begin_commit();
         let names = self.in_flight.insert(self.namespaces.take_uncommitted());
-        let take = |name| Some(self.namespaces.get_mut(name)?.books_mut().take_part());
+        let take = |name| Some(self.namespaces.get_mut(name)?.books_mut().take_part(&self.view));
         let is_empty = |it: &Part| {
             it.update.keys.is_empty() && it.update.dead.is_none() && it.ledger.is_none()
         };

@@ -172,7 +172,7 @@ impl Namespaces {
         self.commits.next()
     }
 
-    /// Those that may have something to commit. New states alone wait for their namespace's next commit.
+    /// Those that may have something to commit.
     pub(super) fn take_uncommitted(&mut self) -> BTreeSet<Namespace> {
         std::mem::take(&mut self.commits)
             .by_name

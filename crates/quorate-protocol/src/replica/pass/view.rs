@@ -167,8 +167,17 @@ impl View {
         self.in_order(|node| shown.iter().find(|it| it.0 == node).map(|it| it.1))
     }
 
+    /// The same, if they are of just this group's members.
+    pub(super) fn numbers_of_group(&self, shown: &[(NodeId, u32)]) -> Option<Vec<u32>> {
+        self.nodes().eq(shown.iter().map(|it| it.0)).then(|| self.numbers_in(shown))
+    }
+
+    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.group.scope.members.iter().map(|(node, _)| *node)
+    }
+
     fn in_order(&self, number: impl Fn(NodeId) -> Option<u32>) -> Vec<u32> {
-        self.group.scope.members.iter().map(|(node, _)| number(*node).unwrap_or(0)).collect()
+        self.nodes().map(|node| number(node).unwrap_or(0)).collect()
     }
 
     pub(super) fn shown(&self) -> Vec<(NodeId, u32)> {

@@ -181,7 +181,7 @@ impl FalsePeer {
                     (top, if self.invents(0.25) { State::Copied } else { State::Final })
                 };
                 let runs = ids.chunks(RUN).map(|run| Some(run.iter().map(&mut answer).collect()));
-                let body = Body::Answers(runs.collect());
+                let body = Body::Answers(runs.collect(), Vec::new());
                 (vec![self.report(follower, namespace, signed)], body)
             }
             Request::Fetch(namespace, ids) => {

@@ -33,6 +33,7 @@ pub struct Puppet {
     pub incarnations: BTreeMap<NodeId, u32>,
     /// What it answers to lookups and fetches.
     pub tops: BTreeMap<Id, (Held, State)>,
+    pub accepted_in: Vec<(NodeId, u32)>,
     /// What it sends next.
     pub receipts: Vec<Receipt>,
     pub evidence: Evidence,
@@ -96,7 +97,7 @@ impl Puppet {
                         .map_or((Rank::ABSENT, self.absent_state), |it| (it.0.rank(), it.1))
                 };
                 let runs = ids.chunks(RUN).map(|run| Some(run.iter().map(top).collect())).collect();
-                (report(self), Body::Answers(runs))
+                (report(self), Body::Answers(runs, self.accepted_in.clone()))
             }
             Request::Fetch(_, ids) => {
                 let writes = ids.iter().map(|id| {
@@ -206,6 +207,7 @@ impl Bench {
             epoch: 1,
             incarnations: Disk::blank().incarnations,
             tops: BTreeMap::new(),
+            accepted_in: Vec::new(),
             receipts: Vec::new(),
             evidence: Evidence::default(),
             batches: Vec::new(),

@@ -43,7 +43,7 @@ fn a_listing_has_moved_and_unreadable_tops_but_none_that_a_lookup_has_shown() {
     bench.member.disk.unreadable.insert(key(5));
     let expected = Some(vec![run_digest(&[bench.member.top(&key(6)).rank.fingerprint])]);
     let reply = bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(6).id], expected });
-    assert_eq!(reply.body, Body::Answers(vec![None]));
+    assert_eq!(reply.body, Body::Answers(vec![None], Vec::new()));
     loop {
         let (_, page) = pull(&mut bench, false, true);
         listed.extend(names(&page));
@@ -62,7 +62,7 @@ fn a_lookup_confirms_only_final_tops() {
     let expected = Some(vec![run_digest(&[open.writes()[0].rank().fingerprint])]);
     let reply =
         bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(20).id], expected });
-    assert_ne!(reply.body, Body::Answers(vec![None]));
+    assert_ne!(reply.body, Body::Answers(vec![None], Vec::new()));
 }
 
 #[test]

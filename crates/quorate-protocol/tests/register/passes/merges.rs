@@ -2,7 +2,7 @@
 
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
-use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Request;
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
@@ -108,6 +108,57 @@ fn its_own_accepts_become_copies_and_earn_no_vote() {
     assert!(votes_in_the_end(&mut bench));
     assert_eq!(bench.top(), (rank(&put(10)), Copied));
     assert!(!bench.to_clients.iter().any(|reply| matches!(reply, Reply::Vote { .. })));
+}
+
+/// The member and peers 1 and 2 accept a write in these incarnations, and then the whole group loses power.
+fn state_after_a_power_cut(accepted_in: [[u32; 4]; 3], third: Option<[u32; 4]>) -> State {
+    let numbers = |known: [u32; 4]| Vec::from_iter((0..).map(NodeId).zip(known));
+    let mut bench = Bench::new();
+    bench.member.disk.incarnations = numbers(accepted_in[0]).into_iter().collect();
+    bench.start(None);
+    bench.send(&put(10));
+    bench.run_for(5 * MILLISECOND);
+    let latest = numbers([3; 4]);
+    bench.member.disk.incarnations = latest.iter().copied().collect();
+    bench.each(PEERS, |peer| peer.incarnations.extend(latest.clone()));
+    bench.start(Some(Unproven));
+    bench.seal(PEERS, 20);
+    bench.each(PEERS, |peer| peer.stance.condition = Unproven);
+    for (peer, known) in PEERS.into_iter().zip(accepted_in[1..].iter().copied().chain(third)) {
+        bench.peer(peer).hold(&put(10), Accepted);
+        bench.peer(peer).accepted_in = numbers(known);
+    }
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top().0, rank(&put(10)));
+    bench.top().1
+}
+
+#[test]
+fn accepts_on_disks_decide_a_write_only_if_their_incarnations_fit() {
+    let (first, spoiler) = ([1; 4], Some([9, 9, 9, 0]));
+    assert_eq!(state_after_a_power_cut([first; 3], None), Final);
+    assert_eq!(state_after_a_power_cut([first, first, [1, 1, 1, 2]], None), Final);
+    assert_eq!(state_after_a_power_cut([first; 3], spoiler), Final);
+    // One holder is on an old disk. Its later incarnation may have promised a rival.
+    assert_eq!(state_after_a_power_cut([first, first, [1, 2, 1, 1]], None), Copied);
+    assert_eq!(state_after_a_power_cut([first, first, [2, 1, 1, 1]], None), Copied);
+    assert_eq!(state_after_a_power_cut([[1, 2, 1, 1], first, first], None), Copied);
+}
+
+#[test]
+fn an_accept_that_a_merge_overtakes_is_of_no_incarnation() {
+    let mut bench = Bench::new();
+    bench.run();
+    bench.send(&put(10));
+    bench.member.begin_merge(Unproven, 2, false);
+    bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 2)]));
+    bench.each([1, 2], |peer| {
+        peer.hold(&put(10), Accepted);
+        peer.accepted_in = peer.incarnations.clone().into_iter().collect();
+    });
+    bench.seal(PEERS, 20);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Copied));
 }
 
 #[test]

@@ -264,7 +264,7 @@ impl Follower {
                     &mut self.novelty,
                 );
             }
-            (Asked::Lookup(serial, question), Body::Answers(runs)) => {
+            (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
                 let stance = (report.namespace == question.namespace).then_some(report.stance)?;
                 let tops = question.read(runs, stance.bounds.ceiling)?;
@@ -276,7 +276,8 @@ impl Follower {
                     pass.listed(cx, member, (*id, *top), most_hints);
                 }
                 if let Some(lookup) = self.lookups.get_mut(&serial) {
-                    lookup.hear(cx.now, Heard { member, stance, is_fenced, tops });
+                    let accepted_in = view.numbers_of_group(&accepted_in);
+lookup.hear(cx.now, Heard { member, stance, is_fenced, tops, accepted_in });
                 }
             }
             (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {
