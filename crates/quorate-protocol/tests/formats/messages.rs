@@ -256,7 +256,13 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("page", pass(vec![report()], pass::Body::Page(page))),
         (
             "tops",
-            pass(Vec::new(), pass::Body::Answers(vec![Some(vec![(top, State::Final)]), None], vec![(NodeId(1), 2)])),
+            pass(
+                Vec::new(),
+                pass::Body::Answers(
+                    vec![Some(vec![(top, State::Final)]), None],
+                    vec![(NodeId(1), 2)],
+                ),
+            ),
         ),
         ("writes", pass(Vec::new(), pass::Body::Writes(vec![Some(write().signed()), None]))),
         ("batches", pass(Vec::new(), pass::Body::Batches(batches))),

@@ -152,6 +152,15 @@ fn a_saved_write_replaces_an_orphan_for_good() {
     }
 }
 
+/// Its holder would agree with no lower write, so the key would need all three others.
+#[test]
+fn a_merge_gives_up_its_own_orphan_so_that_another_member_may_die() {
+    let (mut group, writer) = without_repair();
+    (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    orphan(&mut group);
+    assert_eq!(held(&group, 0, 0), Some(1));
+}
+
 #[test]
 fn no_vote_rests_on_an_orphan() {
     let (mut group, writer) = without_repair();

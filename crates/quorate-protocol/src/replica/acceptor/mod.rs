@@ -46,7 +46,7 @@ use crate::wire::MAX_OFFER;
 
 /// How often the minimum ballot moves and old batches are forgotten.
 const TICK: Micros = 100 * MILLISECOND;
-/// How long a new state waits for a commit that is needed anyway. A restart forgets it until then.
+/// How long after a commit new states wait for one that is needed anyway. A restart forgets them until then.
 const STATES_WAIT: Micros = 50 * MILLISECOND;
 /// How many keys are worth [prefetching](Acceptor::prefetch) together.
 pub const PREFETCHED: usize = 64;
@@ -122,8 +122,7 @@ pub struct Acceptor {
     last_recall: Recall,
     recent: Recent,
     changes: Changes,
-    /// When those must be on their way to the disk, if they are only new states.
-    states_due: Option<Micros>,
+    landed_at: Micros,
     staged: Pending,
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
@@ -164,7 +163,7 @@ impl Acceptor {
             last_recall: Recall(0),
             recent: Recent::new(seed),
             changes: Changes::default(),
-            states_due: None,
+            landed_at: 0,
             staged: Pending::default(),
             in_flight: None,
             notices: Vec::new(),
@@ -493,9 +492,9 @@ impl Acceptor {
         }
     }
 
-    /// When new states need a commit, as of the last poll.
+    /// When new states need a commit.
     pub fn states_due(&self) -> Option<Micros> {
-        self.states_due
+        (!self.changes.keys.is_empty()).then_some(self.landed_at + STATES_WAIT)
     }
 
     /// Whether a commit is needed at once.
@@ -507,14 +506,14 @@ impl Acceptor {
     /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
     pub fn take_changes(&mut self) -> Changes {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
-        (self.in_flight, self.states_due) = (Some(take(&mut self.staged)), None);
+        self.in_flight = Some(take(&mut self.staged));
         take(&mut self.changes)
     }
 
     /// The commit is durable, and the store shows it. Returns the votes and receipts that are now due.
     /// Peers must get those receipts before a [minimum](Acceptor::minimum) that is read after this.
     pub fn landed(&mut self, now: Micros) -> Vec<Acceptance> {
-        self.now = now;
+        (self.now, self.landed_at) = (now, now);
         let Pending { ceiling, tops, mut acceptances, .. } =
             self.in_flight.take().expect("a commit is in flight");
         if let Some(ceiling) = ceiling {
@@ -550,9 +549,6 @@ impl Acceptor {
             self.next_tick = now + TICK;
             self.follow_ceiling();
             self.recent.expire(now, &self.settings);
-        }
-        if !self.changes.keys.is_empty() {
-            self.states_due.get_or_insert(now + STATES_WAIT);
         }
         out.append(&mut self.notices);
     }

@@ -82,6 +82,8 @@ struct Own {
     /// Its true ballot or a lower one.
     least: Ballot,
     is_open: bool,
+    /// Whether it [counts as lost](Evidence::disown_orphan).
+    is_disowned: bool,
 }
 
 impl Own {
@@ -90,7 +92,8 @@ impl Own {
             (pass.books().top(cx.host.store(), id), pass.books().acceptor.latest_top(&id));
         let least = listed.map_or(Ballot::ZERO, |top| top.rank.ballot);
         let is_open = listed.is_some_and(|top| top.state != State::Final);
-        (pass.books().acceptor.staged_tops(&id) == 0).then_some(Self { top, least, is_open })
+        let own = Self { top, least, is_open, is_disowned: false };
+        (pass.books().acceptor.staged_tops(&id) == 0).then_some(own)
     }
 
     fn candidate(&self) -> Rank {
@@ -470,6 +473,14 @@ impl Lookup {
             evidence =
                 self.gather(cx, pass, (index, key, own), Basis::Everyone).unwrap_or(evidence);
         }
+        if evidence.disown_orphan(cx, pass, key)?.is_pending() {
+            self.stale_at = cx.now + DISK_WAIT;
+            return Ok(Stage::Asking);
+        }
+        if evidence.own.is_disowned && !cx.view.is_informed {
+            // Its peers' facts may yet bring the credential back.
+            return Ok(Stage::Ended);
+        }
         if !key.tried.is_empty() {
             let losers = evidence.discount_orphans(cx, pass, key);
             pass.note_losers(key.id, losers);
@@ -563,6 +574,35 @@ impl Evidence {
         answers.filter(|it| is_orphan(it.top)).collect()
     }
 
+    /// A lost disk may have kept a write and lost its writer's credential. No writer could decide that top, and its
+    /// holder would agree with no lower one. So the merge goes on as if the damage had taken the write too.
+    fn disown_orphan(
+        &mut self,
+        cx: Context,
+        pass: &Pass,
+        key: &mut Wanted,
+    ) -> Result<Poll<()>, Damaged> {
+        let Top { rank, state } = self.own.top;
+        let holders = self.tally.holders(rank.fingerprint, State::Copied).chain(cx.view.me());
+        if let Some(me) = cx.view.me()
+            && pass.books().latest().condition == Condition::Lost
+            && state != State::Final
+            && !rank.is_absent()
+            && !self.tally.faults().include_honest(holders)
+            && let Some(read) =
+                Damaged::tolerate(cx.host.store().try_write(&pass.books().key(key.id)))?
+        {
+            let Poll::Ready(stored) = read else { return Ok(Poll::Pending) };
+            self.own.is_disowned = stored.is_some_and(|SignedWrite { write, proof }| {
+                !cx.host.may_sign(&self.namespace, &proof.signer, write.header.ballot.era)
+            });
+            if self.own.is_disowned && !key.tried.contains(&me) {
+                key.take(me, None);
+            }
+        }
+        Ok(Poll::Ready(()))
+    }
+
     /// Where every member must agree, one orphan would stop them all. So its holders count as having lost it,
     /// if that leaves no more than f lost.
     ///
@@ -602,7 +642,7 @@ impl Evidence {
         let own = self.own.candidate();
         let mut known = Vec::from_iter(key.fetched.iter().map(|write| write.rank()));
         let is_held = |rank: &Rank| rank.fingerprint == own.fingerprint;
-        if !pass.is_unreadable(&key.id) && !known.iter().any(is_held) {
+        if !pass.is_unreadable(&key.id) && !self.own.is_disowned && !known.iter().any(is_held) {
             known.push(own);
         }
         let mut rumoured = Vec::from_iter(self.tally.answers().iter().map(|answer| answer.top));
@@ -612,6 +652,7 @@ impl Evidence {
         // Under an override its own top may be a write's last copy, so only a horizon lets that fall.
         let is_kept = cx.view.is_overridden
             && !pass.is_unreadable(&key.id)
+            && !self.own.is_disowned
             && (self.own.top.rank.ballot >= pass.books().latest().horizon.ballot
                 || cx.view.has_switched() && cx.view.allowances.is_salvage);
         let judge = |rank: Rank| {
@@ -653,7 +694,7 @@ impl Evidence {
             if is_decided {
                 pass.books_mut().acceptor.make_final(key.id, rank.fingerprint);
             }
-        } else if !is_open || may_replace(top.rank, rank, seen_through) {
+        } else if !is_open || self.own.is_disowned || may_replace(top.rank, rank, seen_through) {
             // A top that only counts as accepted is stored again, to become an open one.
             let stored = || key.stored.take()?.verify(&cx.view.cluster, pass.books().key(key.id));
             let fetched = key.fetched.iter().find(|write| write.rank() == rank).cloned();

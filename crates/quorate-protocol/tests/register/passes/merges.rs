@@ -304,6 +304,26 @@ fn under_an_override_a_last_copy_is_kept_and_offered() {
     assert_eq!(bench.offers[0], key(1));
 }
 
+#[test]
+fn only_a_lost_disk_gives_up_an_orphan_and_only_once_it_has_its_peers_facts() {
+    for (condition, is_overridden) in [(Lost, false), (Lost, true), (Unproven, true)] {
+        let mut bench = Bench::new();
+        let writes = vec![write(key(1), 25, &[], b"v")];
+        let orphan = HashedBatch::sign(&cluster(), &server(3), writes).into();
+        bench.send(&orphan);
+        bench.run_for(5 * MILLISECOND);
+        bench.orders.is_overridden = is_overridden;
+        bench.start(Some(condition));
+        bench.each([1, 2], |peer| peer.hold(&put(10), Accepted));
+        bench.seal(PEERS, 20);
+        bench.run();
+        assert_eq!(bench.top().0, rank(&orphan));
+        bench.member.passes.set_informed(true);
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.top().0, rank(&if condition == Lost { put(10) } else { orphan }));
+    }
+}
+
 pub(super) fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
     let first = Ballot::first_of(Era(2));
     (bench.orders.era, bench.orders.restore) = (Some(Era(2)), Some((Era(2), floor)));

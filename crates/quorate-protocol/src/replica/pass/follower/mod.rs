@@ -277,7 +277,7 @@ impl Follower {
                 }
                 if let Some(lookup) = self.lookups.get_mut(&serial) {
                     let accepted_in = view.numbers_of_group(&accepted_in);
-lookup.hear(cx.now, Heard { member, stance, is_fenced, tops, accepted_in });
+                    lookup.hear(cx.now, Heard { member, stance, is_fenced, tops, accepted_in });
                 }
             }
             (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {
