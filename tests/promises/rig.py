@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import select
 import shutil
 import signal
@@ -54,18 +55,24 @@ class Process:
         self.host, port = address.split(":")
         self.port = int(port)
         self.child: subprocess.Popen[bytes] | None = None
-        self.pidfd = self._spawn() if pid is None else os.pidfd_open(pid)
+        self.pid = self._spawn() if pid is None else pid
+        self.pidfd = os.pidfd_open(self.pid)
 
     def _spawn(self) -> int:
         with self.log.open("ab") as log:
             self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
-        return os.pidfd_open(self.child.pid)
+        return self.child.pid
 
     def has_ended(self, wait: float | None = 0) -> bool:
         return bool(select.select([self.pidfd], [], [], wait)[0])
 
     def signal(self, which: signal.Signals) -> None:
         signal.pidfd_send_signal(self.pidfd, which)
+
+    def crash_at_next_write(self) -> None:
+        require(not self.has_ended(), f"a process ended by itself: see {self.log}")
+        for limit in resource.RLIMIT_CORE, resource.RLIMIT_FSIZE:
+            resource.prlimit(self.pid, limit, (0, 0))
 
     def kill(self) -> None:
         if not self.has_ended():
@@ -76,7 +83,8 @@ class Process:
 
     def start(self) -> None:
         os.close(self.pidfd)
-        self.pidfd = self._spawn()
+        self.pid = self._spawn()
+        self.pidfd = os.pidfd_open(self.pid)
 
     def restart(self) -> None:
         require(not self.has_ended(), f"a process ended by itself: see {self.log}")

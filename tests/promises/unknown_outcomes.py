@@ -17,7 +17,18 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from rig import Cluster, Command, Failure, Link, Process, Reply, directory, require, running
+from rig import (
+    Cluster,
+    Command,
+    Failure,
+    Link,
+    Process,
+    Reply,
+    directory,
+    require,
+    running,
+    wait_until,
+)
 
 FIELD_BITS = 15
 # How many clients share each set of counters.
@@ -26,6 +37,7 @@ ERASERS = 2
 BLOCK_KEYS = 50
 # A client goes round its blocks, so that a key rests long enough for a late write to land.
 BLOCKS = 60
+STRANDED_BLOCKS = 5
 
 
 class Event(NamedTuple):
@@ -103,6 +115,41 @@ def paused(processes: list[Process]) -> Iterator[None]:
         process.signal(signal.SIGCONT)
 
 
+def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> None:
+    """Leaves increments on one member of four, settles without it, and then reads with it.
+
+    Random faults seldom do this, since a write that any member accepts soon spreads to the others.
+    """
+    holder, *others = [replica.process for replica in cluster.replicas]
+    # After this the members can promise for a while without their disks.
+    client.insist("settle", "SETTLE", keys)
+    for other in others:
+        other.crash_at_next_write()
+    with ThreadPoolExecutor(1) as background:
+        sent = background.submit(client.send, "add", "INCRBY", keys, 1)
+        wait_until("three members have crashed", lambda: all(it.has_ended() for it in others))
+        cluster.gateways[0].restart()
+    unknown = [key for key, failure in sent.result().items() if failure is Failure.UNKNOWN]
+    with paused([holder]):
+        for other in others:
+            other.kill()
+            other.start()
+        client.insist("settle", settle, unknown)
+        others[0].kill()
+    client.insist("get", "GET", keys)
+    others[0].start()
+    cluster.wait_until_voting()
+
+
+def check_stranded(binaries: Path, root: Path, settle: str) -> list[str]:
+    options = "--faults 1 --liars 0 --gateways 1".split()
+    with directory(binaries, root) as root, running(binaries, root, *options) as cluster:
+        client = Client(cluster, 0, "stranded", 0)
+        for keys in client.blocks[:STRANDED_BLOCKS]:
+            strand(cluster, client, keys, settle)
+    return client.check(Counter())
+
+
 def afflict(cluster: Cluster, faults: int, seed: int, seconds: int, tally: Counter[str]) -> None:
     draw, deadline = random.Random(seed), time.monotonic() + seconds
     honest = [replica for replica in cluster.replicas if not replica.is_liar]
@@ -158,6 +205,9 @@ def main() -> None:
     binaries, stop = args.binaries.resolve(), threading.Event()
     options = f"--faults {args.faults} --liars {args.faults} --attack {args.attack} --gateways 3"
     tally: Counter[str] = Counter()
+    wrong = check_stranded(
+        binaries, args.dir.with_name(f"{args.dir.name}-stranded"), args.settle_with
+    )
     with (
         directory(binaries, args.dir) as root,
         running(binaries, root, *options.split()) as cluster,
@@ -184,7 +234,7 @@ def main() -> None:
         for client in clients:
             client.read_back()
 
-    wrong = [line for client in clients for line in client.check(tally)]
+    wrong += [line for client in clients for line in client.check(tally)]
     print(json.dumps(dict(sorted(tally.items())), indent=1), *wrong[:10], sep="\n")
     for number, client in enumerate(clients if wrong else []):
         (root / f"history-{number}").write_text("".join(f"{each}\n" for each in client.history))
