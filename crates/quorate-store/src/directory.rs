@@ -36,6 +36,8 @@ pub struct Directory {
     pub store: u64,
     /// The segments that it held when it was opened, oldest first.
     pub segments: Vec<Name>,
+    /// Whether it had an earlier format then.
+    pub was_upgraded: bool,
     pub files: Files,
     flag_file: File,
     flagged: Mutex<bool>,
@@ -64,9 +66,10 @@ impl Directory {
         let found = identity::find(path, &formats, &segments, owner)?;
         let store = found.unwrap_or_else(|| identity::draw(owner));
         let format_file = identity::format_file(store);
+        let was_upgraded = formats.first().is_some_and(|old| **old != format_file);
         match formats.first() {
             // Earlier releases must refuse the store before any segment changes.
-            Some(&old) if *old != format_file => files.rename(old, &format_file).map_err(io)?,
+            Some(&old) if was_upgraded => files.rename(old, &format_file).map_err(io)?,
             Some(_) => {}
             None if names.is_empty() => {
                 let draft = files.create(DRAFT).map_err(io)?;
@@ -87,8 +90,8 @@ impl Directory {
 
         let flag_file = files.open(&format_file).map_err(io)?;
         let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
-        let (path, flagged) = (path.into(), flagged.into());
-        Ok(Self { path, store, segments, files, flag_file, flagged, damage: OnceLock::new() })
+        let (path, flagged, damage) = (path.into(), flagged.into(), OnceLock::new());
+        Ok(Self { path, store, segments, was_upgraded, files, flag_file, flagged, damage })
     }
 
     /// Makes [`crate::open`] refuse the store because these segments can't be in one log.

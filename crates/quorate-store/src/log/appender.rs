@@ -209,7 +209,10 @@ impl Appender {
     /// would then lack the room to end.
     fn should_roll(&self, claim: Claim) -> bool {
         let length = self.active.length();
+        // New writes would keep an earlier release's segment on the disk long after a rotation had replaced its own.
+        let is_inherited = self.state.directory.was_upgraded && !self.rolled;
         let is_due = length >= self.limit()
+            || is_inherited && self.room.pressure() == Pressure::None
             || self.active.live_bytes() >= self.records_limit()
             || self.active.count() >= MAX_SEGMENT_RECORDS;
         let is_long = 8 * self.checkpoint_bytes > self.segment_bytes;

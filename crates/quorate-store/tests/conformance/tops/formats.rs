@@ -42,6 +42,19 @@ fn records_of_earlier_formats_are_tops_and_mix_with_writes() {
     }
 }
 
+#[test]
+fn no_later_write_keeps_a_segment_of_an_earlier_release() {
+    let dir = Image::fixture("log-2").restore();
+    let (old, mut store) = (segments(dir.path()), open(dir.path()));
+    let mut records = Model::default();
+    history().iter().chain([&rules()]).for_each(|commit| records.apply(commit));
+    let mut model = Tops::from(records);
+    model.commit(&mut store, &storing(values(1000..1100, 1), State::Final));
+    model.commit(&mut store, &storing(values(0..100, 1), State::Final));
+    eventually(|| old.iter().all(|segment| !dir.path().join(segment).exists()));
+    model.check(&store.reader);
+}
+
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/log-3");
 
 /// Leaves a sealed segment with both forms, a bitmap, and then an erasure and open tops.
