@@ -141,9 +141,9 @@ def strand(cluster: Cluster, client: Client, keys: list[str], settle: str) -> No
     cluster.wait_until_voting()
 
 
-def check_stranded(binaries: Path, root: Path, settle: str) -> list[str]:
-    options = "--faults 1 --liars 0 --gateways 1".split()
-    with directory(binaries, root) as root, running(binaries, root, *options) as cluster:
+def check_stranded(binaries: Path, place: Path, settle: str) -> list[str]:
+    options = ["--faults", "1", "--liars", "0", "--gateways", "1"]
+    with directory(binaries, place) as root, running(binaries, root, *options) as cluster:
         client = Client(cluster, 0, "stranded", 0)
         for keys in client.blocks[:STRANDED_BLOCKS]:
             strand(cluster, client, keys, settle)
