@@ -2,11 +2,13 @@
 //!
 //! A session keeps its order, and has one request at a time. Each gets exactly one reply.
 
+mod runs;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::ballot::{Ballot, Rank};
+use super::ballot::Ballot;
 use super::batch::{Batch, SignedWrite};
-use super::bounds::{Bounds, Ceiling, State};
+use super::bounds::{Bounds, Ceiling};
 use super::horizon::{Certificates, Endorsement};
 use super::votes::Bitmap;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
@@ -140,7 +142,7 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
     /// For each run of a lookup, its tops, or nothing if they are final and as expected. A ballot may be
     /// an upper bound. The namespace's report comes with them, and so do the incarnations that the accepted
     /// ones were [accepted in](super::ledger::Ledger::accepted_in).
-    Answers(Vec<Option<Vec<(Rank, State)>>>, Vec<(NodeId, u32)>),
+    Answers(#[borsh(serialize_with = "runs::write", deserialize_with = "runs::read")] runs::Runs, Vec<(NodeId, u32)>),
     /// The present tops of the first one or more keys, if they have readable ones.
     Writes(Vec<Option<W>>),
     /// The first one or more batches with their signers, if they are still in memory.

@@ -1,0 +1,38 @@
+//! The encoding of a lookup's answers. Most tops share their bound with the one before, or are absent like it.
+
+use std::io::{Read, Result, Write};
+use std::mem::replace;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::bounds::State;
+use crate::record::Fingerprint;
+
+pub(super) type Runs<Top = (Rank, State)> = Vec<Option<Vec<Top>>>;
+
+/// The parts of a top that differ from the one before, and its state.
+type Delta = (Option<Ballot>, Option<Fingerprint>, State);
+
+fn map<A, B>(runs: &Runs<A>, mut each: impl FnMut(&A) -> B) -> Runs<B> {
+    runs.iter().map(|run| Some(run.as_ref()?.iter().map(&mut each).collect())).collect()
+}
+
+pub(super) fn write(runs: &Runs, out: &mut impl Write) -> Result<()> {
+    let mut last = Rank::ABSENT;
+    let delta = |&(top @ Rank { ballot, fingerprint }, state): &(Rank, State)| -> Delta {
+        let last = replace(&mut last, top);
+        let ballot = Some(ballot).filter(|it| *it != last.ballot);
+        (ballot, Some(fingerprint).filter(|it| *it != last.fingerprint), state)
+    };
+    map(runs, delta).serialize(out)
+}
+
+pub(super) fn read(bytes: &mut impl Read) -> Result<Runs> {
+    let mut top = Rank::ABSENT;
+    Ok(map(&Runs::<Delta>::deserialize_reader(bytes)?, |&(ballot, fingerprint, state)| {
+        top.ballot = ballot.unwrap_or(top.ballot);
+        top.fingerprint = fingerprint.unwrap_or(top.fingerprint);
+        (top, state)
+    }))
+}
