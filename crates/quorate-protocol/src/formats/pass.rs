@@ -142,7 +142,10 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
     /// For each run of a lookup, its tops, or nothing if they are final and as expected. A ballot may be
     /// an upper bound. The namespace's report comes with them, and so do the incarnations that the accepted
     /// ones were [accepted in](super::ledger::Ledger::accepted_in).
-    Answers(#[borsh(serialize_with = "runs::write", deserialize_with = "runs::read")] runs::Runs, Vec<(NodeId, u32)>),
+    Answers(
+        #[borsh(serialize_with = "runs::write", deserialize_with = "runs::read")] runs::Runs,
+        Vec<(NodeId, u32)>,
+    ),
     /// The present tops of the first one or more keys, if they have readable ones.
     Writes(Vec<Option<W>>),
     /// The first one or more batches with their signers, if they are still in memory.

@@ -191,12 +191,16 @@ fn a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits() {
     assert_eq!(held(&group, 3, 0), Some(1));
 }
 
-/// Member 3 misses a write that the others know to be final. Then member 1 restarts, and member 0 loses its disk.
-fn restart_and_wipe_the_holders() -> (Group, Writer) {
+/// Member 3 misses a write that member 1 knows to be final. Then member 1 restarts, and member 0 loses its disk.
+///
+/// Member 2 knows it too, unless the write is the namespace's first, whose receipts come too early for it.
+fn restart_and_wipe_the_holders(is_first: bool) -> (Group, Writer) {
     let mut group = Group::new();
     let writer = group.writer(1);
     group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
-    (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    for key in [1, 0].into_iter().skip(is_first.into()) {
+        (0..3).for_each(|member| assert!(write(&mut group, &writer, member, put(key, 1))));
+    }
     group.run(SECOND / 2);
     let caller = writer.connect(&mut group, 1);
     group.send(caller, writes::read(1, id(0)));
@@ -211,7 +215,7 @@ fn restart_and_wipe_the_holders() -> (Group, Writer) {
 
 #[test]
 fn a_saved_write_spreads_after_a_restart_and_a_lost_disk_if_a_writer_is_connected() {
-    let (group, writer) = restart_and_wipe_the_holders();
+    let (group, writer) = restart_and_wipe_the_holders(true);
     let mut wired = Wired::connect(group, &writer, 0);
     wired.run(60 * SECOND);
     assert!((0..4).all(|member| held(&wired.group, member, 0) == Some(1)));
@@ -219,7 +223,7 @@ fn a_saved_write_spreads_after_a_restart_and_a_lost_disk_if_a_writer_is_connecte
 
 #[test]
 fn a_saved_write_needs_no_writer_to_spread_after_a_restart_and_a_lost_disk() {
-    let (mut group, _) = restart_and_wipe_the_holders();
+    let (mut group, _) = restart_and_wipe_the_holders(false);
     group.run(60 * SECOND);
     assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
 }
@@ -259,9 +263,8 @@ fn a_write_that_was_just_saved_becomes_final_whichever_members_lose_power() {
 /// What is left looks just like a write that two members accepted before its client died.
 #[test]
 #[should_panic(expected = "repair waits for a writer")]
-fn known_issue_a_write_needs_a_writer_if_its_voters_crash_at_once_and_one_loses_its_disk() {
-    let mut group = just_saved();
-    group.wipe(0);
-    (1..4).for_each(|member| group.restart(member));
-    assert!(is_final_everywhere(&mut group), "repair waits for a writer");
+fn known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known() {
+    let (mut group, _) = restart_and_wipe_the_holders(true);
+    group.run(60 * SECOND);
+    assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
 }
