@@ -43,7 +43,7 @@ The member that missed the write could accept it late, if it has seen no ceiling
 - `a_write_that_was_just_saved_becomes_final_whichever_members_lose_power` tries all 16 mixes of reboots and restarts.
 - `a_saved_write_needs_no_writer_to_spread_after_a_restart_and_a_lost_disk` covers the first cause. A wrong guess was that the reader's test would pass as it was. Its write was the namespace's first, so one voter had dropped a receipt. It is now the test of what stays open.
 - `mutants/finals.toml` breaks each rule.
-- [The model](../../experiments/ballots) has the rule, and passed a million histories at f = 1 and 200,000 at f = 2, with 388,000 merges from everyone. A script catches both mutations of the test of incarnations.
+- [The model](../../experiments/ballots) has the rule, and passed a million histories at f = 1 and 200,000 at f = 2, with 388,000 merges from everyone. Only a script catches the two mutations of the test of incarnations. They survived 300,000 random histories, so the rule rests mainly on the argument for votes.
 
 A ledger and a lookup's reply with an accepted top grow by 8 B a member. A lone write in an idle namespace costs each member another fsync, after its call has returned.
 
