@@ -594,7 +594,7 @@ impl Evidence {
         {
             let Poll::Ready(stored) = read else { return Ok(Poll::Pending) };
             self.own.is_disowned = stored.is_some_and(|SignedWrite { write, proof }| {
-                !cx.host.may_sign(&self.namespace, &proof.signer, write.header.ballot.era)
+                !cx.host.could_sign(&self.namespace, &proof.signer, write.header.ballot.era)
             });
             if self.own.is_disowned && !key.tried.contains(&me) {
                 key.take(me, None);

@@ -50,7 +50,8 @@ fn no_later_write_keeps_a_segment_of_an_earlier_release() {
     history().iter().chain([&rules()]).for_each(|commit| records.apply(commit));
     let mut model = Tops::from(records);
     model.commit(&mut store, &storing(values(1000..1100, 1), State::Final));
-    model.commit(&mut store, &storing(values(0..100, 1), State::Final));
+    model.commit(&mut store, &storing(values(0..29, 1), State::Final));
+    model.commit(&mut store, &storing(values(30..100, 1), State::Final));
     eventually(|| old.iter().all(|segment| !dir.path().join(segment).exists()));
     model.check(&store.reader);
 }
