@@ -10,6 +10,7 @@ use super::args::{Pace, Plan, Preload};
 use super::clock::{self, MILLISECOND, SECOND};
 use super::data::GARBAGE;
 use super::latency::{self, Latencies};
+use super::ledger;
 use super::log::{Kind, Log, Sample};
 use super::report::{Counts, Row, Second};
 use crate::history::{self, Action, Entry, Outcome};
@@ -25,6 +26,7 @@ pub fn analyse(plan: &Plan, start: u64, logs: Vec<Log>) -> anyhow::Result<Counts
     let mut counts = Counts::default();
     let mut parts = vec![Vec::new(); PARTS];
     let mut ends = Vec::new();
+    let mut audits = Vec::new();
     for mut log in logs {
         log.drain(|sample| {
             let Sample { kind, entry, .. } = sample;
@@ -37,7 +39,9 @@ pub fn analyse(plan: &Plan, start: u64, logs: Vec<Log>) -> anyhow::Result<Counts
         })?;
         latency::add(&mut counts.causes, log.causes);
         counts.add_read_rounds(log.read_rounds);
+        audits.push(log.audit);
     }
+    ledger::check(audits, plan.shared, &mut counts);
 
     let from = start + clock::nanos(plan.warmup);
     let until = match plan.pace {
@@ -102,6 +106,9 @@ fn analyse_part(
         let hot = writes as u64 * u64::from(plan.shard.1) > hot_above.max(1);
         counts.hot_keys += u64::from(hot);
         counts.errors += timed().filter(|s| s.entry.outcome != Outcome::Done).count() as u64;
+        let is_unknown =
+            |s: &&Sample| matches!(s.entry.outcome, Outcome::Unknown | Outcome::Pending);
+        counts.unknown += timed().filter(is_unknown).count() as u64;
         for &Sample { kind, due, entry } in measured() {
             let micros = (entry.outcome == Outcome::Done).then(|| (entry.end - due).div_ceil(1000));
             rows.entry((kind, hot && kind != Kind::MultiGet)).or_default().record(micros);
@@ -121,7 +128,7 @@ fn analyse_part(
             Kind::Delete => ("delete", 2),
             Kind::Swap => ("swap", 3),
             Kind::Increment => ("increment", 3),
-            Kind::Transfer => ("transfer", 7),
+            Kind::Transfer => ("transfer", 4),
             Kind::Untimed => continue,
         };
         let budget = round_trips * (plan.rtt.as_micros() as u64 + 5000);

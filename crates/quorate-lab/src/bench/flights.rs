@@ -8,6 +8,7 @@ use futures_util::future::{Either, FutureExt};
 use futures_util::stream::FuturesUnordered;
 
 use super::clock;
+use super::ledger::{Ledger, Transfer};
 use super::log::{Kind, Log, Sample};
 use super::target::{Call, Failure, Request, Target};
 use crate::history::{self, Action, Entry, Outcome, Value};
@@ -59,6 +60,7 @@ impl Future for Slotted {
 pub struct Flights {
     pub target: Box<dyn Target>,
     pub log: Log,
+    pub ledger: Ledger,
     /// Whether to log. A preload that no run follows has nothing to check.
     pub logging: bool,
     process: u32,
@@ -75,6 +77,7 @@ impl Flights {
         Self {
             target,
             log: Log::default(),
+            ledger: Ledger::default(),
             logging: true,
             process,
             history,
@@ -184,6 +187,9 @@ impl Flights {
                 entry.outcome = outcome;
                 self.log.note_cause(message);
             }
+        }
+        if let Request::Transfer { to, id } = order.request {
+            self.ledger.note(Transfer { from: key, to, id }, entry.outcome);
         }
         self.keep(id, &Sample { kind: order.kind, due: order.due, entry })?;
         Ok(entry)

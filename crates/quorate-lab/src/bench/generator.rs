@@ -161,10 +161,12 @@ impl Generator {
         let rounds = self.flights.target.read_rounds();
         let rounds_before = rounds_before.unwrap_or(rounds);
         self.flights.log.read_rounds = std::array::from_fn(|n| rounds[n] - rounds_before[n]);
-        Ok(self.flights.abandon()?)
+        self.flights.abandon()?;
+        self.flights.ledger.settle(&*self.flights.target).await;
+        Ok(())
     }
 
-    /// Reads the counter and the most popular keys, so that their last writes are checked too.
+    /// Reads the counter, the most popular keys and those of transfers, so that their last writes are checked too.
     /// Call it once every process has finished its run.
     pub async fn finish(mut self) -> anyhow::Result<Log> {
         if self.process == 0 {
@@ -172,6 +174,8 @@ impl Generator {
             let keys = (0..workload.keys.min(FINAL_READS)).map(|index| data.key(index));
             self.sweep(keys.chain([data.counter_key()]), |_| Request::Get).await?;
         }
+        let audit = self.flights.ledger.audit(&*self.flights.target, self.plan.data);
+        self.flights.log.audit = audit.await;
         Ok(self.flights.log)
     }
 
@@ -239,7 +243,11 @@ impl Generator {
             Step::Transfer => {
                 let (keys, other) = (self.plan.workload.keys, self.index());
                 let to = if self.plan.workload.merchant { 0 } else { other };
-                let from = if index == to { (index + 1) % keys } else { index };
+                let from = match self.plan.workload.customers {
+                    0 if index == to => (index + 1) % keys,
+                    0 => index,
+                    customers => keys + rand::random_range(0..customers),
+                };
                 let request = Request::Transfer { to: data.account_key(to), id: self.new_value() };
                 Order::new(Kind::Transfer, due, data.account_key(from), request)
             }

@@ -6,6 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::ledger::Audit;
 use crate::history::Entry;
 
 const CHUNK_BYTES: usize = 1 << 20;
@@ -41,6 +42,7 @@ pub struct Log {
     /// How often each of the first few error messages came.
     pub causes: BTreeMap<String, u64>,
     pub read_rounds: [u64; 3],
+    pub audit: Audit,
 }
 
 impl Log {

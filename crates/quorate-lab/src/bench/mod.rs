@@ -11,6 +11,7 @@ mod data;
 mod flights;
 mod generator;
 pub(crate) mod latency;
+mod ledger;
 mod log;
 pub(crate) mod report;
 mod target;

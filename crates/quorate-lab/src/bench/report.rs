@@ -23,6 +23,9 @@ pub struct Counts {
     pub all_operations: u64,
     /// Failures in the whole run.
     pub errors: u64,
+    /// Those of the errors that left the outcome unknown.
+    #[serde(default)]
+    pub unknown: u64,
     pub causes: BTreeMap<String, u64>,
     pub checked: u64,
     pub wrong_keys: u64,
@@ -68,6 +71,7 @@ impl Counts {
         self.ops_per_second += other.ops_per_second;
         self.all_operations += other.all_operations;
         self.errors += other.errors;
+        self.unknown += other.unknown;
         self.checked += other.checked;
         self.wrong_keys += other.wrong_keys;
         self.undecided_keys += other.undecided_keys;

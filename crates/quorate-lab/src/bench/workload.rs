@@ -28,6 +28,9 @@ pub struct Workload {
     /// Whether every transfer pays one account.
     #[serde(default)]
     pub merchant: bool,
+    /// Unless it is zero, transfers are paid from this many other accounts, all equally often.
+    #[serde(default)]
+    pub customers: u32,
     pub mix: Mix,
 }
 
@@ -87,6 +90,10 @@ impl Workload {
             "multi_get_width must be from 1 to {MAX_WIDTH}"
         );
         ensure!((0.0..=10.0).contains(&zipf), "zipf must be from 0 to 10");
+        ensure!(
+            self.customers <= MAX_KEYS - keys,
+            "keys and customers must be at most {MAX_KEYS} together"
+        );
         ensure!(mix.transfer == 0 || keys > 1, "a transfer needs two keys");
         let lone_gets = mix.get.checked_sub(mix.swap);
         let shares = [

@@ -212,6 +212,17 @@ impl Target for Etcd {
         Box::pin(call.map_ok(move |_| request.unanswered()))
     }
 
+    /// etcd has no way to settle a key.
+    fn inspect(&self, slot: usize, name: Vec<u8>, _: bool) -> Call<Option<Vec<u8>>> {
+        let Connection { sender, range, .. } = &self.connections[slot % self.connections.len()];
+        let call =
+            unary(sender.clone(), range.clone(), KeyRequest { key: name, value: Vec::new() });
+        Box::pin(async move {
+            let response = RangeResponse::decode(call.await.map_err(Failure::unknown)?);
+            Ok(response.map_err(Failure::unknown)?.pairs.pop().map(|pair| pair.value.into()))
+        })
+    }
+
     fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>> {
         Box::pin(try_join_all(keys.into_iter().map(|key| self.get(slot, key))))
     }

@@ -44,6 +44,8 @@ enum Job {
     Queued,
     One(u64, Request, oneshot::Sender<Result<Action, Failure>>),
     Many(Vec<u64>, oneshot::Sender<Result<Vec<Option<Value>>, Failure>>),
+    /// A command, and its one key.
+    Inspect(&'static [u8], Vec<u8>, oneshot::Sender<Result<Option<Vec<u8>>, Failure>>),
 }
 
 impl Gateways {
@@ -93,6 +95,11 @@ impl Target for Gateways {
 
     fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>> {
         self.send(slot, Lane::Reads, |reply| Job::Many(keys, reply))
+    }
+
+    fn inspect(&self, slot: usize, name: Vec<u8>, settles: bool) -> Call<Option<Vec<u8>>> {
+        let verb: &[u8] = if settles { b"SETTLE" } else { b"GET" };
+        self.send(slot, Lane::Reads, |reply| Job::Inspect(verb, name, reply))
     }
 }
 
@@ -203,6 +210,7 @@ impl Job {
                     }
                 }
             }
+            Self::Inspect(verb, ref name, _) => command(out, &[verb, name]),
             Self::Many(ref keys, _) => {
                 let names: Vec<_> = keys.iter().map(|&key| data::name(key)).collect();
                 let mut words = vec![&b"MGET"[..]];
@@ -216,6 +224,7 @@ impl Job {
         match self {
             Self::Queued => {}
             Self::One(key, request, to) => drop(to.send(reply.action(data, key, request))),
+            Self::Inspect(.., to) => drop(to.send(reply.string().map(|it| it.map(Vec::from)))),
             Self::Many(keys, to) => drop(to.send(reply.values(data, &keys))),
         }
     }
@@ -224,6 +233,7 @@ impl Job {
         match self {
             Self::Queued => {}
             Self::One(_, _, to) => drop(to.send(Err(failure))),
+            Self::Inspect(.., to) => drop(to.send(Err(failure))),
             Self::Many(_, to) => drop(to.send(Err(failure))),
         }
     }
@@ -242,7 +252,7 @@ struct Reply<'a> {
     frame: &'a RangeFrame,
 }
 
-impl Reply<'_> {
+impl<'a> Reply<'a> {
     fn action(self, data: Data, key: u64, request: Request) -> Result<Action, Failure> {
         match (request, self.frame) {
             (Request::Get, _) => Ok(Action::Get { found: self.value(data, key)? }),
@@ -271,10 +281,12 @@ impl Reply<'_> {
     }
 
     fn value(self, data: Data, key: u64) -> Result<Option<Value>, Failure> {
+        Ok(self.string()?.map(|bytes| data.identify(key, bytes)))
+    }
+
+    fn string(self) -> Result<Option<&'a [u8]>, Failure> {
         match *self.frame {
-            RangeFrame::BulkString((from, to)) => {
-                Ok(Some(data.identify(key, &self.bytes[from..to])))
-            }
+            RangeFrame::BulkString((from, to)) => Ok(Some(&self.bytes[from..to])),
             RangeFrame::Null => Ok(None),
             _ => Err(self.failure()),
         }

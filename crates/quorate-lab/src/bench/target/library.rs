@@ -105,6 +105,12 @@ impl Target for Library {
         })
     }
 
+    fn inspect(&self, slot: usize, name: Vec<u8>, settles: bool) -> Call<Option<Vec<u8>>> {
+        let client = self.client(slot);
+        let call = if settles { client.settle(name) } else { client.get(name) };
+        Box::pin(async move { Ok(call.await?) })
+    }
+
     fn map(&self) -> Option<Map> {
         Some(self.client(0).map())
     }

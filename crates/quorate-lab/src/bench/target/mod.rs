@@ -46,7 +46,7 @@ pub enum Request {
         new: Value,
     },
     Increment,
-    /// A transaction on five keys, which moves one unit to the account `to`. Histories leave it out.
+    /// A transaction on five keys, which moves one unit to the account `to`. A ledger checks it, and no history.
     Transfer {
         to: u64,
         id: Value,
@@ -91,6 +91,9 @@ pub trait Target {
     fn call(&self, slot: usize, key: u64, request: Request) -> Call<Action>;
 
     fn multi_get(&self, slot: usize, keys: Vec<u64>) -> Call<Vec<Option<Value>>>;
+
+    /// Reads a key by its name. If it `settles`, no earlier write of the key can take effect afterwards.
+    fn inspect(&self, slot: usize, name: Vec<u8>, settles: bool) -> Call<Option<Vec<u8>>>;
 
     /// Quorum reads so far that took one round, two, and more, if the store says.
     fn read_rounds(&self) -> [u64; 3] {
