@@ -217,7 +217,7 @@ impl Driver {
                     *shortest = seconds.min(*shortest);
                 }
                 Output::NewMap(map) => new_map = Some(map),
-                Output::Done(..) => unreachable!("the executor takes every result"),
+                Output::Done(..) | Output::Rival(_) => unreachable!("the executor takes these"),
                 Output::NewEras(eras) => {
                     let (era, generation) = (eras.latest().0, eras.charter().keyring.current.0);
                     tracing::info!(era, generation, "learned of a revocation, rotation or restore");

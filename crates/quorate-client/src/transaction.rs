@@ -3,15 +3,16 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, TryFutureExt};
-use quorate_protocol::composite::{self, Commitment, Committed, Transaction};
+use futures_util::{FutureExt, Stream, TryFutureExt};
+use quorate_protocol::composite::{self, Commitment, Committed, Consent, Transaction};
 use quorate_protocol::credential::Role;
 use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::transactions::id::TransactionId;
 
-use crate::{Client, Error, Version};
+use crate::{Client, Error, Id, Version};
 
 /// A key that a transaction names in advance, for [`Client::transact_declared`].
 pub type Declared = composite::Declared<Version>;
@@ -130,10 +131,28 @@ impl Client {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
+        self.transact_with_consent((bytes, None), keys, function)
+    }
+
+    /// The same, for a gateway that runs another's command.
+    #[doc(hidden)]
+    pub fn transact_with_consent<T: Send + 'static>(
+        &self,
+        (bytes, consent): (usize, Option<Consent>),
+        keys: Vec<Declared>,
+        function: impl FnMut(
+            &mut Context,
+            &mut [Option<Content>],
+            &mut [Vec<u8>],
+            &mut [bool],
+        ) -> Poll<T>
+        + Send
+        + 'static,
+    ) -> Running<Option<Committed<T>>> {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
-        let spawner = self.spawner().clone().holding_at_most(bytes);
+        let spawner = self.spawner().clone().holding_at_most(bytes).needing(consent);
         let (call, commitment) =
             spawner.transact_revocably(self.deadline(), keys.collect(), function);
         Running(call.boxed(), Some(commitment))
@@ -174,6 +193,21 @@ impl Client {
     #[doc(hidden)]
     pub fn is_locked(&self, name: impl AsRef<[u8]>) -> Running<bool> {
         Running(self.spawner().is_locked(self.deadline(), name.as_ref().to_vec()).boxed(), None)
+    }
+
+    /// Gives a key whenever a write of it has to wait for another client's. Any earlier such stream ends.
+    #[doc(hidden)]
+    pub fn rivals(&self) -> impl Stream<Item = Id> + Unpin + use<> {
+        self.spawner().rivals()
+    }
+
+    /// Reads the hidden key in which gateways list themselves, and replaces it if `amend` gives a new value.
+    #[doc(hidden)]
+    pub fn roster(
+        &self,
+        amend: impl Fn(&[u8]) -> Option<Bytes> + Clone + Send + 'static,
+    ) -> Running<Bytes> {
+        Running::new(self.spawner().roster(self.deadline(), amend))
     }
 
     fn deadline(&self) -> Micros {

@@ -1,11 +1,12 @@
 //! What a step does to its key, and which operation of the store serves it.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use quorate_commands::{Action as KeyAction, Cell, Value, convert};
 
 use crate::order::Reach;
 use crate::resp::Reply;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Action {
     /// One command's work on the key.
     Apply(KeyAction),

@@ -1,7 +1,7 @@
 //! The gateway's command line.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -43,9 +43,25 @@ pub struct Args {
     /// gateway the same list, itself included, and the same credential. It helps with tens of groups
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = peer)]
     pub peers: Vec<String>,
-    /// Take other gateways' reads at this IP:PORT, over TLS under the credential's key
+    /// Take other gateways' commands at this IP:PORT, over TLS under the credential's key
+    /// [default: a free port at the IP address of --listen, or on loopback]
     #[arg(long, value_name = "ADDRESS", value_parser = listen_address)]
     pub peer_listen: Option<SocketAddr>,
+    /// Run every write here, even if other gateways contend for its key. Without --peer-listen, no
+    /// port is then opened for them
+    #[arg(long)]
+    pub no_homes: bool,
+}
+
+impl Args {
+    /// Where to take other gateways' links. By default that is open to no machine that `listen` is closed to.
+    pub(crate) fn peer_address(&self, may_write: bool) -> Option<SocketAddr> {
+        let ip = match self.listen {
+            Listen::Tcp(address) => address.ip(),
+            Listen::Unix(_) => Ipv4Addr::LOCALHOST.into(),
+        };
+        self.peer_listen.or((may_write && !self.no_homes).then_some(SocketAddr::new(ip, 0)))
+    }
 }
 
 fn peer(text: &str) -> Result<String, &'static str> {

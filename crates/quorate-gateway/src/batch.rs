@@ -2,6 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Annotated, Times};
 use smallvec::SmallVec;
 
@@ -13,6 +14,7 @@ use crate::steps::Outcome;
 use crate::store::Failure;
 
 /// A step's part in a batch.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Item {
     pub(crate) action: Action,
     /// Whether it belongs to the connection's oldest command.
@@ -27,11 +29,11 @@ pub(crate) type Replies = SmallVec<[Outcome; 1]>;
 /// A value's size is known only once it has been read. So a batch applies its actions only as far as
 /// their replies fit, and reserves that room before anything is written.
 pub(crate) struct Batch {
-    items: Items,
-    judge: Judge,
+    pub(crate) items: Items,
+    pub(crate) judge: Judge,
     /// Whether it writes even if it changes nothing.
     pub(crate) must_write: bool,
-    reading: Option<Reading>,
+    pub(crate) reading: Option<Reading>,
     applied: Mutex<Applied>,
 }
 
@@ -46,14 +48,14 @@ impl Batch {
         judge: Judge,
         must_write: bool,
         reading: Option<Reading>,
-        account: &Account,
+        room: Reservation,
     ) -> Self {
         Self {
             items,
             judge,
             must_write,
             reading,
-            applied: Mutex::new(Applied { replies: Replies::new(), room: account.reservation() }),
+            applied: Mutex::new(Applied { replies: Replies::new(), room }),
         }
     }
 
@@ -123,6 +125,21 @@ impl Batch {
             *annotation = cutoffs.encode();
             return is_written || self.must_write && !is_blind;
         }
+    }
+
+    /// The replies of the actions that were last applied.
+    pub(crate) fn take_replies(&self) -> Replies {
+        std::mem::take(&mut self.applied().replies)
+    }
+
+    /// An empty reservation of its connection.
+    pub(crate) fn room(&self) -> Reservation {
+        self.applied().room.another()
+    }
+
+    /// Takes the replies that it got at its key's home.
+    pub(crate) fn adopt(&self, replies: Replies, room: Reservation) {
+        *self.applied() = Applied { replies, room };
     }
 
     /// Gives the reserved room to `account`, and returns the replies of the actions that were applied.

@@ -156,6 +156,11 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    /// An empty one of the same connection.
+    pub(crate) fn another(&self) -> Self {
+        Self { ledger: self.ledger.clone(), bytes: 0 }
+    }
+
     /// Sets `bytes` more aside, or returns false if they don't fit.
     pub(crate) fn grow(&mut self, bytes: usize, is_oldest: bool) -> bool {
         self.ledger.take(bytes, is_oldest, &mut self.bytes)

@@ -8,15 +8,18 @@ use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, Content, Declared, Reason, TransactionId};
 use quorate_protocol::composite::{Keep, Provenance};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::action::convert;
 use crate::budget::Reservation;
+use crate::guest::Guest;
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
+use crate::order::Judge;
 use crate::resp::Reply;
 use crate::scripts;
+use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
 use crate::transaction::{Transaction, Watched};
 
@@ -78,34 +81,14 @@ impl Call {
     ) -> Found {
         let untimed = &client;
         let client = || client.with_timeout(deadline - Instant::now());
-        let latest = deadline + (deadline - Instant::now()) / 8;
+        let latest = latest(deadline);
         let mut fits = move |bytes| {
             room.clear();
             room.grow(bytes, true)
         };
         let reply = match self {
             Self::Transact(transaction) => {
-                let Some(keys) = transaction.declare() else {
-                    return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
-                };
-                if transaction.scripts().next().is_some() {
-                    let (started, fits) = ((*transaction, keys), Box::new(fits));
-                    return scripts::run(started, untimed, (deadline, latest), fits).await;
-                }
-                if keys.is_empty() {
-                    transaction.run(&mut [], &mut [], &mut [], fits)
-                } else {
-                    let transaction = Arc::<Transaction>::from(transaction);
-                    let own = transaction.clone();
-                    let run = move |_: &mut Context,
-                                    contents: &mut [_],
-                                    annotations: &mut [_],
-                                    written: &mut [_]| {
-                        Poll::Ready(own.run(contents, annotations, written, &mut fits))
-                    };
-                    let ended = transact(untimed, &transaction, keys, (deadline, latest), run);
-                    ended.await?.unwrap_or(Some(Reply::NullArray))
-                }
+                return run_transaction(*transaction, untimed, deadline, Box::new(fits)).await;
             }
             Self::Watch(keys) => {
                 let versions =
@@ -132,11 +115,53 @@ impl Call {
     }
 }
 
+/// When a call that begins now is given up, if the client's thread is late with its `deadline`.
+pub(crate) fn latest(deadline: Instant) -> Instant {
+    deadline + (deadline - Instant::now()) / 8
+}
+
+pub(crate) async fn run_transaction(
+    transaction: Transaction,
+    client: &Client,
+    deadline: Instant,
+    mut fits: Fits,
+) -> Found {
+    let Some(keys) = transaction.declare() else {
+        return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
+    };
+    let deadlines = (deadline, latest(deadline));
+    let reply = if transaction.scripts().next().is_some() {
+        return scripts::run((transaction, keys), client, deadlines, fits).await;
+    } else if keys.is_empty() {
+        transaction.run(&mut [], &mut [], &mut [], fits)
+    } else {
+        let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
+        let run =
+            move |_: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
+                Poll::Ready(transaction.run(contents, annotations, written, &mut fits))
+            };
+        let ended = transact(client, (&judge, must_resolve), keys, deadlines, run);
+        ended.await?.unwrap_or(Some(Reply::NullArray))
+    };
+    reply.map(Done::Reply).ok_or_else(|| Failure::not_applied(NO_ROOM))
+}
+
+/// The result of a run, which a guest's origin is shown before the commit.
+pub(crate) trait Proposed {
+    fn replies(&self) -> Vec<Outcome>;
+}
+
+impl Proposed for Option<Reply> {
+    fn replies(&self) -> Vec<Outcome> {
+        self.iter().cloned().map(Ok).collect()
+    }
+}
+
 /// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
 /// Returns the result of the run of `function` that counts, or `None` if a watched key has changed.
-pub(crate) async fn transact<T: Send + 'static>(
+pub(crate) async fn transact<T: Proposed + Send + 'static>(
     client: &Client,
-    transaction: &Transaction,
+    (judge, must_resolve): (&Judge, bool),
     keys: Vec<Declared>,
     (deadline, latest): (Instant, Instant),
     mut function: impl FnMut(
@@ -148,22 +173,26 @@ pub(crate) async fn transact<T: Send + 'static>(
     + Send
     + 'static,
 ) -> Result<Option<T>, Failure> {
-    let (judge, _) = transaction.order.clone().expect("it has started");
-    let (must_resolve, leaving) = (transaction.must_resolve, &judge.sender.leaving);
     let reply = Arc::<Mutex<Option<T>>>::default();
-    let own = reply.clone();
+    let (own, guest) = (reply.clone(), judge.guest());
     let run = move |context: &mut Context,
                     contents: &mut [_],
                     annotations: &mut [_],
                     written: &mut [_]| {
-        let keep = |result| *own.lock().expect("never poisoned") = Some(result);
-        function(context, contents, annotations, written).map(keep)
+        guest.iter().for_each(|guest| guest.begin_run());
+        function(context, contents, annotations, written).map(|result| {
+            guest.iter().for_each(|guest| guest.end_run(result.replies()));
+            *own.lock().expect("never poisoned") = Some(result);
+        })
     };
     let timed = client.with_timeout(deadline - Instant::now());
-    let mut running = timed.transact_annotated(MAX_HELD, keys, run);
+    let consent = judge.guest().map(Guest::consent);
+    let mut running = timed.transact_with_consent((MAX_HELD, consent), keys, run);
     let left = async {
-        sleep_until(judge.due + (judge.due - Instant::now()) / 8).await;
-        leaving.cancelled().await;
+        match judge.caller() {
+            Some(caller) => caller.has_left().await,
+            None => std::future::pending().await,
+        }
     };
     let ended = tokio::select! {
         biased;
@@ -175,15 +204,13 @@ pub(crate) async fn transact<T: Send + 'static>(
     };
     match ended {
         Ok(None) => return Ok(None),
-        Ok(Some(_)) => {}
+        Ok(Some(committed)) if committed.certificates.is_empty() => {}
+        Ok(Some(_)) => judge.guest().iter().for_each(|guest| guest.note_commit()),
         Err(error) => {
-            let id = error.transaction().filter(|_| must_resolve).ok_or_else(|| error.clone())?;
-            if !leaving
-                .run_until_cancelled(resolve(client.clone(), id))
-                .await
-                .flatten()
-                .ok_or(error)?
-            {
+            let caller = judge.caller().filter(|_| must_resolve);
+            let (id, caller) = error.transaction().zip(caller).ok_or_else(|| error.clone())?;
+            let resolved = caller.sender.leaving.run_until_cancelled(resolve(client.clone(), id));
+            if !resolved.await.flatten().ok_or(error)? {
                 return Err(Failure::not_applied(OVERDUE));
             }
         }
@@ -192,7 +219,7 @@ pub(crate) async fn transact<T: Send + 'static>(
 }
 
 /// Whether a transaction has committed, however long that takes to learn, unless nothing can tell.
-async fn resolve(client: Client, id: TransactionId) -> Option<bool> {
+pub(crate) async fn resolve(client: Client, id: TransactionId) -> Option<bool> {
     loop {
         match client.resolve(id).await {
             Ok(has_committed) => return Some(has_committed),

@@ -28,7 +28,7 @@ use crate::batch::{Batch, Item};
 use crate::budget::Account;
 use crate::call::Call;
 use crate::deadlines::Deadlines;
-use crate::order::{Judge, Received, Sender, Ticket};
+use crate::order::{Caller, Judge, Received, Sender, Ticket};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
@@ -428,7 +428,7 @@ impl<S: Store> Lanes<S> {
         let is_unsettled = |step| self.unsettled.contains(&self.steps[step].lane);
         let mut own = id..self.joins.get(&id).map_or(id + 1, |join| join.end);
         let must_write = self.unsettled.len() == MAX_UNSETTLED || own.any(is_unsettled);
-        let judge = || Judge { sender: self.sender.clone(), due };
+        let judge = || Judge::Own(Caller { sender: self.sender.clone(), due });
         let mut batch = None;
         let mut make_batch = || {
             let served = self.steps.lane(id).take_while(|(served, _)| *served <= last);
@@ -438,7 +438,8 @@ impl<S: Store> Lanes<S> {
                 received: step.received,
                 reach: self.reach(step),
             });
-            let new = Batch::new(items.collect(), judge(), must_write, reading, account);
+            let new =
+                Batch::new(items.collect(), judge(), must_write, reading, account.reservation());
             batch.insert(Arc::new(new)).clone()
         };
         let operation = match method {

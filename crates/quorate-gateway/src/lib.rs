@@ -3,7 +3,7 @@
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
 //! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
 //! actions in order and run them on the `store`. That is a queue of each of the gateway's
-//! `clients`, unless `forward` hands the gets to other gateways.
+//! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
 //! `order` keeps a write that was given up from taking effect after another connection's later one.
@@ -30,6 +30,7 @@ mod deadlines;
 mod describe;
 mod forward;
 mod guesses;
+mod guest;
 mod heartbeat;
 mod info;
 mod input;

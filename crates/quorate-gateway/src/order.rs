@@ -13,19 +13,20 @@ mod line;
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::time::Micros;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::arrivals::{Arrivals, Sender};
-use self::cutoffs::Write;
-pub(crate) use self::cutoffs::{Cutoffs, Reach};
+pub(crate) use self::cutoffs::{Cutoffs, Reach, Write};
 pub(crate) use self::line::{Blocker, Ticket};
+use crate::guest::Guest;
 
 pub(crate) const SUPERSEDED: &str =
     "another connection has settled or overwritten the key while this waited";
 
 /// When the gateway received a command, by the clock of its [`Arrivals`].
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Received {
     pub(crate) at: Micros,
     /// It came no earlier than this. The two differ if it may have waited through a pause of the thread.
@@ -34,7 +35,14 @@ pub(crate) struct Received {
 
 /// Applies the rule to the writes of one operation.
 #[derive(Clone)]
-pub(crate) struct Judge {
+pub(crate) enum Judge {
+    Own(Caller),
+    Guest(Arc<Guest>),
+}
+
+/// One of this gateway's connections, as it waits for an operation.
+#[derive(Clone)]
+pub(crate) struct Caller {
     pub(crate) sender: Arc<Sender>,
     /// When the operation's timeout ends. It runs longer only in a pipeline that waits out a stall.
     pub(crate) due: Instant,
@@ -42,6 +50,32 @@ pub(crate) struct Judge {
 
 impl Judge {
     /// Whether a write may follow the record that has these `cutoffs`.
+    pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
+        match self {
+            Self::Own(caller) => caller.admits(received, cutoffs),
+            Self::Guest(guest) => guest.admits(received, cutoffs),
+        }
+    }
+
+    /// Leaves the cutoff of a command that is being applied.
+    pub(crate) fn raise(&self, received: Received, reach: Reach, cutoffs: &mut Cutoffs) {
+        let write = match self {
+            Self::Own(caller) => caller.sender.write(received),
+            Self::Guest(guest) => guest.write(received),
+        };
+        cutoffs.raise(&write, reach);
+    }
+
+    pub(crate) fn caller(&self) -> Option<&Caller> {
+        if let Self::Own(caller) = self { Some(caller) } else { None }
+    }
+
+    pub(crate) fn guest(&self) -> Option<Arc<Guest>> {
+        if let Self::Guest(guest) = self { Some(guest.clone()) } else { None }
+    }
+}
+
+impl Caller {
     pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
         let is_overdue = self.due < Instant::now();
         // Such a write may have been answered already.
@@ -53,8 +87,14 @@ impl Judge {
             && !cutoffs.end(&Write { is_given_up: write.is_given_up || is_overdue, ..write })
     }
 
-    /// Leaves the cutoff of a command that is being applied.
-    pub(crate) fn raise(&self, received: Received, reach: Reach, cutoffs: &mut Cutoffs) {
-        cutoffs.raise(&self.sender.write(received), reach);
+    /// What a home must know of it.
+    pub(crate) fn describe(&self) -> Write {
+        self.sender.write(Received::default())
+    }
+
+    /// Ends once its timeout and an eighth have passed, and its peer has left.
+    pub(crate) async fn has_left(&self) {
+        sleep_until(self.due + (self.due - Instant::now()) / 8).await;
+        self.sender.leaving.cancelled().await;
     }
 }

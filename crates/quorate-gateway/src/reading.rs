@@ -1,5 +1,8 @@
 //! A reading of the clocks, for commands that take effect some time after it.
 
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_client::{Client, Error};
 use quorate_protocol::client::Times;
@@ -26,5 +29,18 @@ impl Reading {
     /// machine's clock alone must not expire a key.
     pub(crate) fn now(&self) -> Times {
         Times { later: self.times.later + self.at.elapsed().as_micros() as Micros, ..self.times }
+    }
+}
+
+/// Another gateway goes on from the times at which it was sent.
+impl BorshSerialize for Reading {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.now().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Reading {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(Self { times: Times::deserialize_reader(reader)?, at: Instant::now() })
     }
 }

@@ -18,6 +18,7 @@ mod runner;
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_commands::{check_keys, integer, is};
 use quorate_scripts::Invocation;
@@ -36,6 +37,8 @@ const DJANGO_INCREMENT: &[u8] = b".call('INCRBY', KEYS[1], ARGV[1])";
 /// What a gateway's connections share.
 pub(crate) struct Scripts {
     cache: Cache,
+    /// Those that other gateways have sent, which this one's callers are not shown.
+    forwarded: Cache,
     workers: Arc<Semaphore>,
 }
 
@@ -54,9 +57,20 @@ pub(crate) struct Eval {
     workers: Arc<Semaphore>,
 }
 
+/// The same, on its way to another gateway.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackedEval {
+    source: Bytes,
+    keys: Vec<Bytes>,
+    arguments: Vec<Bytes>,
+    seed: i32,
+    is_read_only: bool,
+}
+
 impl Default for Scripts {
     fn default() -> Self {
-        Self { cache: Cache::default(), workers: Semaphore::new(WORKERS).into() }
+        let (cache, forwarded) = Default::default();
+        Self { cache, forwarded, workers: Semaphore::new(WORKERS).into() }
     }
 }
 
@@ -85,6 +99,13 @@ impl Scripts {
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
         let invocation = Invocation { script, keys, arguments, seed };
         Ok(Eval { invocation, habits, is_read_only, workers: self.workers.clone() })
+    }
+
+    pub(crate) fn unpack(&self, packed: PackedEval) -> Option<Eval> {
+        let PackedEval { source, keys, arguments, seed, is_read_only } = packed;
+        let (script, habits) = self.forwarded.add(&source, false).ok()?;
+        let invocation = Invocation { script, keys, arguments, seed };
+        Some(Eval { invocation, habits, is_read_only, workers: self.workers.clone() })
     }
 
     /// `SCRIPT`.
@@ -122,6 +143,18 @@ impl Scripts {
 impl Eval {
     pub(crate) fn keys(&self) -> &[Bytes] {
         &self.invocation.keys
+    }
+
+    /// It is `None` for a slow script.
+    pub(crate) fn pack(&self) -> Option<PackedEval> {
+        let Invocation { script, keys, arguments, seed } = &self.invocation;
+        (!self.habits.is_slow.get()).then(|| PackedEval {
+            source: script.source().clone(),
+            keys: keys.clone(),
+            arguments: arguments.clone(),
+            seed: *seed,
+            is_read_only: self.is_read_only,
+        })
     }
 
     pub(crate) fn may_write(&self) -> bool {

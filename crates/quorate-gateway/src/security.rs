@@ -199,6 +199,7 @@ mod tests {
             threads: None,
             peers: Vec::new(),
             peer_listen: None,
+            no_homes: false,
             client_threads: 1.try_into().unwrap(),
         }
     }

@@ -10,9 +10,10 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
-use quorate_client::keys::Access;
+use quorate_client::keys::{Access, Role};
 use quorate_protocol::time::Now;
 use tokio::io::AsyncWriteExt;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
@@ -26,7 +27,7 @@ use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
 use crate::clients::{Clients, Current};
 use crate::connection::{self, Accepted, Shared};
-use crate::forward::{Agent, Lease, Origin, Settings};
+use crate::forward::{Agent, Homes, Lease, Origin, Settings};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
 use crate::listing::Listings;
@@ -35,7 +36,7 @@ use crate::order::Arrivals;
 use crate::probe::{Probe, Readings};
 use crate::reload::{Files, load_config};
 use crate::security::{OwnUser, Security, Tls};
-use crate::threads::Threads;
+use crate::threads::{self, Threads};
 use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
@@ -61,13 +62,15 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
         );
     }
     let mut threads = Threads::new(args.threads)?;
+    // Busy connections must not delay the links to other gateways, which would take this one for dead.
+    let links = threads::runtime("gateway-links")?;
     let descriptors = descriptors.try_into().unwrap_or(usize::MAX).saturating_sub(args.peers.len());
     threads.first().0.block_on(serve(
         (client_config, &config),
         &args,
         security,
         descriptors,
-        &mut threads,
+        (&mut threads, links.handle()),
     ))
 }
 
@@ -76,7 +79,7 @@ async fn serve(
     args: &Args,
     security: Security,
     descriptors: usize,
-    threads: &mut Threads,
+    (threads, links): (&mut Threads, &Handle),
 ) -> anyhow::Result<()> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -99,8 +102,9 @@ async fn serve(
     let current = clients.clone();
     let arrivals =
         Arrivals::new(limit, || Now::read().wall, move || current.borrow().annotation_life());
+    let homes = Homes::new(forwarding, &mut registry);
     let shared = Arc::new(Shared {
-        store: Origin::start(forwarding.clone(), &args.peers, &mut registry),
+        store: Origin::start(homes.clone(), &args.peers, &mut registry),
         timeout: limit,
         password: security.password,
         in_flight: Arc::default(),
@@ -128,16 +132,21 @@ async fn serve(
     tokio::spawn(probe.clone().watch(clients.clone(), lease));
     tokio::spawn(sweep(clients.clone()));
     let connections = TaskTracker::new();
-    if let Some(address) = args.peer_listen {
-        let listener = Listener::bind(&Listen::Tcp(address), None)
-            .await
-            .with_context(|| format!("can't listen for peers on {address}"))?;
+    let may_write = access.credential.grant.body.role == Role::Writer;
+    if let Some(address) = args.peer_address(may_write) {
+        let listener =
+            links.spawn(async move { Listener::bind(&Listen::Tcp(address), None).await });
+        let listener =
+            listener.await?.with_context(|| format!("can't listen for peers on {address}"))?;
         tracing::info!(address = %listener.address()?, "serving peers");
-        let agent = Arc::new(Agent { settings: forwarding, probe });
-        tokio::spawn(agent.accept(listener));
+        if let (Listen::Tcp(address), true) = (listener.address()?, may_write && !args.no_homes) {
+            links.spawn(homes.clone().keep_up(address));
+        }
+        let (scripts, budget) = (shared.scripts.clone(), shared.budget.clone());
+        links.spawn(Arc::new(Agent { homes, scripts, budget, probe }).accept(listener));
     }
     let (tls, password) = (security.tls.is_some(), shared.password.is_some());
-    let max_connections = max_connections(descriptors, shared.store.clients.borrow().links());
+    let max_connections = max_connections(descriptors, shared.store.links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let (tls, own_user) = (security.tls.as_ref(), security.own_user);
@@ -201,8 +210,7 @@ async fn accept(
             }
         };
         pause = pause.max(heartbeat.delay(Instant::now()));
-        let is_full = connections.len()
-            >= max_connections(descriptors, shared.store.clients.borrow().links());
+        let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
         let refusal = if own_user.as_mut().is_some_and(|own| !is_from(own, &stream)) {
             Some(OTHER_USER)
         } else {

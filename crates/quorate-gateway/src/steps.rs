@@ -200,7 +200,7 @@ impl Steps {
 }
 
 /// A failure's cause is shared by the steps of one operation, and is not counted.
-fn size(outcome: &Outcome) -> usize {
+pub(crate) fn size(outcome: &Outcome) -> usize {
     outcome.as_ref().map_or(0, Reply::size)
 }
 

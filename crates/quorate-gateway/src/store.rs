@@ -4,12 +4,13 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Error, ErrorKind, Provenance, Reason, Rewrite};
+use quorate_client::{Client, Error, ErrorKind, Provenance, Reason, Rewrite, TransactionId};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -64,7 +65,7 @@ pub(crate) trait Queue: Send + 'static {
     fn poll(&mut self, waker: &Waker, ended: &mut Vec<(u64, Found)>);
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Failure {
     pub(crate) outcome_unknown: bool,
     /// Whether too many replicas were down. A client then fails a call after a second, whatever its deadline.
@@ -81,6 +82,11 @@ impl Failure {
 
     pub(crate) fn unknown(cause: &str) -> Self {
         Self { outcome_unknown: true, ..Self::not_applied(cause) }
+    }
+
+    /// An unknown outcome that resolving this attempt will tell.
+    pub(crate) fn undecided(cause: &str, attempt: TransactionId) -> Self {
+        Self::unknown(&format!("{cause}{RESOLVE} {attempt}"))
     }
 
     /// Redis has neither code, so no stock client retries on them, as some do on TRYAGAIN, LOADING

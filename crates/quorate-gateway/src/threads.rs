@@ -71,11 +71,11 @@ impl Threads {
 
 /// A current-thread runtime would make a system call for every result that a client's thread hands
 /// it. This kind makes one only if its worker sleeps.
+pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+}
+
 fn start() -> io::Result<Thread> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(1)
-        .thread_name("gateway")
-        .enable_all()
-        .build()?;
+    let runtime = runtime("gateway")?;
     Ok(Thread { heartbeat: Heartbeat::start(runtime.handle()), runtime, token: Arc::default() })
 }

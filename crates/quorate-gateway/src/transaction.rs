@@ -1,12 +1,16 @@
 //! The commands of a transaction, as a pure function of its keys' contents.
 
+mod packed;
+
 use std::sync::{Arc, OnceLock};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
 use quorate_commands::Effect;
 
+pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
@@ -47,22 +51,22 @@ pub(crate) struct Transaction {
     pub(crate) taken: Option<Taken>,
 }
 
-#[derive(Clone)]
-struct Key {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Key<W = Watched> {
     name: Bytes,
     may_write: bool,
     /// Whether it is declared as written. A script's key is only if the script is likely to write.
     is_locked: bool,
     /// Whether writing it ends the earlier writes that were given up.
     may_replace: bool,
-    watched: Option<Watched>,
+    watched: Option<W>,
 }
 
 /// Keys are given by their places.
-#[derive(Clone)]
-enum Command {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Command<S = Arc<Eval>> {
     Data(Vec<usize>, Effect),
-    Script(Arc<Eval>),
+    Script(S),
     Answered(Reply),
 }
 
@@ -125,6 +129,15 @@ impl Transaction {
     /// How many commands were queued, if it is an `EXEC`.
     pub(crate) fn queued(&self) -> Option<usize> {
         (!self.is_bare && !self.is_merged).then_some(self.commands.len())
+    }
+
+    /// Whether an update of its one key can serve it. Only a transaction has an id to resolve.
+    pub(crate) fn may_update(&self) -> bool {
+        self.keys.len() == 1 && self.queued().is_none() && !self.must_resolve
+    }
+
+    pub(crate) fn judge(&self) -> &Judge {
+        &self.order.as_ref().expect("it has started").0
     }
 
     pub(crate) fn check_size(&self) -> Result<(), Reply> {

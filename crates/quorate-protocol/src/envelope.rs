@@ -33,7 +33,7 @@ const LARGEST: usize = MAX_NAME + MAX_VALUE + 64 + 1 + MAX_ANNOTATION;
 pub enum Space {
     /// The keys of applications.
     User = 0,
-    /// The records that hold the decisions of unfinished transactions.
+    /// The records that hold the decisions of unfinished transactions, and the roster of gateways.
     Status = 1,
     /// The records that say that a transaction committed, if its owner did not see it through.
     Receipt = 2,

@@ -1,27 +1,37 @@
-//! Runs the gets that other gateways forward.
+//! Takes the links of other gateways, and runs what they forward.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use quorate_net::http::Probe as _;
 use quorate_protocol::wire::write_frame;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
+use super::host::Host;
 use super::pipe::Pipe;
-use super::{Ending, PROTOCOL, Request, Response, Settings};
+use super::{Ending, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
+use crate::budget::{Account, Budget};
 use crate::listener::Listener;
 use crate::probe::Probe;
+use crate::scripts::Scripts;
 use crate::store::{Done, Operation, Queue, Store};
 
 /// Strangers can hold this many descriptors, each for a timeout.
 const HANDSHAKES: usize = 32;
 
 pub(crate) struct Agent {
-    pub(crate) settings: Settings,
+    pub(crate) homes: Arc<Homes>,
+    pub(crate) scripts: Arc<Scripts>,
+    pub(crate) budget: Arc<Budget>,
     pub(crate) probe: Arc<Probe>,
 }
 
@@ -35,7 +45,7 @@ impl Agent {
             };
             let agent = self.clone();
             tokio::spawn(async move {
-                let mut settings = agent.settings.clone();
+                let mut settings = agent.homes.settings.clone();
                 let key = settings.clients.borrow_and_update().access.key.clone();
                 let tls = quorate_net::twin_tls(&key, PROTOCOL);
                 let handshake = TlsAcceptor::from(tls.map_err(io::Error::other)?.1).accept(socket);
@@ -48,20 +58,58 @@ impl Agent {
 
     async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
         let (mut queue, mut ended) = (settings.clients.queue(), Vec::new());
-        let mut ticks = interval(settings.timeout / 8);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (questions, mut unasked) = mpsc::unbounded_channel();
+        let host = Host {
+            homes: self.homes.clone(),
+            scripts: self.scripts.clone(),
+            account: Account::new(self.budget.clone()),
+            questions,
+            origin: rand::random(),
+        };
+        let mut jobs = FuturesUnordered::new();
+        // Who waits for the answer to each question, and the tick at which that was asked.
+        let mut asked = VecDeque::<(oneshot::Sender<bool>, u64)>::new();
+        let (mut ticks, mut tick, mut news_told) = (settings.ticks(), 0, 0);
         write_frame(&mut pipe.output, &Response::Hello(settings.nonce));
-        std::future::poll_fn(|cx| {
+        let turn = |cx: &mut Context| {
             // The queue takes up new clients only when it is polled, so no get of this turn runs on them.
             settings.check_link()?;
-            while ticks.poll_tick(cx).is_ready() {
-                self.probe.ready().map_err(io::Error::other)?;
-            }
-            // The origin needs the rest of the timeout if the get fails here.
-            let deadline = Instant::now() + settings.timeout / 3;
-            pipe.receive(cx, |Request { id, key }| {
-                queue.push(id.into(), &key, Operation::Get, deadline);
+            let now = Instant::now();
+            // The origin needs the rest of the timeout if a get fails here.
+            let (deadline, mut is_pinged) = (now + settings.timeout / 3, false);
+            pipe.receive(cx, |request| match request {
+                Request::Get(id, key) => queue.push(id.into(), &key, Operation::Get, deadline),
+                Request::Run(number, left, job) => {
+                    let finish = host.run(number, job, now + Duration::from_micros(left));
+                    jobs.push(finish.map(move |finish| Response::Finished(number, finish)));
+                }
+                Request::Consent(is_given) => {
+                    asked.pop_front().into_iter().for_each(|(answer, _)| _ = answer.send(is_given))
+                }
+                Request::Ping => is_pinged = true,
             })?;
+            if is_pinged {
+                write_frame(&mut pipe.output, &Response::Pong);
+            }
+            while ticks.poll_tick(cx).is_ready() {
+                tick += 1;
+                self.probe.ready().map_err(io::Error::other)?;
+                // The origin holds up every write that is merged with its own.
+                if asked.front().is_some_and(|(_, since)| tick - since > SILENT_TICKS) {
+                    return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+                }
+                let news = self.homes.with_hot(|keys| keys.news(&mut news_told));
+                if !news.is_empty() {
+                    write_frame(&mut pipe.output, &Response::Hot(news));
+                }
+            }
+            while let Poll::Ready(Some((question, answer))) = unasked.poll_recv(cx) {
+                write_frame(&mut pipe.output, &Response::Question(question));
+                asked.push_back((answer, tick));
+            }
+            while let Poll::Ready(Some(finished)) = jobs.poll_next_unpin(cx) {
+                write_frame(&mut pipe.output, &finished);
+            }
             queue.poll(cx.waker(), &mut ended);
             for (id, found) in ended.drain(..) {
                 let ending = match found {
@@ -72,7 +120,8 @@ impl Agent {
             }
             pipe.send(cx)?;
             Poll::Pending
-        })
-        .await
+        };
+        // Each turn must reach the socket, however many jobs it has polled.
+        unconstrained(std::future::poll_fn(turn)).await
     }
 }

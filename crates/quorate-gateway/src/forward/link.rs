@@ -6,20 +6,25 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use prometheus_client::metrics::gauge::Gauge;
 use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::time::Micros;
 use quorate_protocol::wire::write_frame;
 use slab::Slab;
 use tokio::net::TcpStream;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::errand::Assent;
+use super::hot::HotKeys;
 use super::pipe::Pipe;
-use super::{Ending, PROTOCOL, Request, Response, Settings};
+use super::{Ending, Finish, Homes, Job, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
+use crate::guest::Question;
 
-/// An agent is given up once it has owed answers in silence for this many eighths of a timeout.
-const SILENT_TICKS: u32 = 4;
 const REDIAL_AFTER: Duration = Duration::from_secs(1);
+const NO_HOME: &str = "can't use a gateway as a home; on another machine it needs --peer-listen";
 
 /// Where one connection's forwarded gets end, each under its slot.
 #[derive(Default)]
@@ -48,103 +53,206 @@ impl Waiter {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Link(Mutex<State>);
+/// The gateway at the other end.
+pub(super) struct Peer {
+    pub(super) address: String,
+    /// Present if it comes from the roster: its nonce, and who is told of its hot keys. It is then dialled
+    /// only while it is wanted.
+    pub(super) home: Option<(u64, Arc<Homes>)>,
+}
+
+pub(super) struct Link {
+    state: Mutex<State>,
+    wanted: Notify,
+    links_up: Gauge,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    /// It has never failed, so jobs may wait for its first greeting.
+    New,
+    Up,
+    #[default]
+    Down,
+}
+
+/// How a job has ended, and what its write has consented to.
+type Finished = (Finish, Option<Assent>);
 
 #[derive(Default)]
 struct State {
-    /// Whether the agent takes requests.
-    is_up: bool,
+    phase: Phase,
     output: Vec<u8>,
     /// By request id.
-    waiting: Slab<Waiter>,
+    gets: Slab<Waiter>,
+    /// By their numbers. None is used twice, since a job that was withdrawn may still run.
+    jobs: HashMap<u64, (oneshot::Sender<Finished>, Option<Assent>)>,
+    jobs_sent: u64,
     /// Of the link's task.
     waker: Option<Waker>,
 }
 
 impl State {
-    fn set_up(&mut self, is_up: bool, links_up: &Gauge) {
-        let was_up = std::mem::replace(&mut self.is_up, is_up);
-        links_up.inc_by(i64::from(is_up) - i64::from(was_up));
+    fn send(&mut self, request: &Request) {
+        write_frame(&mut self.output, request);
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// The job gets no more consent.
+    fn finish(&mut self, number: u64, finish: Finish) {
+        if let Some((waiter, assent)) = self.jobs.remove(&number) {
+            _ = waiter.send((finish, assent));
+        }
     }
 }
 
+/// A job that has been sent. If this is dropped, the job runs on.
+pub(super) struct Sent {
+    link: Arc<Link>,
+    number: u64,
+    finished: oneshot::Receiver<Finished>,
+}
+
+impl Sent {
+    /// Waits for the job to end, and withdraws it once `patience` has.
+    pub(super) async fn finish(mut self, patience: impl Future) -> Finished {
+        let finished = tokio::select! {
+            biased;
+            finished = &mut self.finished => finished,
+            _ = patience => {
+                self.link.state().finish(self.number, Finish::Unknown);
+                Ok(self.finished.try_recv().expect("it has just been finished"))
+            }
+        };
+        finished.expect("every job is finished")
+    }
+}
+
+/// The task of a link, which is down once this is dropped.
+struct Keeper {
+    link: Arc<Link>,
+    peer: Peer,
+    settings: Settings,
+    is_logged: bool,
+}
+
 impl Link {
+    /// A link, and the task that keeps dialling its peer unless that turns out to be this gateway.
+    pub(super) fn new(
+        peer: Peer,
+        settings: Settings,
+        links_up: Gauge,
+    ) -> (Arc<Self>, impl Future<Output = ()>) {
+        let phase = if peer.home.is_some() { Phase::New } else { Phase::Down };
+        let state = Mutex::new(State { phase, ..State::default() });
+        let link = Arc::new(Self { state, wanted: Notify::new(), links_up });
+        (link.clone(), Keeper { link, peer, settings, is_logged: false }.keep_up())
+    }
+
     /// Returns false if the agent takes no requests now.
     pub(super) fn send(&self, key: Bytes, mailbox: Arc<Mailbox>, slot: usize) -> bool {
         let mut state = self.state();
-        if state.is_up {
-            let id = state.waiting.insert(Waiter { mailbox, slot }) as u32;
-            write_frame(&mut state.output, &Request { id, key });
-            state.waker.take().into_iter().for_each(Waker::wake);
+        if state.phase == Phase::Up {
+            let id = state.gets.insert(Waiter { mailbox, slot }) as u32;
+            state.send(&Request::Get(id, key));
         }
-        state.is_up
+        state.phase == Phase::Up
     }
 
-    /// Keeps dialling `peer`, unless that turns out to be this gateway.
-    pub(super) async fn keep_up(
+    /// Has the peer dialled unless the link is up, and returns whether it takes jobs now.
+    pub(super) fn want(&self) -> bool {
+        let phase = self.state().phase;
+        if phase != Phase::Up {
+            self.wanted.notify_one();
+        }
+        phase != Phase::Down
+    }
+
+    pub(super) fn run(
         self: Arc<Self>,
-        peer: String,
-        settings: Settings,
-        links_up: Gauge,
-    ) {
-        let mut is_logged = false;
-        while let Err(error) = self.run(&peer, settings.clone(), &links_up, &mut is_logged).await {
-            if !std::mem::replace(&mut is_logged, true) {
-                tracing::warn!(peer, %error, "not forwarding to a peer");
-            }
-            self.state().set_up(false, &links_up);
-            let lost = std::mem::take(&mut *self.state()).waiting;
-            lost.into_iter().for_each(|(_, waiter)| waiter.end(Ending::Declined));
-            sleep(settings.timeout.min(REDIAL_AFTER)).await;
+        job: Job,
+        deadline: Instant,
+        assent: Option<Assent>,
+    ) -> Sent {
+        let ((waiter, finished), mut state) = (oneshot::channel(), self.state());
+        let (number, left) = (state.jobs_sent, (deadline - Instant::now()).as_micros() as Micros);
+        state.jobs_sent += 1;
+        state.jobs.insert(number, (waiter, assent));
+        match state.phase {
+            Phase::Down => state.finish(number, Finish::Unknown),
+            _ => state.send(&Request::Run(number, left, job)),
         }
+        drop(state);
+        Sent { link: self, number, finished }
     }
 
-    async fn run(
-        &self,
-        peer: &str,
-        mut settings: Settings,
-        links_up: &Gauge,
-        is_logged: &mut bool,
-    ) -> io::Result<()> {
-        let key = settings.clients.borrow_and_update().access.key.clone();
-        settings.check_link()?;
-        let mut pipe = timeout(settings.timeout, dial(peer, &key)).await??;
-        let (mut ticks, mut silence, mut is_greeted) = (interval(settings.timeout / 8), 0, false);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut responses = Vec::new();
-        let turn = |cx: &mut Context| {
-            settings.check_link()?;
-            let received = pipe.receive(cx, |response| responses.push(response));
-            let mut state = self.state();
-            for response in responses.drain(..) {
-                silence = 0;
-                match response {
-                    Response::Hello(nonce) if nonce == settings.nonce => {
-                        return Poll::Ready(Ok(()));
-                    }
-                    Response::Hello(_) => {
-                        tracing::info!(peer, "forwarding to a peer");
-                        (is_greeted, *is_logged) = (true, false);
-                        state.set_up(true, links_up);
-                    }
-                    Response::Ended(id, ending) => {
-                        let waiter = state.waiting.try_remove(id as usize);
-                        waiter
-                            .ok_or_else(|| io::Error::other("it answered no request"))?
-                            .end(ending);
-                    }
+    fn take_down(&self) {
+        let mut state = self.state();
+        let empty = State { jobs_sent: state.jobs_sent, ..State::default() };
+        let lost = std::mem::replace(&mut *state, empty);
+        lost.jobs
+            .into_values()
+            .for_each(|(waiter, assent)| _ = waiter.send((Finish::Unknown, assent)));
+        drop(state);
+        self.links_up.dec_by((lost.phase == Phase::Up).into());
+        lost.gets.into_iter().for_each(|(_, waiter)| waiter.end(Ending::Declined));
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("never poisoned")
+    }
+}
+
+impl Keeper {
+    async fn keep_up(mut self) {
+        loop {
+            if self.peer.home.is_some() {
+                self.link.wanted.notified().await;
+            }
+            let Err(error) = self.run().await else { return };
+            if !std::mem::replace(&mut self.is_logged, true) {
+                let peer = &self.peer.address;
+                match self.peer.home {
+                    Some(_) => tracing::warn!(peer, %error, "{NO_HOME}"),
+                    None => tracing::warn!(peer, %error, "not forwarding to a peer"),
                 }
             }
+            self.link.take_down();
+            sleep(self.settings.timeout.min(REDIAL_AFTER)).await;
+        }
+    }
+
+    async fn run(&mut self) -> io::Result<()> {
+        let key = self.settings.clients.borrow_and_update().access.key.clone();
+        self.settings.check_link()?;
+        let patience = self.settings.timeout / if self.peer.home.is_some() { 4 } else { 1 };
+        let mut pipe = timeout(patience, dial(&self.peer.address, &key)).await??;
+        let (mut ticks, mut silence, mut responses) = (self.settings.ticks(), 0, Vec::new());
+        let turn = |cx: &mut Context| {
+            self.settings.check_link()?;
+            let received = pipe.receive(cx, |response| responses.push(response));
+            for response in responses.drain(..) {
+                silence = 0;
+                if matches!(response, Response::Hello(nonce) if nonce == self.settings.nonce) {
+                    return Poll::Ready(Ok(()));
+                }
+                self.take(response)?;
+            }
             received?;
-            let is_done = is_greeted && state.waiting.is_empty();
+            let mut state = self.link.state();
+            let is_up = state.phase == Phase::Up;
+            let is_done = is_up && state.gets.is_empty() && state.jobs.is_empty();
             while ticks.poll_tick(cx).is_ready() {
                 silence = if is_done { 0 } else { silence + 1 };
+                if silence == 1 {
+                    write_frame(&mut pipe.output, &Request::Ping);
+                }
             }
             if silence > SILENT_TICKS {
                 return Poll::Ready(Err(io::Error::other("it is silent")));
+            } else if is_up {
+                pipe.output.append(&mut state.output);
             }
-            pipe.output.append(&mut state.output);
             state.waker = Some(cx.waker().clone());
             drop(state);
             pipe.send(cx)?;
@@ -153,8 +261,43 @@ impl Link {
         std::future::poll_fn(turn).await
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("never poisoned")
+    fn take(&mut self, response: Response) -> io::Result<()> {
+        let Self { link, peer: Peer { address: peer, home }, .. } = self;
+        match response {
+            Response::Hello(nonce) if home.as_ref().is_some_and(|(own, _)| *own != nonce) => {
+                return Err(io::Error::other("another gateway has its address"));
+            }
+            Response::Hello(_) => {
+                tracing::info!(peer, "forwarding to a peer");
+                let before = std::mem::replace(&mut link.state().phase, Phase::Up);
+                link.links_up.inc_by((before != Phase::Up).into());
+                self.is_logged = false;
+            }
+            Response::Ended(id, ending) => {
+                let waiter = link.state().gets.try_remove(id as usize);
+                waiter.ok_or_else(|| io::Error::other("it answered no request"))?.end(ending);
+            }
+            Response::Question(Question { number, attempt, proposal }) => {
+                let State { jobs, output, .. } = &mut *link.state();
+                let assent = jobs.get_mut(&number).and_then(|(_, assent)| assent.as_mut());
+                let is_given = assent.is_some_and(|assent| assent.answer(attempt, proposal));
+                write_frame(output, &Request::Consent(is_given));
+            }
+            Response::Finished(number, finish) => link.state().finish(number, finish),
+            Response::Hot(keys) => {
+                let now = Instant::now();
+                let mark = |hot: &mut HotKeys| keys.iter().for_each(|&id| hot.mark(id, now));
+                home.iter().for_each(|(_, homes)| homes.with_hot(mark));
+            }
+            Response::Pong => {}
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.link.take_down();
     }
 }
 

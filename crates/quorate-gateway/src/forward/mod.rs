@@ -1,19 +1,25 @@
-//! Forwards each get to the gateway that serves its key's group.
+//! Hands commands to other gateways.
 //!
-//! A gateway that talks to many groups has little to batch for each, and the replicas then spend their
-//! time on packets. Forwarding gives each group few clients. It is off unless `--peers` is given,
-//! because with few groups the extra hop only adds latency, and because gateways must take each
-//! other's answers on trust. Turn it on with tens of groups. See journal/routing.md.
+//! The gateway that took a command is its `origin`, and the one that runs it is its `agent`. A `link` joins
+//! the two while they have the same writer's credential, and a `lease` on it.
 //!
-//! The gateway that took the command is its `origin`, and the one that runs it is its `agent`. The
-//! origin repeats any get that the agent does not finish. A write is never forwarded, since it could
-//! then begin after its origin had answered or died.
+//! A write of a `hot` key goes as an `errand` to that key's *home*, where its `host` merges it with the other
+//! gateways'. `homes` chooses that among the gateways in the `roster`. See journal/homes.md.
+//!
+//! With `--peers`, each get also goes to the gateway that serves its key's group, so that each group has few
+//! clients, with much to batch. That is off by default, because with few groups the extra hop only adds
+//! latency. Turn it on with tens of groups. See journal/routing.md.
 
 mod agent;
+mod errand;
+mod homes;
+mod host;
+mod hot;
 mod lease;
 mod link;
 mod origin;
 mod pipe;
+mod roster;
 #[cfg(test)]
 mod tests;
 
@@ -22,16 +28,30 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_client::Provenance;
+use quorate_client::{Client, Id, Provenance, TransactionId};
+use quorate_protocol::time::Micros;
+use tokio::time::{Interval, MissedTickBehavior, interval};
 
 pub(crate) use self::agent::Agent;
+pub(crate) use self::homes::Homes;
 pub(crate) use self::lease::Lease;
 pub(crate) use self::origin::Origin;
 use crate::action::Value;
+use crate::batch::Item;
 use crate::clients::Current;
+use crate::guest::Question;
+use crate::order::Write;
+use crate::reading::Reading;
+use crate::steps::Outcome;
+use crate::store::Failure;
+use crate::transaction::Packed;
 
 /// Gateways of different releases don't link, and each then talks to the replicas itself.
-const PROTOCOL: &str = concat!("quorate-forward-gets/", env!("CARGO_PKG_VERSION"));
+const PROTOCOL: &str = concat!("quorate-forward/", env!("CARGO_PKG_VERSION"));
+/// A link ends once the other side has owed an answer for more [ticks](Settings::ticks) than this.
+const SILENT_TICKS: u64 = 4;
+/// A write runs at its origin if its request or its replies have more bytes than this.
+const MAX_FORWARDED: usize = 256 << 10;
 
 /// What both ends of a link need.
 #[derive(Clone)]
@@ -44,6 +64,17 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
+    /// A pause of this process counts as one tick, so that it is not taken for the peer's silence.
+    fn ticks(&self) -> Interval {
+        let mut ticks = interval(self.timeout / 16);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        ticks
+    }
+
+    fn client(&self) -> Client {
+        self.clients.borrow().all[0].clone()
+    }
+
     /// Fails once a link that was made with the `clients` last seen must end.
     fn check_link(&self) -> io::Result<()> {
         // The peer has proved only the old credential, which may be revoked next.
@@ -54,22 +85,66 @@ impl Settings {
     }
 }
 
+/// What an origin sends.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Request {
-    id: u32,
-    key: Bytes,
+enum Request {
+    Get(u32, Bytes),
+    /// A job with its number, and the microseconds that it has left.
+    Run(u64, Micros, Job),
+    /// Answers the oldest question that has no answer.
+    Consent(bool),
+    Ping,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Job {
+    Write {
+        /// The key by which it was sent.
+        hot: Id,
+        caller: Write,
+        work: Work,
+    },
+    Resolve(TransactionId),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Work {
+    Update { key: Bytes, items: Vec<Item>, must_write: bool, reading: Option<Reading> },
+    Transact(Packed),
+}
+
+/// What an agent sends.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Response {
     /// Opens a link, with the agent's nonce.
     Hello(u64),
     Ended(u32, Ending),
+    Question(Question),
+    Finished(u64, Finish),
+    /// Several gateways write these keys.
+    Hot(Vec<Id>),
+    Pong,
 }
 
+/// How a get has ended.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Ending {
     Found(Option<Value>, Option<Provenance>),
     /// The origin should run the get itself.
     Declined,
+}
+
+/// How a job has ended.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Finish {
+    /// The attempt has committed that the origin last consented to, or asked about.
+    Committed,
+    /// It has these replies, and has written nothing.
+    Read(Vec<Outcome>),
+    /// It is not applied, and never will be.
+    Failed(Failure),
+    /// The same, for a cause that need not stop the origin from running it.
+    Declined,
+    /// Only resolving can tell whether an attempt that had consent has committed.
+    Unknown,
 }

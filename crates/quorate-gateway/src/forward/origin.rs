@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -15,8 +18,9 @@ use slab::Slab;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::link::{Link, Mailbox};
-use super::{Ending, Settings};
+use super::errand::Errand;
+use super::link::{Link, Mailbox, Peer};
+use super::{Ending, Homes};
 use crate::clients::Current;
 use crate::store::{ClientQueues, Done, Found, Operation, Queue, Store};
 
@@ -28,6 +32,7 @@ const AVOID_FOR: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(crate) struct Origin {
     pub(crate) clients: Current,
+    homes: Arc<Homes>,
     /// Absent without `--peers`.
     routes: Option<watch::Receiver<Arc<Routes>>>,
 }
@@ -43,19 +48,26 @@ struct Routes {
 }
 
 impl Origin {
+    /// How many connections to replicas and homes it may need.
+    pub(crate) fn links(&self) -> usize {
+        self.clients.borrow().links() + self.homes.links()
+    }
+
     /// Starts dialling the `peers`, and following the map.
-    pub(crate) fn start(settings: Settings, peers: &[String], registry: &mut Registry) -> Self {
-        let clients = settings.clients.clone();
+    pub(crate) fn start(homes: Arc<Homes>, peers: &[String], registry: &mut Registry) -> Self {
+        let (settings, clients) = (homes.settings.clone(), homes.settings.clients.clone());
         if peers.is_empty() {
-            return Self { clients, routes: None };
+            return Self { clients, homes, routes: None };
         }
         let (links_up, forwarded) = (Gauge::default(), Counter::default());
         registry.register("peers", "Other gateways that take this one's reads", links_up.clone());
         registry.register("forwarded", "Reads sent to other gateways", forwarded.clone());
-        let links: Vec<Arc<Link>> = peers.iter().map(|_| Arc::default()).collect();
-        for (link, peer) in links.iter().zip(peers) {
-            tokio::spawn(link.clone().keep_up(peer.clone(), settings.clone(), links_up.clone()));
-        }
+        let links = Vec::from_iter(peers.iter().map(|address| {
+            let peer = Peer { address: address.clone(), home: None };
+            let (link, task) = Link::new(peer, settings.clone(), links_up.clone());
+            tokio::spawn(task);
+            link
+        }));
         let declined = Arc::<Mutex<BTreeMap<GroupId, Instant>>>::default();
         let draw = move || {
             let clients = settings.clients.borrow();
@@ -85,7 +97,7 @@ impl Origin {
                 sender.send_replace(draw());
             }
         });
-        Self { clients, routes: Some(routes) }
+        Self { clients, homes, routes: Some(routes) }
     }
 }
 
@@ -108,13 +120,16 @@ impl Store for Origin {
 
     fn queue(&self) -> OriginQueue {
         let routes = self.routes.as_ref().map(|routes| (routes.borrow().clone(), routes.clone()));
-        let (mailbox, forwarded, ended) = Default::default();
-        OriginQueue { direct: self.clients.queue(), routes, mailbox, forwarded, ended }
+        let (errands, mailbox, forwarded, ended) = Default::default();
+        let (direct, homes) = (self.clients.queue(), self.homes.clone());
+        OriginQueue { direct, homes, errands, routes, mailbox, forwarded, ended }
     }
 }
 
 pub(crate) struct OriginQueue {
     direct: ClientQueues,
+    homes: Arc<Homes>,
+    errands: FuturesUnordered<BoxFuture<'static, (u64, Result<Found, Errand>)>>,
     routes: Option<(Arc<Routes>, watch::Receiver<Arc<Routes>>)>,
     mailbox: Arc<Mailbox>,
     forwarded: Slab<(u64, Bytes, GroupId, Instant)>,
@@ -129,8 +144,13 @@ impl Queue for OriginQueue {
         {
             routes.forwarded.inc();
             self.forwarded.insert((tag, key.clone(), *group, deadline));
-        } else {
+        } else if matches!(operation, Operation::Get) || self.homes.is_alone() {
             self.direct.push(tag, key, operation, deadline);
+        } else {
+            match (Errand { key: key.clone(), operation, deadline }).send(&self.homes) {
+                Ok(errand) => self.errands.push(errand.map(move |ended| (tag, ended)).boxed()),
+                Err(errand) => self.direct.push(tag, key, errand.operation, deadline),
+            }
         }
     }
 
@@ -148,6 +168,15 @@ impl Queue for OriginQueue {
                     routes.declined.lock().expect("never poisoned").insert(group, Instant::now());
                     self.direct.push(tag, &key, Operation::Get, deadline);
                 }
+            }
+        }
+        while !self.errands.is_empty()
+            && let Poll::Ready(Some((tag, errand))) =
+                self.errands.poll_next_unpin(&mut Context::from_waker(waker))
+        {
+            match errand {
+                Ok(found) => ended.push((tag, found)),
+                Err(it) => self.direct.push(tag, &it.key, it.operation, it.deadline),
             }
         }
         self.direct.poll(waker, ended);

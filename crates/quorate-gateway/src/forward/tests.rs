@@ -18,7 +18,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::lease::TERM;
 use super::pipe::Pipe;
-use super::{Ending, Lease, Origin, PROTOCOL, Request, Response, Settings};
+use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
 use crate::clients::Clients;
 use crate::store::{Done, Operation, Queue, Store};
@@ -32,7 +32,11 @@ async fn invent_values(listener: TcpListener, key: SecretKey) -> std::io::Result
     write_frame(&mut pipe.output, &Response::Hello(1));
     std::future::poll_fn(|cx| {
         let mut asked = Vec::new();
-        pipe.receive(cx, |Request { id, .. }| asked.push(id))?;
+        pipe.receive(cx, |request| {
+            if let Request::Get(id, _) = request {
+                asked.push(id);
+            }
+        })?;
         for id in asked {
             let found = Ending::Found(Some(Value::string("invented".into())), None);
             write_frame(&mut pipe.output, &Response::Ended(id, found));
@@ -66,7 +70,8 @@ async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
     // It is dated ahead, so that it lasts however busy the machine is.
     lease.renew(&access, Some(Instant::now() + PATIENCE));
     let settings = Settings { clients, lease: lease.clone(), timeout: PATIENCE, nonce: 0 };
-    (Origin::start(settings, &peers, &mut Registry::default()), lease, renewals)
+    let homes = Homes::new(settings, &mut Registry::default());
+    (Origin::start(homes, &peers, &mut Registry::default()), lease, renewals)
 }
 
 /// Whether one of so many gets is answered. One that goes to the servers fails.

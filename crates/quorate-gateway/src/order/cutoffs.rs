@@ -16,7 +16,7 @@ const CUTOFF_BYTES: usize = 20;
 const MOST: usize = MAX_ANNOTATION / CUTOFF_BYTES;
 
 /// Which of its key's earlier writes a command ends. Each ends all that those before it end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Reach {
     /// Those that were given up.
     GivenUp,
@@ -33,8 +33,8 @@ pub(super) struct Source {
 }
 
 /// A command as it is about to take effect.
-#[derive(Clone, Copy)]
-pub(super) struct Write {
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Write {
     pub(super) source: Source,
     pub(super) received: Received,
     pub(super) is_given_up: bool,
@@ -43,6 +43,11 @@ pub(super) struct Write {
 }
 
 impl Write {
+    /// Another command of the same connection, so much later.
+    pub(crate) fn later(self, received: Received, elapsed: Micros) -> Self {
+        Self { received, now: self.now + elapsed, ..self }
+    }
+
     /// The time before which it ends the writes that were given up, or the others.
     pub(super) fn ends_before(&self, reach: Reach, is_given_up: bool) -> Micros {
         match reach {
@@ -111,7 +116,7 @@ impl Cutoffs {
         annotation
     }
 
-    pub(super) fn end(&self, write: &Write) -> bool {
+    pub(crate) fn end(&self, write: &Write) -> bool {
         let earliest = write.received.earliest;
         let ends = |it: &Cutoff| earliest < it.time_for(write.is_given_up) && it.binds(write);
         earliest + KEPT / 2 < write.now || self.0.iter().any(ends)

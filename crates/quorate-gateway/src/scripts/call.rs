@@ -15,11 +15,12 @@ use tokio::time::{Instant, timeout_at};
 
 use super::run::{Ran, Scope};
 use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
-use crate::call::{Fits, by, transact};
+use crate::call::{Fits, Proposed, by, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::order::SUPERSEDED;
 use crate::reading::Reading;
 use crate::resp::Reply;
+use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
 use crate::transaction::Transaction;
 
@@ -70,9 +71,8 @@ pub(crate) async fn run(
     }));
     while Instant::now() < deadline {
         lock(&function).keys.clone_from(&keys);
-        // Only a transaction has an id to resolve, and locks a key against the connection's later commands.
-        let may_update =
-            declared == 1 && transaction.queued().is_none() && !transaction.must_resolve;
+        // Only a transaction can wait for an origin's consent.
+        let may_update = transaction.may_update() && transaction.judge().caller().is_some();
         match commit(&function, may_update, client, (deadline, latest)).await? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
@@ -96,6 +96,12 @@ pub(crate) async fn run(
         lock(&function).runner = runner(&keys, clock);
     }
     Err(Failure::not_applied(OVERDUE))
+}
+
+impl Proposed for Ran {
+    fn replies(&self) -> Vec<Outcome> {
+        if let Self::Done(reply, _) = self { vec![Ok(reply.clone())] } else { Vec::new() }
+    }
 }
 
 fn cause_of(stop: Stop) -> String {
@@ -151,7 +157,15 @@ async fn commit(
         move |context: &mut Context, contents: &mut [_], annotations: &mut [_], marks: &mut [_]| {
             lock(&own).poll(context, contents, annotations, marks)
         };
-    match transact(client, &transaction, keys, (deadline, latest), poll).await {
+    match transact(
+        client,
+        (transaction.judge(), transaction.must_resolve),
+        keys,
+        (deadline, latest),
+        poll,
+    )
+    .await
+    {
         Err(it) if !it.outcome_unknown && lock(function).runner.is_too_slow() => Err(too_slow()),
         ended => ended,
     }

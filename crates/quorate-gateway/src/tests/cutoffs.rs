@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{Fate, Gateway, each};
 use crate::limits::DEFAULT_TIMEOUT;
-use crate::order::{Arrivals, Cutoffs, Judge};
+use crate::order::{Arrivals, Caller, Cutoffs};
 
 const MOMENT: Duration = Duration::from_millis(5);
 const HOUR: i64 = 3_600_000;
@@ -161,7 +161,7 @@ async fn no_write_is_applied_once_the_servers_may_have_dropped_its_keys_cutoffs(
     let arrivals = Arrivals::new(DEFAULT_TIMEOUT, || 0, || 100 * SECOND).unwrap();
     let sender = arrivals.sender(1, &Default::default());
     let received = sender.receive(Duration::ZERO);
-    let judge = Judge { sender, due: tokio::time::Instant::now() };
+    let judge = Caller { sender, due: tokio::time::Instant::now() };
     for (seconds, is_admitted) in [(49, true), (2, false)] {
         sleep(Duration::from_secs(seconds)).await;
         assert_eq!(judge.admits(received, &Cutoffs::default()), is_admitted);

@@ -11,7 +11,7 @@ use crate::call::Call;
 use crate::command::Work;
 use crate::guesses::Source;
 use crate::limits::DEFAULT_TIMEOUT;
-use crate::order::Judge;
+use crate::order::{Caller, Judge};
 use crate::session::Session;
 
 /// Gives the session each line's words as slices of one buffer, and returns that.
@@ -45,7 +45,8 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     let mut contents = before.clone();
     let sender = super::arrivals(DEFAULT_TIMEOUT, 0).sender(1, &Default::default());
     let received = sender.receive(Default::default());
-    transaction.order = Some((Judge { sender, due: tokio::time::Instant::now() }, received));
+    transaction.order =
+        Some((Judge::Own(Caller { sender, due: tokio::time::Instant::now() }), received));
     let reply = transaction.run(&mut contents, &mut [Vec::new()], &mut [false], |bytes| {
         most = bytes;
         bytes < 1_000_000

@@ -355,7 +355,7 @@ impl World {
                 }
                 Output::Done(token, result) => self.finish(index, token, result),
                 Output::NewMap(_) => self.env.count("client: learned a map"),
-                Output::NewGrace(_) => {}
+                Output::NewGrace(_) | Output::Rival(_) => {}
                 Output::NewEras(_) => self.env.count("client: learned an era"),
             }
         }

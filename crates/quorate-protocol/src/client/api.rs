@@ -12,7 +12,7 @@ use crate::formats::era::Charter;
 use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
 use crate::offence::Offence;
-use crate::record::Key;
+use crate::record::{Id, Key};
 pub use crate::rules::clock::{CLOCK_TOLERANCE, Times};
 use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros};
@@ -214,6 +214,8 @@ pub enum Output {
     NewEras(Arc<Eras>),
     /// A group's members have stated another grace, of this many seconds.
     NewGrace(u32),
+    /// A write of this key waits behind another client's, as f+1 members say.
+    Rival(Id),
 }
 
 /// What a client thinks of a replica.

@@ -22,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use super::call::{Answer, Call};
 use super::calls::{self, Calls, Ended, Permit};
 use super::read;
-use super::transaction::Transactions;
+use super::transaction::{Consent, Transactions};
 use super::write::Writer;
 use crate::certificate::Certificate;
 use crate::client::{Cause, Operation, Output, Success, Token};
@@ -68,6 +68,7 @@ pub struct Spawner {
     jobs: mpsc::UnboundedSender<Job>,
     budget: Option<Budget>,
     max_held: usize,
+    pub(super) consent: Option<Consent>,
 }
 
 /// The tasks that a [`Spawner`] has sent.
@@ -77,7 +78,7 @@ impl Spawner {
     /// Makes both ends.
     pub fn new() -> (Self, Jobs) {
         let (sender, receiver) = mpsc::unbounded();
-        (Self { jobs: sender, budget: None, max_held: usize::MAX }, Jobs(receiver))
+        (Self { jobs: sender, budget: None, max_held: usize::MAX, consent: None }, Jobs(receiver))
     }
 
     /// The same, whose transactions count against `budget` until they end.
@@ -90,6 +91,12 @@ impl Spawner {
     #[must_use]
     pub fn holding_at_most(self, bytes: usize) -> Self {
         Self { max_held: bytes, ..self }
+    }
+
+    /// The same, whose declared transactions write only with `consent`, if that is given.
+    #[must_use]
+    pub fn needing(self, consent: Option<Consent>) -> Self {
+        Self { consent, ..self }
     }
 
     /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
@@ -296,6 +303,10 @@ impl Executor {
                     self.handle.shared.calls.borrow_mut().set_layout(&map.layout)
                 }
                 Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
+                Output::Rival(id) => {
+                    self.handle.with(|it| it.rivals.report(*id));
+                    return false;
+                }
                 // Restored servers answer before any era says so, but only on new sessions.
                 Output::Send(_, Request::Hello { .. }) => self.handle.with(|it| it.forget_copies()),
                 _ => {}

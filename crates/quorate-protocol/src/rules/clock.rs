@@ -4,6 +4,8 @@
 //! of them is never ahead of the true time, and the later is never behind it. A deadline between the
 //! two is in doubt, and a call waits that out, as Spanner does with its TrueTime.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use std::ops::RangeInclusive;
 
 use super::quorum::Faults;
@@ -15,7 +17,7 @@ pub const CLOCK_TOLERANCE: Micros = 2 * SECOND;
 pub const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
 
 /// A client's time and the replicas', since the Unix epoch. They agree within [`CLOCK_TOLERANCE`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Times {
     /// A deadline has passed only if this has reached it.
     pub earlier: Micros,

@@ -25,7 +25,7 @@ pub enum AttemptStep<'a> {
     Lock(&'a BTreeSet<Id>),
     /// Take the time, and get the unlocked keys again without waiting. With none this costs no round.
     Validate(&'a Premises),
-    /// [Commit](super::status::Status::commit) its entry. Only from now on does an abort leave a receipt.
+    /// [Commit](super::status::Status::commit) its entry. From now on an abort leaves a receipt.
     Commit,
     /// Get the attempt's abort receipt.
     ReadReceipt,
@@ -68,6 +68,9 @@ pub struct Attempt {
     /// Each key's latest ballot, its old version and its new one.
     intents: BTreeMap<Id, (Ballot, Version, Version)>,
     has_sent_commit: bool,
+    is_disclosed: bool,
+    /// Whether a key has been prepared again since the last disclosure.
+    is_disclosure_stale: bool,
     /// The record that its commit saved.
     decided: Option<StatusCopy>,
 }
@@ -109,6 +112,8 @@ impl Attempt {
             },
             intents,
             has_sent_commit: false,
+            is_disclosed: false,
+            is_disclosure_stale: false,
             decided: None,
         }
     }
@@ -131,10 +136,22 @@ impl Attempt {
         Some((ballot, Intent { id: self.id, old, new, premises: self.premises.clone() }))
     }
 
+    /// The owner has told others the id, to ask for their consent. They may resolve it, so an abort leaves a receipt.
+    pub fn disclosed(&mut self) {
+        (self.is_disclosed, self.is_disclosure_stale) = (true, false);
+    }
+
+    /// Whether it must ask for consent again. Whoever gave that may since have died, and the key that it
+    /// prepared again may have been settled to end that one's writes.
+    pub fn must_ask_again(&self) -> bool {
+        self.is_disclosure_stale
+    }
+
     /// A key's intent was preempted, and the key is prepared again. The intent takes the new ballot if the
     /// key has certainly not changed, and otherwise the attempt aborts.
     pub fn prepared_again(&mut self, key: Id, ballot: Ballot, parent: &Body, copies: &Copies) {
         let Some((_, own)) = self.intent(key) else { return };
+        self.is_disclosure_stale = self.is_disclosed;
         let found = match parent {
             Body::Plain(version) => Some(version),
             Body::Intent(intent) if intent.id == own.id => Some(&intent.old),
@@ -200,7 +217,8 @@ impl Attempt {
     /// What is left to do once it has ended.
     pub fn cleanup(&self) -> Option<Cleanup> {
         let sent = Vec::from_iter(self.intents.iter().map(|(key, (ballot, ..))| (*key, *ballot)));
-        let mut cleanup = Cleanup::by_owner(self.id, &sent, self.has_sent_commit);
+        let is_exposed = self.has_sent_commit || self.is_disclosed;
+        let mut cleanup = Cleanup::by_owner(self.id, &sent, is_exposed);
         self.decided.iter().for_each(|saved| cleanup.saved_status(saved));
         matches!(self.phase, Phase::Ended(_)).then_some(cleanup)
     }

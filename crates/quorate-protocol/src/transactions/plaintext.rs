@@ -197,7 +197,7 @@ impl Plaintext {
     }
 
     /// The plaintext of a hidden key's value, which is written at `ballot`.
-    pub(super) fn hidden(
+    pub(crate) fn hidden(
         space: Space,
         name: &[u8],
         ballot: Ballot,
@@ -209,7 +209,7 @@ impl Plaintext {
     }
 
     /// The value of a hidden key, unless its plaintext is of any other kind.
-    pub(super) fn hidden_value(key: (Space, &[u8]), plaintext: &Bytes) -> Option<Bytes> {
+    pub(crate) fn hidden_value(key: (Space, &[u8]), plaintext: &Bytes) -> Option<Bytes> {
         let Ok(Body::Plain(version)) = Self::body_of(key, plaintext, Ballot::ZERO) else {
             return None;
         };

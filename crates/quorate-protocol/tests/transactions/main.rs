@@ -1,5 +1,6 @@
 //! The real rules for transactions, over honest registers, in schedules that each test writes out.
 
+mod consent;
 mod cuts;
 mod deadlines;
 mod floods;

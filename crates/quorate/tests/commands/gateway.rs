@@ -4,6 +4,7 @@ mod atomicity;
 mod drops;
 mod forwarding;
 mod given_up;
+mod homes;
 mod idle;
 mod memory;
 mod pauses;

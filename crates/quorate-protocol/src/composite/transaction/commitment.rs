@@ -2,9 +2,18 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use futures_util::future::BoxFuture;
+
 use crate::client::Cause;
 use crate::error::Error;
 use crate::transactions::id::TransactionId;
+
+/// Asks whether this attempt may commit what a transaction's function wrote in its last run.
+///
+/// No earlier attempt can commit by then. This one does only if no key that it writes is written or settled
+/// by another call after the question, and its id can be resolved whatever the answer is. After a refusal
+/// the transaction is not applied.
+pub type Consent = Arc<dyn Fn(TransactionId) -> BoxFuture<'static, bool> + Send + Sync>;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Stage {
@@ -21,9 +30,26 @@ enum Stage {
 
 /// How far a transaction has come, as its caller and its attempts agree.
 #[derive(Clone, Default)]
-pub struct Commitment(Arc<Mutex<Stage>>);
+pub struct Commitment {
+    stage: Arc<Mutex<Stage>>,
+    consent: Option<Consent>,
+}
 
 impl Commitment {
+    pub(super) fn new(consent: Option<Consent>) -> Self {
+        Self { stage: Arc::default(), consent }
+    }
+
+    /// Asks at once for any consent that the attempt `id` needs. A refusal gives the transaction up.
+    pub(super) fn ask(&self, id: TransactionId) -> Option<impl Future<Output = ()> + use<>> {
+        let (answer, own) = (self.consent.as_ref()?(id), self.clone());
+        Some(async move {
+            if !answer.await {
+                own.give_up();
+            }
+        })
+    }
+
     /// Gives the error with which the transaction ends now, and keeps any later attempt from
     /// committing it. It gives `None` if the result is on the way, or it was given up before.
     pub fn give_up(&self) -> Option<Error> {
@@ -71,6 +97,6 @@ impl Commitment {
     }
 
     fn stage(&self) -> MutexGuard<'_, Stage> {
-        self.0.lock().expect("nothing panics while it is held")
+        self.stage.lock().expect("nothing panics while it is held")
     }
 }

@@ -9,6 +9,7 @@
 //! | `reading`, `waiting`, `snapshot` | Take other calls past intents |
 //! | `recovery`, `upgrade` | End attempts, and resolve their ids |
 //! | `groups` | Notice a group that has stalled |
+//! | `rivals` | Let clients that contend for a key find each other |
 
 mod admission;
 mod attempt;
@@ -19,6 +20,7 @@ mod interactive;
 mod reading;
 mod recovery;
 mod renewal;
+mod rivals;
 mod scheduler;
 mod sharing;
 mod snapshot;
@@ -32,13 +34,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use self::admission::Admission;
-pub use self::commitment::Commitment;
+pub use self::commitment::{Commitment, Consent};
 use self::groups::Groups;
 pub use self::interactive::Transaction;
 pub(super) use self::reading::read_through;
 use self::reading::{Checks, Stored};
 use self::recovery::Sightings;
 pub(super) use self::renewal::renew;
+use self::rivals::Rivals;
 use self::scheduler::{Claim, Scheduler};
 use self::sharing::Waiters;
 pub use self::snapshot::{Keep, Provenance, Seen};
@@ -76,6 +79,7 @@ pub(super) struct Transactions {
     waits: Waits,
     /// Until when it expects other clients to write its attempts' keys.
     rivals_until: Micros,
+    pub(super) rivals: Rivals,
     sightings: Sightings,
     /// The era that the last restore or salvage began.
     recovered: Era,
@@ -100,6 +104,7 @@ impl Transactions {
             pace: Pace { least_patience: patience, round: 0 },
             waits: Waits::default(),
             rivals_until: 0,
+            rivals: Rivals::default(),
             sightings: Sightings::new(),
             recovered: Era(0),
             copies_forgotten: 0,
@@ -192,7 +197,7 @@ impl Spawner {
         + Send
         + 'static,
     ) -> (Spawned<Option<Committed<T>>>, Commitment) {
-        let commitment = Commitment::default();
+        let commitment = Commitment::new(self.consent.clone());
         let own = commitment.clone();
         let cost = cost(deadline, &keys, 0);
         let task = |handle| declared::run(handle, (keys, own), function);

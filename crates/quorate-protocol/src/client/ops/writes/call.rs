@@ -40,6 +40,7 @@ struct Alone {
     alarm: Micros,
     /// Whether it has just left its column, which the other members have yet to answer.
     has_just_left: bool,
+    has_reported_rival: bool,
 }
 
 /// What a call needs of the operations that it serves.
@@ -166,6 +167,7 @@ impl Call {
                 pause: None,
                 alarm: 0,
                 has_just_left: false,
+                has_reported_rival: false,
             })
         })
     }
@@ -543,6 +545,9 @@ impl Call {
         let (id, retry) = (self.id, self.retry_at(cx, deadline));
         let is_queued = self.proposer.is_queued();
         let alone = self.alone(cx);
+        if is_queued && !std::mem::replace(&mut alone.has_reported_rival, true) {
+            cx.links.outputs.push(crate::client::Output::Rival(id));
+        }
         // A waiter has nothing to do before its next reminder.
         let wake = retry.filter(|_| is_queued).unwrap_or(alone.round.wake);
         let due = retry.into_iter().chain(alone.pause.map(|it| it.0)).fold(wake, Micros::min);

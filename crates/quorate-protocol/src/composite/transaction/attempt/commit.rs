@@ -2,9 +2,10 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::pin::pin;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 
 use super::gather::{Prepare, body_of};
 use super::{Halt, Key, Owner, Part};
@@ -62,8 +63,15 @@ impl Owner {
         let (attempt, prepares) = self.plan(id, opened);
         let (mut attempt, began) = (RefCell::new(attempt), self.handle.now().steady);
         let was_unloaded = self.handle.with(|it| it.admission.is_unloaded());
+        let mut answers = self.ask(id, attempt.get_mut());
         let mut result = self.lock_all(&attempt, prepares).await;
         let attempt = attempt.get_mut();
+        if result.is_ok() {
+            if attempt.must_ask_again() {
+                answers = self.ask(id, attempt);
+            }
+            result = answers.await;
+        }
         if result.is_ok() {
             result = self.validate(attempt).await;
         }
@@ -87,6 +95,26 @@ impl Owner {
             _ => {}
         });
         result
+    }
+
+    /// Asks for the consent that its members need, and ends once all have answered.
+    fn ask(
+        &self,
+        id: AttemptId,
+        attempt: &mut Attempt,
+    ) -> impl Future<Output = Result<(), Halt>> + use<> {
+        let ask = |member: &super::Member| member.commitment.ask(TransactionId::Attempt(id));
+        let (answers, handle) =
+            (Vec::from_iter(self.writers().filter_map(ask)), self.handle.clone());
+        if !answers.is_empty() {
+            attempt.disclosed();
+        }
+        async move {
+            match select(pin!(join_all(answers)), handle.sleep_until(handle.deadline)).await {
+                Either::Left(_) => Ok(()),
+                Either::Right(_) => Err(Halt::Aborted),
+            }
+        }
     }
 
     fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Prepare)>) {

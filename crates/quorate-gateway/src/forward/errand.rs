@@ -1,0 +1,220 @@
+//! A write that its origin has sent to a home.
+//!
+//! The home commits only an attempt to which the origin has consented, and asks about a second only once the
+//! first can't commit. So if the home falls silent, the last such attempt alone is in doubt. The origin
+//! resolves it, and then gives the replies that it was shown, or has the write run again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_client::{Id, TransactionId};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::link::{Link, Sent};
+use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
+use crate::budget::Reservation;
+use crate::call::{self, Call};
+use crate::guest::Proposal;
+use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::order::{Caller, Cutoffs};
+use crate::steps::{Outcome, size};
+use crate::store::{Done, Failure, Found, Operation};
+
+const HOME_LOST: &str = "the gateway that ran the command for this one did not finish it in time";
+
+/// What decides on a home's questions about one write.
+pub(super) struct Assent {
+    caller: Caller,
+    latest: Instant,
+    room: Reservation,
+    /// The last attempt to which it has consented, and the replies if that commits.
+    given: Option<(TransactionId, Vec<Outcome>)>,
+}
+
+impl Assent {
+    pub(super) fn answer(&mut self, attempt: TransactionId, proposal: Proposal) -> bool {
+        let Proposal { admitted, replies } = proposal;
+        let holds =
+            |(received, it): &(_, Vec<u8>)| self.caller.admits(*received, &Cutoffs::decode(it));
+        let consents =
+            Instant::now() < self.latest && admitted.iter().all(holds) && self.fits(&replies);
+        if consents {
+            self.given = Some((attempt, replies));
+        }
+        consents
+    }
+
+    fn fits(&mut self, replies: &[Outcome]) -> bool {
+        self.room.clear();
+        self.room.grow(replies.iter().map(size).sum(), true)
+    }
+}
+
+/// An operation, as a connection's queue is given it.
+pub(super) struct Errand {
+    pub(super) key: Bytes,
+    pub(super) operation: Operation,
+    pub(super) deadline: Instant,
+}
+
+/// An errand's stay at one home.
+struct Trip {
+    hot: Id,
+    caller: Caller,
+    sent: Sent,
+}
+
+impl Errand {
+    /// Sends it at once if it has a home. The future gives it back if it must run here after all.
+    pub(super) fn send(
+        self,
+        homes: &Arc<Homes>,
+    ) -> Result<impl Future<Output = Result<Found, Self>> + use<>, Self> {
+        let Some(route) = self.route(homes) else { return Err(self) };
+        let latest = call::latest(self.deadline);
+        let Some(trip) = self.set_out(homes, route, latest) else { return Err(self) };
+        Ok(self.follow(homes.clone(), trip, latest))
+    }
+
+    fn route(&self, homes: &Homes) -> Option<(Id, Arc<Link>)> {
+        match &self.operation {
+            Operation::Update(_) | Operation::Overwrite(_) => {
+                homes.route([&self.key].into_iter(), false)
+            }
+            Operation::Call(Call::Transact(it), _)
+                if it.bytes() <= MAX_FORWARDED && it.may_write() =>
+            {
+                homes.route(it.keys(), !it.may_update())
+            }
+            _ => None,
+        }
+    }
+
+    fn set_out(
+        &self,
+        homes: &Homes,
+        (hot, link): (Id, Arc<Link>),
+        latest: Instant,
+    ) -> Option<Trip> {
+        let (work, judge, room) = match &self.operation {
+            Operation::Update(batch) | Operation::Overwrite(batch) => {
+                let (key, items) = (self.key.clone(), batch.items.to_vec());
+                let (must_write, reading) = (batch.must_write, batch.reading);
+                (Work::Update { key, items, must_write, reading }, &batch.judge, batch.room())
+            }
+            Operation::Call(Call::Transact(it), room) => {
+                (Work::Transact(it.pack()?), it.judge(), room.another())
+            }
+            _ => return None,
+        };
+        borsh::object_length(&work).ok().filter(|bytes| *bytes <= MAX_FORWARDED)?;
+        let caller = judge.caller()?.clone();
+        let job = Job::Write { hot, caller: caller.describe(), work };
+        let assent = Assent { caller: caller.clone(), latest, room, given: None };
+        homes.sent.inc();
+        Some(Trip { hot, caller, sent: link.run(job, self.deadline, Some(assent)) })
+    }
+
+    async fn follow(
+        self,
+        homes: Arc<Homes>,
+        mut trip: Trip,
+        latest: Instant,
+    ) -> Result<Found, Self> {
+        let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
+        loop {
+            let Trip { hot, caller, sent } = trip;
+            let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
+            let mut assent = assent.expect("a write has one");
+            let has_left = |share: u32| Instant::now() + timeout / share < self.deadline;
+            match (finish, assent.given.take()) {
+                (Finish::Committed, Some((_, replies))) => {
+                    return Ok(self.succeed(replies, assent.room));
+                }
+                (Finish::Read(replies), _) if assent.fits(&replies) => {
+                    return Ok(self.succeed(replies, assent.room));
+                }
+                (Finish::Read(_), _) => return Ok(Err(Failure::not_applied(NO_ROOM))),
+                // What a busy home has refused would only get in its way from here.
+                (Finish::Failed(it), _) => {
+                    let is_own = !it.is_overload && has_left(if it.is_outage { 8 } else { 2 });
+                    return if is_own { Err(self) } else { Ok(Err(it)) };
+                }
+                (Finish::Declined, _) => {
+                    let is_update = !matches!(self.operation, Operation::Call(..));
+                    homes.with_hot(|keys| keys.get(hot).map(|key| key.is_declined |= is_update));
+                    return if has_left(8) { Err(self) } else { Ok(Err(overdue)) };
+                }
+                (Finish::Unknown, Some((attempt, replies))) => {
+                    let resolving = resolve(&homes, hot, attempt);
+                    match self.wait_for(resolving, &caller, latest).await {
+                        Some(true) => return Ok(self.succeed(replies, assent.room)),
+                        Some(false) => {}
+                        None => return Ok(Err(self.unknown(attempt))),
+                    }
+                }
+                (Finish::Unknown | Finish::Committed, None) => {}
+            }
+            let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
+            if !has_left(8) || !is_awaited {
+                return Ok(Err(Failure::not_applied(HOME_LOST)));
+            }
+            match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {
+                Some(next) => trip = next,
+                None => return Err(self),
+            }
+        }
+    }
+
+    /// Waits for an attempt's outcome for as long as its caller would.
+    async fn wait_for(
+        &self,
+        outcome: impl Future<Output = Option<bool>>,
+        caller: &Caller,
+        latest: Instant,
+    ) -> Option<bool> {
+        let must_resolve =
+            matches!(&self.operation, Operation::Call(Call::Transact(it), _) if it.must_resolve);
+        tokio::select! {
+            biased;
+            outcome = outcome => outcome,
+            () = caller.has_left() => None,
+            () = sleep_until(latest), if !must_resolve => None,
+        }
+    }
+
+    fn succeed(self, mut replies: Vec<Outcome>, room: Reservation) -> Found {
+        let (Operation::Update(batch) | Operation::Overwrite(batch)) = self.operation else {
+            return replies
+                .pop()
+                .unwrap_or_else(|| Err(Failure::unknown(HOME_LOST)))
+                .map(Done::Reply);
+        };
+        batch.adopt(replies.into(), room);
+        Ok(Done::Value(None, None))
+    }
+
+    /// The caller of an update is told to settle its key, as it is without a home.
+    fn unknown(&self, attempt: TransactionId) -> Failure {
+        match &self.operation {
+            Operation::Call(Call::Transact(it), _) if !it.may_update() => {
+                Failure::undecided(HOME_LOST, attempt)
+            }
+            _ => Failure::unknown(HOME_LOST),
+        }
+    }
+}
+
+/// It first asks the key's next home, since all origins would otherwise take turns on one status record.
+async fn resolve(homes: &Homes, hot: Id, attempt: TransactionId) -> Option<bool> {
+    if let Some(link) = homes.home_of(hot) {
+        let deadline = Instant::now() + homes.settings.timeout / 3;
+        let sent = link.run(Job::Resolve(attempt), deadline, None);
+        match sent.finish(sleep_until(deadline)).await {
+            (Finish::Committed, _) => return Some(true),
+            (Finish::Declined, _) => return Some(false),
+            _ => {}
+        }
+    }
+    call::resolve(homes.settings.client(), attempt).await
+}

@@ -1,0 +1,192 @@
+//! Chooses each hot key's home. Gateways that choose differently lose only speed.
+//!
+//! Rendezvous hashing ranks the roster's gateways for each group of servers, and the first that answers is
+//! the home of that group's hot keys. A gateway that has met no rival reads no roster, and dials nobody.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::quality::FixedState;
+use futures_util::StreamExt;
+use futures_util::stream::select_all;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use quorate_client::{Client, GroupId, Id, Map};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Settings;
+use super::hot::HotKeys;
+use super::link::{Link, Peer};
+use super::roster::{self, Entry};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// An update takes a round for each rival, and about five at a home. So with fewer gateways than this it
+/// stays at its origin, unless transactions hold its key for longer.
+const CROWD: usize = 5;
+
+pub(crate) struct Homes {
+    pub(super) settings: Settings,
+    state: Mutex<State>,
+    /// How many other gateways are in the roster.
+    others: AtomicUsize,
+    met_rival: Notify,
+    links_up: Gauge,
+    pub(super) sent: Counter,
+    pub(super) hosted: Counter,
+}
+
+#[derive(Default)]
+struct State {
+    hot: HotKeys,
+    routes: Option<Routes>,
+}
+
+struct Routes {
+    /// Only turns names into ids.
+    namer: Client,
+    map: Map,
+    /// For each group, the gateways that rank above this one, best first.
+    links: BTreeMap<GroupId, Vec<Arc<Link>>>,
+}
+
+/// The link to each other gateway, by its nonce.
+type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
+
+impl Routes {
+    fn home_of(&self, key: Id) -> Option<Arc<Link>> {
+        self.links[&self.map.layout.group_of(&key)].iter().find(|link| link.want()).cloned()
+    }
+}
+
+impl Homes {
+    pub(crate) fn new(settings: Settings, registry: &mut Registry) -> Arc<Self> {
+        let (state, others, met_rival, links_up, sent, hosted) = Default::default();
+        let homes = Self { settings, state, others, met_rival, links_up, sent, hosted };
+        registry.register(
+            "homes",
+            "Gateways that take this one's hot writes",
+            homes.links_up.clone(),
+        );
+        registry.register("sent_home", "Writes sent to their keys' homes", homes.sent.clone());
+        registry.register("hosted", "Writes taken from other gateways", homes.hosted.clone());
+        Arc::new(homes)
+    }
+
+    /// How many descriptors its links may need.
+    pub(crate) fn links(&self) -> usize {
+        2 * self.others.load(Relaxed)
+    }
+
+    /// Whether it knows of no other gateway, so that every write runs here.
+    pub(super) fn is_alone(&self) -> bool {
+        self.others.load(Relaxed) == 0
+    }
+
+    /// The hottest of a write's keys and the link to its home, unless the write should run here.
+    pub(super) fn route<'a>(
+        &self,
+        names: impl Iterator<Item = &'a Bytes>,
+        is_transaction: bool,
+    ) -> Option<(Id, Arc<Link>)> {
+        let is_crowd = self.others.load(Relaxed) + 1 >= CROWD;
+        let (State { hot, routes }, now) = (&mut *self.state(), Instant::now());
+        let routes = routes.as_ref()?;
+        let id = hot.hottest(names.map(|name| routes.namer.id(name)), now)?;
+        let key = hot.get(id)?;
+        key.is_transacted |= is_transaction;
+        if !is_transaction && (key.is_declined || !key.is_transacted && !is_crowd) {
+            return None;
+        }
+        let home = routes.home_of(id);
+        if home.is_none() {
+            hot.host(id, self.settings.nonce, now);
+        }
+        Some((id, home?))
+    }
+
+    /// The link to a key's home, unless that is this gateway.
+    pub(super) fn home_of(&self, key: Id) -> Option<Arc<Link>> {
+        self.state().routes.as_ref()?.home_of(key)
+    }
+
+    pub(super) fn with_hot<T>(&self, action: impl FnOnce(&mut HotKeys) -> T) -> T {
+        let hot = &mut self.state().hot;
+        let (was_empty, result) = (hot.is_empty(), action(hot));
+        if was_empty && !hot.is_empty() {
+            self.met_rival.notify_one();
+        }
+        result
+    }
+
+    /// Runs for ever, for a gateway that takes links at `address`.
+    pub(crate) async fn keep_up(self: Arc<Self>, address: SocketAddr) {
+        tokio::join!(self.note_rivals(), self.follow_roster(address));
+    }
+
+    async fn note_rivals(&self) {
+        let mut clients = self.settings.clients.clone();
+        loop {
+            let rivals = select_all(clients.borrow_and_update().all.iter().map(Client::rivals));
+            let mark = async |id| self.with_hot(|hot| hot.mark(id, Instant::now()));
+            let rivals = rivals.chain(futures_util::stream::pending()).for_each(mark);
+            tokio::select! {
+                changed = clients.changed() => if changed.is_err() { return },
+                () = rivals => {}
+            }
+        }
+    }
+
+    async fn follow_roster(self: &Arc<Self>, address: SocketAddr) {
+        loop {
+            self.met_rival.notified().await;
+            let (mut links, mut is_logged) = (Links::new(), false);
+            while !self.state().hot.is_empty() {
+                match roster::attend(&self.settings, address).await {
+                    Ok(entries) => self.draw_routes(&entries, &mut links),
+                    Err(_) if std::mem::replace(&mut is_logged, true) => {}
+                    Err(error) => tracing::warn!(%error, "can't look for other gateways"),
+                }
+                sleep(REVIEW_EVERY).await;
+                self.state().hot.review(Instant::now());
+            }
+            self.others.store(0, Relaxed);
+            self.state().routes = None;
+        }
+    }
+
+    fn draw_routes(self: &Arc<Self>, entries: &[Entry], links: &mut Links) {
+        let (own, mut old) = (self.settings.nonce, std::mem::take(links));
+        for &Entry { nonce, address, .. } in entries.iter().filter(|entry| entry.nonce != own) {
+            let dial = || {
+                let peer = Peer { address: address.to_string(), home: Some((nonce, self.clone())) };
+                let (link, task) = Link::new(peer, self.settings.clone(), self.links_up.clone());
+                (link, AbortOnDropHandle::new(tokio::spawn(task)))
+            };
+            links.insert(nonce, old.remove(&nonce).unwrap_or_else(dial));
+        }
+        let ranked = |&group: &GroupId| {
+            let rank = |nonce: u64| Reverse(FixedState::default().hash_one((nonce, group)));
+            let mut above = Vec::from_iter(links.iter().filter(|(it, _)| rank(**it) < rank(own)));
+            above.sort_unstable_by_key(|(nonce, _)| rank(**nonce));
+            (group, above.into_iter().map(|(_, (link, _))| link.clone()).collect())
+        };
+        let (namer, map) = (self.settings.client(), self.settings.clients.borrow().newest_map());
+        let routes = Routes { namer, links: map.layout.groups.keys().map(ranked).collect(), map };
+        self.state().routes = Some(routes);
+        self.others.store(links.len(), Relaxed);
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("never poisoned")
+    }
+}

@@ -1,0 +1,133 @@
+//! Runs an origin's jobs at a home. Every write is a transaction here, since only that can wait for consent.
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use quorate_client::{Annotated, Cause, Client, Content, Declared, Error};
+use tokio::time::Instant;
+
+use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
+use crate::batch::Batch;
+use crate::budget::Account;
+use crate::call::{Proposed, latest, run_transaction, transact};
+use crate::guest::{Guest, Questions};
+use crate::order::Judge;
+use crate::reading::Reading;
+use crate::scripts::Scripts;
+use crate::steps::{Outcome, size};
+use crate::store::{Done, Failure};
+
+/// A transaction copies and decodes its key for each update in it, so those of larger values are declined.
+const MAX_UPDATED: usize = 16 << 10;
+/// Roughly the memory that a job takes beyond its request.
+const OVERHEAD: usize = 1 << 10;
+
+/// One origin's place at a home.
+pub(super) struct Host {
+    pub(super) homes: Arc<Homes>,
+    pub(super) scripts: Arc<Scripts>,
+    /// The origin may hold as much memory as one connection.
+    pub(super) account: Account,
+    pub(super) questions: Questions,
+    /// Tells it from the other origins.
+    pub(super) origin: u64,
+}
+
+impl Proposed for Vec<Outcome> {
+    fn replies(&self) -> Vec<Outcome> {
+        self.clone()
+    }
+}
+
+impl Host {
+    pub(super) async fn run(&self, number: u64, job: Job, deadline: Instant) -> Finish {
+        let client = self.homes.settings.client().with_timeout(deadline - Instant::now());
+        let (hot, caller, work) = match job {
+            Job::Write { hot, caller, work } => (hot, caller, work),
+            Job::Resolve(attempt) => {
+                return match client.resolve(attempt).await {
+                    Ok(true) => Finish::Committed,
+                    Ok(false) => Finish::Declined,
+                    Err(_) => Finish::Unknown,
+                };
+            }
+        };
+        self.homes.hosted.inc();
+        self.homes.with_hot(|keys| keys.host(hot, self.origin, Instant::now()));
+        let mut held = self.account.reservation();
+        if !borsh::object_length(&work).is_ok_and(|bytes| held.grow(OVERHEAD + bytes, true)) {
+            return Finish::Failed(Error::from(Cause::Overloaded).into());
+        }
+        let guest = Guest::new(number, caller, self.questions.clone());
+        match self.write(work, Judge::Guest(guest.clone()), &client, deadline).await {
+            Ok(_) if guest.has_written() => Finish::Committed,
+            Ok(replies) if replies.is_empty() => Finish::Declined,
+            Ok(replies) => Finish::Read(replies),
+            Err(failure) if failure.outcome_unknown => Finish::Unknown,
+            Err(failure) => Finish::Failed(failure),
+        }
+    }
+
+    /// It gives no reply if the origin must run it.
+    async fn write(
+        &self,
+        work: Work,
+        judge: Judge,
+        client: &Client,
+        deadline: Instant,
+    ) -> Result<Vec<Outcome>, Failure> {
+        let mut room = self.account.reservation();
+        let packed = match work {
+            Work::Transact(packed) => packed,
+            Work::Update { key, items, must_write, reading } => {
+                let batch = Batch::new(items.into(), judge, must_write, reading, room);
+                return update(key, batch, client, deadline).await;
+            }
+        };
+        let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
+        let fits = move |bytes| {
+            room.clear();
+            bytes <= MAX_FORWARDED && room.grow(bytes, true)
+        };
+        match run_transaction(transaction, client, deadline, Box::new(fits)).await? {
+            Done::Reply(reply) => Ok(vec![Ok(reply)]),
+            _ => Ok(Vec::new()),
+        }
+    }
+}
+
+async fn update(
+    key: Bytes,
+    mut batch: Batch,
+    client: &Client,
+    deadline: Instant,
+) -> Result<Vec<Outcome>, Failure> {
+    if batch.needs_time() {
+        batch.reading = Some(Reading::take(client.clone(), key.clone()).await?);
+    }
+    let (keys, judge) =
+        (vec![Declared { name: key.into(), may_write: true, required: None }], batch.judge.clone());
+    let run = move |_: &mut Context,
+                    contents: &mut [Option<Content>],
+                    annotations: &mut [Vec<u8>],
+                    written: &mut [bool]| {
+        if contents[0].as_ref().is_some_and(|content| content.bytes.len() > MAX_UPDATED) {
+            return Poll::Ready(Vec::new());
+        }
+        let mut new =
+            Annotated { content: contents[0].clone(), annotation: annotations[0].clone() };
+        let (is_written, replies) = (batch.apply(&mut new, None), batch.take_replies());
+        if replies.len() < batch.items.len()
+            || replies.iter().map(size).sum::<usize>() > MAX_FORWARDED
+        {
+            return Poll::Ready(Vec::new());
+        } else if is_written {
+            (contents[0], annotations[0], written[0]) = (new.content, new.annotation, true);
+        }
+        Poll::Ready(replies.into_vec())
+    };
+    let replies =
+        transact(client, (&judge, false), keys, (deadline, latest(deadline)), run).await?;
+    Ok(replies.expect("it watches no key"))
+}

@@ -1,0 +1,86 @@
+//! The gateways that have lately met rivals. Each lists itself in a hidden key of the namespace.
+
+use std::io;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorate_client::Client;
+use quorate_protocol::crypto::{PublicKey, encode};
+use quorate_protocol::time::{Micros, Now, SECOND};
+use tokio::net::UdpSocket;
+
+use super::Settings;
+
+const RENEWED_AFTER: Micros = 20 * SECOND;
+const LIFETIME: Micros = 60 * SECOND;
+const MAX_ENTRIES: usize = 1024;
+
+/// One run of a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Entry {
+    pub(super) nonce: u64,
+    pub(super) address: SocketAddr,
+    /// The key of its credential. Only gateways that share one can link.
+    holder: PublicKey,
+    renewed: Micros,
+}
+
+/// Lists this gateway, which takes links at `address`. Gives those that have its credential, itself included.
+pub(super) async fn attend(settings: &Settings, address: SocketAddr) -> anyhow::Result<Vec<Entry>> {
+    let (client, holder) = (settings.client(), settings.clients.borrow().access.key.public());
+    let address = reachable(address, &client).await?;
+    let own = Entry { nonce: settings.nonce, address, holder, renewed: Now::read().wall };
+    let mut entries = current(&client.roster(move |old| amend(old, own)).await?, own.renewed);
+    entries.retain(|entry| entry.holder == holder);
+    Ok(entries)
+}
+
+/// A gateway that listens on every interface names the one that leads to the servers. No packet is sent.
+async fn reachable(address: SocketAddr, client: &Client) -> io::Result<SocketAddr> {
+    if !address.ip().is_unspecified() {
+        return Ok(address);
+    }
+    let socket = UdpSocket::bind((address.ip(), 0)).await?;
+    for node in client.map().nodes.values() {
+        if socket.connect(&node.address).await.is_ok() {
+            return Ok(SocketAddr::new(socket.local_addr()?.ip().to_canonical(), address.port()));
+        }
+    }
+    Err(io::Error::other("no interface leads to the servers: name one in --peer-listen"))
+}
+
+fn current(roster: &[u8], now: Micros) -> Vec<Entry> {
+    let mut entries: Vec<Entry> = borsh::from_slice(roster).unwrap_or_default();
+    entries.retain(|entry| entry.renewed.abs_diff(now) < LIFETIME);
+    entries.truncate(MAX_ENTRIES);
+    entries
+}
+
+/// The roster with `own` in it, unless it needs no change or is full.
+fn amend(roster: &[u8], own: Entry) -> Option<Bytes> {
+    let mut entries = current(roster, own.renewed);
+    let is_fresh = |it: &Entry| {
+        *it == Entry { renewed: it.renewed, ..own } && own.renewed < it.renewed + RENEWED_AFTER
+    };
+    if entries.iter().any(is_fresh) {
+        return None;
+    }
+    entries.retain(|entry| entry.nonce != own.nonce);
+    entries.push(own);
+    (entries.len() <= MAX_ENTRIES).then(|| encode(&entries).into())
+}
+
+#[test]
+fn a_gateway_writes_only_to_join_or_renew_and_then_drops_those_that_have_left() {
+    let holder = PublicKey([0; 32]);
+    let entry =
+        |nonce, renewed| Entry { nonce, address: ([127, 0, 0, 1], 1).into(), holder, renewed };
+    let first = amend(b"rubbish", entry(1, 0)).unwrap();
+    let both = amend(&first, entry(2, 1)).unwrap();
+    assert_eq!(amend(&both, entry(1, RENEWED_AFTER - 1)), None);
+    let renewed = amend(&both, entry(1, RENEWED_AFTER)).unwrap();
+    assert_eq!(current(&renewed, 0), [entry(2, 1), entry(1, RENEWED_AFTER)]);
+    let alone = amend(&renewed, entry(1, LIFETIME + 1)).unwrap();
+    assert_eq!(alone, encode(&vec![entry(1, LIFETIME + 1)]));
+}

@@ -1,0 +1,105 @@
+//! A command that this gateway runs for another, which is the command's *origin*.
+//!
+//! Only the origin knows whether its caller still waits, and whether the reply fits. So a run here is a
+//! *proposal*, and commits only with the origin's consent.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::FutureExt;
+use quorate_client::TransactionId;
+use quorate_protocol::composite::Consent;
+use quorate_protocol::time::Micros;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::order::{Cutoffs, Received, Write};
+use crate::steps::Outcome;
+
+/// What one run has come to.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Proposal {
+    /// When each write was received, and the annotation whose cutoffs it passed. The origin checks them again.
+    pub(crate) admitted: Vec<(Received, Vec<u8>)>,
+    pub(crate) replies: Vec<Outcome>,
+}
+
+/// Asks whether an attempt may commit a proposal.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Question {
+    /// The origin's number for the command.
+    pub(crate) number: u64,
+    pub(crate) attempt: TransactionId,
+    pub(crate) proposal: Proposal,
+}
+
+/// Takes questions to a link. It closes when the link ends.
+pub(crate) type Questions = mpsc::UnboundedSender<(Question, oneshot::Sender<bool>)>;
+
+pub(crate) struct Guest {
+    number: u64,
+    /// Its caller as the origin saw it, and when that arrived here.
+    caller: (Write, Instant),
+    questions: Questions,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    proposal: Proposal,
+    has_written: bool,
+}
+
+impl Guest {
+    pub(crate) fn new(number: u64, caller: Write, questions: Questions) -> Arc<Self> {
+        let (caller, progress) = ((caller, Instant::now()), Mutex::default());
+        Arc::new(Self { number, caller, questions, progress })
+    }
+
+    /// One of its writes, by the origin's clock.
+    pub(crate) fn write(&self, received: Received) -> Write {
+        self.caller.0.later(received, self.caller.1.elapsed().as_micros() as Micros)
+    }
+
+    /// A command whose link has ended writes nothing, since its lack of consent would abort the others too.
+    pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
+        let is_admitted = !self.questions.is_closed() && !cutoffs.end(&self.write(received));
+        let (check, admitted) =
+            ((received, cutoffs.encode()), &mut self.progress().proposal.admitted);
+        if is_admitted && admitted.last() != Some(&check) {
+            admitted.push(check);
+        }
+        is_admitted
+    }
+
+    pub(crate) fn begin_run(&self) {
+        self.progress().proposal = Proposal::default();
+    }
+
+    pub(crate) fn end_run(&self, replies: Vec<Outcome>) {
+        self.progress().proposal.replies = replies;
+    }
+
+    /// Asks the origin about the last run.
+    pub(crate) fn consent(self: Arc<Self>) -> Consent {
+        Arc::new(move |attempt| {
+            let ((sender, answer), proposal) =
+                (oneshot::channel(), self.progress().proposal.clone());
+            _ = self.questions.send((Question { number: self.number, attempt, proposal }, sender));
+            answer.map(|answer| answer == Ok(true)).boxed()
+        })
+    }
+
+    /// Notes that the proposal to which the origin last consented has committed.
+    pub(crate) fn note_commit(&self) {
+        self.progress().has_written = true;
+    }
+
+    pub(crate) fn has_written(&self) -> bool {
+        self.progress().has_written
+    }
+
+    fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("never poisoned")
+    }
+}

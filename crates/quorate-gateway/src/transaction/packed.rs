@@ -1,0 +1,84 @@
+//! A transaction on its way to another gateway.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::Version;
+
+use super::{Command, Key, Transaction};
+use crate::action::Action;
+use crate::order::{Judge, Reach, Received};
+use crate::reading::Reading;
+use crate::scripts::{PackedEval, Scripts};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Packed {
+    keys: Vec<Key<Version>>,
+    commands: Vec<Command<PackedEval>>,
+    carried: Vec<(usize, Action, Option<Reach>)>,
+    reading: Option<Reading>,
+    received: Received,
+    is_bare: bool,
+    is_merged: bool,
+    must_write: bool,
+}
+
+impl<W> Key<W> {
+    fn with<V>(&self, watched: Option<V>) -> Key<V> {
+        let Self { may_write, is_locked, may_replace, .. } = *self;
+        Key { name: self.name.clone(), may_write, is_locked, may_replace, watched }
+    }
+}
+
+impl<S> Command<S> {
+    fn convert<T>(self, script: impl FnOnce(S) -> Option<T>) -> Option<Command<T>> {
+        Some(match self {
+            Self::Data(places, effect) => Command::Data(places, effect),
+            Self::Script(eval) => Command::Script(script(eval)?),
+            Self::Answered(reply) => Command::Answered(reply),
+        })
+    }
+}
+
+impl Transaction {
+    /// It is `None` for one that must run here: a barrier needs its connection's lanes, a slow script would
+    /// hold up the home, and one that locks nothing gains nothing there.
+    pub(crate) fn pack(&self) -> Option<Packed> {
+        let declared = self.declare().filter(|keys| keys.iter().any(|key| key.may_write));
+        let keys = self.keys.iter().zip(declared.filter(|_| self.taken.is_none())?);
+        let commands = self.commands.iter().map(|it| it.clone().convert(|eval| eval.pack()));
+        Some(Packed {
+            keys: keys.map(|(key, declared)| key.with(declared.required)).collect(),
+            commands: commands.collect::<Option<_>>()?,
+            carried: self.carried.clone(),
+            reading: self.reading,
+            received: self.order.as_ref()?.1,
+            is_bare: self.is_bare,
+            is_merged: self.is_merged,
+            must_write: self.must_write,
+        })
+    }
+}
+
+impl Packed {
+    /// It is `None` if a script does not compile.
+    pub(crate) fn unpack(self, scripts: &Scripts, judge: Judge) -> Option<Transaction> {
+        let Self { keys, commands, carried, reading, received, is_bare, is_merged, must_write } =
+            self;
+        let key =
+            |key: &Key<Version>| key.with(key.watched.map(|version| Arc::new(version.into())));
+        let command = |it: Command<_>| it.convert(|eval| scripts.unpack(eval).map(Arc::new));
+        Some(Transaction {
+            places: keys.iter().map(|key| key.name.clone()).zip(0..).collect(),
+            keys: keys.iter().map(key).collect(),
+            commands: commands.into_iter().map(command).collect::<Option<_>>()?,
+            order: Some((judge, received)),
+            carried,
+            reading,
+            is_bare,
+            is_merged,
+            must_write,
+            ..Transaction::default()
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! Gateways that find each other, and send the writes of a hot key to its home.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::thread::{self, JoinHandle};
+
+use rustix::process::Signal;
+
+use super::{Gateway, Peer, logged_address, patient_gateway};
+use crate::harness::{Dev, eventually, signal};
+
+const PAY: &str = "redis.call('incr', KEYS[2]) return redis.call('incr', KEYS[1])";
+
+/// Callers that each keep paying one unit to `shop`, by `MULTI` and by a script in turn.
+struct Payments {
+    is_over: Arc<AtomicBool>,
+    /// How many have succeeded through each gateway.
+    paid: Vec<Arc<AtomicU64>>,
+    callers: Vec<JoinHandle<Vec<(String, String)>>>,
+}
+
+impl Payments {
+    fn start(gateways: &[Gateway]) -> Self {
+        let (is_over, paid) =
+            (Arc::default(), Vec::from_iter(gateways.iter().map(|_| Arc::default())));
+        let caller = |caller: usize| {
+            let (address, paid) = (gateways[caller / 4].address, Arc::clone(&paid[caller / 4]));
+            let is_over = Arc::clone(&is_over);
+            thread::spawn(move || pay(caller, address, &paid, &is_over))
+        };
+        Self { callers: (0..4 * gateways.len()).map(caller).collect(), is_over, paid }
+    }
+
+    fn await_more_through(&self, gateway: usize) {
+        let enough = self.paid[gateway].load(Relaxed) + 20;
+        eventually("payments go on", || self.paid[gateway].load(Relaxed) >= enough);
+    }
+
+    /// Each payment must have taken effect as often as its reply says, and have had a balance of its own.
+    fn check(self, survivor: &Gateway) {
+        self.is_over.store(true, Relaxed);
+        let payments = Vec::from_iter(self.callers.into_iter().flat_map(|it| it.join().unwrap()));
+        let mut peer = Peer::connect(survivor.address);
+        let mut count = |command: String| {
+            let mut reply = String::new();
+            eventually("it is answered", || {
+                reply = peer.ask(&command);
+                !reply.starts_with('-')
+            });
+            reply.parse::<u64>().unwrap_or(0)
+        };
+        let (mut total, mut balances) = (0, BTreeSet::new());
+        for (key, reply) in payments {
+            let (verb, allowed) = match reply.strip_prefix(':') {
+                Some(balance) => {
+                    assert!(balances.insert(balance.parse::<u64>().unwrap()), "{key}: {reply}");
+                    ("GET", 1..=1)
+                }
+                None if reply.starts_with("-NOTAPPLIED") => ("GET", 0..=0),
+                None => ("SETTLE", 0..=1),
+            };
+            let times = count(format!("{verb} {key}"));
+            assert!(allowed.contains(&times), "{key} took effect {times} times after {reply:?}");
+            total += times;
+        }
+        assert_eq!(count("GET shop".into()), total);
+        assert!(balances.last() <= Some(&total));
+    }
+}
+
+/// Gives each payment's own key, and its reply. That is empty if the gateway has died.
+fn pay(
+    caller: usize,
+    at: SocketAddr,
+    paid: &AtomicU64,
+    is_over: &AtomicBool,
+) -> Vec<(String, String)> {
+    let (Peer(mut stream), mut payments) = (Peer::connect(at), Vec::new());
+    while !is_over.load(Relaxed) {
+        let key = format!("paid:{caller}:{}", payments.len());
+        let commands = match payments.len() % 2 {
+            0 => format!("MULTI\nINCR {key}\nINCR shop\nEXEC\nPING\n"),
+            _ => format!("EVAL \"{PAY}\" 2 shop {key}\nPING\n"),
+        };
+        _ = stream.get_mut().write_all(commands.as_bytes());
+        let (mut last, mut lines) = (String::new(), (&mut stream).lines().map_while(Result::ok));
+        let is_whole = lines.any(|line| {
+            let is_end = line == "+PONG";
+            last = if is_end { std::mem::take(&mut last) } else { line };
+            is_end
+        });
+        paid.fetch_add((is_whole && last.starts_with(':')).into(), Relaxed);
+        payments.push((key, if is_whole { last } else { String::new() }));
+        if !is_whole {
+            break;
+        }
+    }
+    payments
+}
+
+/// Waits until one of the gateways takes the others' writes.
+fn home(gateways: &[Gateway]) -> usize {
+    let hosted = || gateways.iter().map(|gateway| gateway.metric("hosted_total"));
+    let (before, mut home) = (Vec::from_iter(hosted()), None);
+    eventually("there is a home", || {
+        home = hosted().zip(&before).position(|(now, before)| now > before + 40);
+        home.is_some()
+    });
+    home.unwrap()
+}
+
+fn three_gateways(dev: &Dev) -> [Gateway; 3] {
+    ["a.log", "b.log", "c.log"].map(|log| Gateway::with(dev, log, ""))
+}
+
+#[test]
+fn no_payment_is_lost_or_doubled_when_its_home_is_killed() {
+    let dev = Dev::start("--gateways 0");
+    let gateways = three_gateways(&dev);
+    let (payments, home) = (Payments::start(&gateways), home(&gateways));
+    signal(gateways[home].process.0.id(), Signal::KILL);
+    (1..3).for_each(|other| payments.await_more_through((home + other) % 3));
+    payments.check(&gateways[(home + 1) % 3]);
+}
+
+#[test]
+fn no_payment_is_lost_or_doubled_while_homes_and_origins_are_frozen() {
+    let dev = Dev::start("--gateways 0");
+    let gateways = three_gateways(&dev);
+    let payments = Payments::start(&gateways);
+    for distance in [0, 0, 1, 0, 0, 2, 0, 0] {
+        let frozen = (home(&gateways) + distance) % 3;
+        gateways[frozen].freeze();
+        (1..3).for_each(|other| payments.await_more_through((frozen + other) % 3));
+        signal(gateways[frozen].process.0.id(), Signal::CONT);
+        payments.await_more_through(frozen);
+    }
+    payments.check(&gateways[0]);
+}
+
+/// Every line of the replies.
+fn converse(peer: &mut Peer, commands: &str) -> Vec<String> {
+    peer.send(&format!("{}\nPING", commands.replace('|', "\n")));
+    std::iter::repeat_with(|| peer.reply()).take_while(|line| line != "+PONG").take(999).collect()
+}
+
+#[test]
+fn a_command_has_the_same_reply_at_its_keys_home() {
+    let dev = Dev::start("--gateways 0");
+    let gateways = ["a", "b"].map(|name| patient_gateway(&dev, name, ""));
+    // Each pipeline, and how many of its operations at least go to the home.
+    let pipelines = [
+        ("SET @ 5|INCR @|GET @|APPEND @ x|INCR @|SET @ 1 NX|GETDEL @", 1),
+        ("SET @ 1 EX 1000|PEXPIREAT @ 4000000000000|PEXPIRETIME @", 1),
+        ("SET @ 2 IFEQ 7", 1),
+        ("MULTI|INCR @|LPUSH @ x|SET @2 y|ECHO e|COPY @ @3|EXEC|MGET @ @2 @3", 1),
+        ("WATCH @|MULTI|INCR @|EXEC", 1),
+        ("WATCH @|INCR @|MULTI|INCR @|EXEC|GET @", 2),
+        ("EVAL \"return {redis.call('incr', KEYS[1]), ARGV[1], {double = 0/0}}\" 1 @ a", 0),
+        ("EVAL \"return {redis.call('incr', KEYS[1]), ARGV[1], {double = 0/0}}\" 1 @ b", 1),
+        ("EVAL \"redis.call('incr', KEYS[1]) return redis.call('incr', ARGV[1])\" 1 @ @", 0),
+        ("EVAL \"redis.call('incr', KEYS[1]) return redis.call('incr', ARGV[1])\" 1 @ @4|GET @", 1),
+        ("SETRANGE @2 300000 y|MULTI|INCR @|GET @2|EXEC|GET @", 1),
+        ("DEL @|ZADD @ 1.5 a 2 b|ZRANGE @ 0 -1 WITHSCORES|ZPOPMIN @", 1),
+        ("ERASE @|SETRANGE @ 20000 x", 1),
+        ("APPEND @ y|STRLEN @", 1),
+        ("DEL @ @2 @3 @4", 1),
+    ];
+    let mut round = 0;
+    eventually("the key stays hot throughout", || {
+        round += 1;
+        let hot = format!("hot{round}:");
+        let sent = |gateway: &Gateway| gateway.metric("sent_home_total");
+        let before = gateways.each_ref().map(sent);
+        let mut peers = gateways.each_ref().map(|gateway| Peer::connect(gateway.address));
+        let mut origin = None;
+        eventually("the key is hot", || {
+            let writes = format!("MSET {hot} 1 {hot}0 1\n").repeat(20);
+            peers.iter_mut().for_each(|peer| peer.send(&writes));
+            peers.iter_mut().for_each(|peer| assert_eq!(converse(peer, ""), ["+OK"; 20]));
+            origin = (0..2).find(|&at| sent(&gateways[at]) > before[at] + 40);
+            origin.is_some()
+        });
+        let (peer, origin) = (&mut peers[origin.unwrap()], &gateways[origin.unwrap()]);
+        pipelines.iter().all(|(commands, least)| {
+            let before = sent(origin);
+            let [there, here] = [hot.clone(), format!("cold{round}:")]
+                .map(|key| converse(peer, &commands.replace('@', &key)));
+            assert_eq!(there, here, "{commands}");
+            sent(origin) >= before + least
+        })
+    });
+}
+
+#[test]
+fn a_gateway_takes_links_only_where_it_takes_callers_unless_it_is_told_to() {
+    let dev = Dev::start("--gateways 0");
+    let _gateways = [("a.log", ""), ("b.log", "--no-homes")]
+        .map(|(log, flags)| Gateway::with(&dev, log, flags));
+    assert!(logged_address(&dev, "a.log", "serving peers").unwrap().ip().is_loopback());
+    assert_eq!(logged_address(&dev, "b.log", "serving peers"), None);
+}
