@@ -299,7 +299,11 @@ impl Client {
 
     /// What servers and certificates call the key `name`.
     pub fn id(&self, name: impl AsRef<[u8]>) -> Id {
-        self.shared.namer.id(Space::User, name.as_ref())
+        self.id_in(Space::User, name.as_ref())
+    }
+
+    pub(crate) fn id_in(&self, space: Space, name: &[u8]) -> Id {
+        self.shared.namer.id(space, name)
     }
 
     /// The newest map that it knows.

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::client::Times;
+use quorate_protocol::envelope::Space;
 use quorate_protocol::listing::{Pass, Witnesses};
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::time::{Micros, Now};
@@ -211,6 +212,10 @@ impl<'a> Rounds<'a> {
     fn place_open_transactions(&mut self) -> io::Result<bool> {
         let Gets { spool, decisions, .. } = &mut self.gets;
         spool.flush()?;
+        decisions.find_receipts(|name| {
+            let row = self.table.lookup()(self.client.id_in(Space::Receipt, name))?;
+            Ok(matches!(row.copy, Copy::Write { .. }))
+        })?;
         loop {
             let overtaken = decisions.overtaken(|id| match self.table.lookup()(id)?.copy {
                 Copy::Write { origin, place, .. } => Ok(Some((spool.read(place)?.into(), origin))),

@@ -22,6 +22,7 @@ use crate::rules::clock::CLOCK_AGREEMENT;
 use crate::time::{MILLISECOND, Micros};
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::reads::backed_up;
+use crate::transactions::resolve::receipt_name;
 use crate::transactions::status::{AttemptId, Entry, State, Status};
 use crate::transactions::upgrade::OldStatus;
 use crate::transactions::version::{Body, Intent, Stamp, Version};
@@ -34,6 +35,9 @@ pub type Copied = (Bytes, Ballot);
 pub struct Decisions {
     records: BTreeMap<u8, Status>,
     old_records: BTreeMap<u8, OldStatus>,
+    /// The attempts whose intents it has seen, and those of them that are gone and have abort receipts.
+    lockers: HashSet<AttemptId>,
+    rolled_back: HashSet<AttemptId>,
     /// The open attempts that have been followed.
     followed: HashSet<AttemptId>,
     /// The times just before the last round began.
@@ -96,9 +100,27 @@ impl Decisions {
                 self.old_records.insert(record, OldStatus::decode(record, plaintext));
             }
             (.., Body::Intent(it)) => {
+                self.lockers.insert(it.id);
                 self.note_deadlines(it.old.deadline().into_iter().chain(it.new.deadline()));
             }
             (.., Body::Plain(it) | Body::OldIntent(_, it)) => self.note_deadlines(it.deadline()),
+        }
+        Ok(())
+    }
+
+    /// Finds the intents that a restore has brought back after their rollback. `has_receipt` says whether the
+    /// copy has this name in [`Space::Receipt`].
+    pub fn find_receipts(
+        &mut self,
+        mut has_receipt: impl FnMut(&[u8]) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        for &id in &self.lockers {
+            let status = self.records.get(&id.record);
+            if status.is_some_and(|it| it.state(id.serial).is_none())
+                && has_receipt(&receipt_name(id))?
+            {
+                self.rolled_back.insert(id);
+            }
         }
         Ok(())
     }
@@ -107,6 +129,7 @@ impl Decisions {
     fn version(&self, key: Id, body: Body) -> Version {
         match body {
             Body::Plain(version) => version,
+            Body::Intent(intent) if self.rolled_back.contains(&intent.id) => intent.old,
             Body::Intent(intent) => match self.records.get(&intent.id.record) {
                 Some(status) => backed_up(&intent, status).clone(),
                 None => intent.old,

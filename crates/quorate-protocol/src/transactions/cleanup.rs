@@ -70,13 +70,14 @@ impl Cleanup {
     /// The cleanup by an owner that sends no more intents, and has `sent` these. It must be told of the
     /// write of any commit. The id `is_exposed` if the owner has disclosed it or has sent a commit.
     pub fn by_owner(id: AttemptId, sent: &[(Id, Ballot)], is_exposed: bool) -> Self {
+        let has_left_trace = is_exposed || !sent.is_empty();
         Self {
             id,
             // With no intent to wait at and nobody to ask, removing the open entry is abort enough.
-            state: Some(if sent.is_empty() && !is_exposed { State::Aborted } else { State::Open }),
+            state: Some(if has_left_trace { State::Open } else { State::Aborted }),
             locked: sent.iter().map(|(key, _)| *key).collect(),
             limit: sent.iter().map(|(_, ballot)| *ballot).max().unwrap_or_default(),
-            needs_receipt: is_exposed,
+            needs_receipt: has_left_trace,
         }
     }
 

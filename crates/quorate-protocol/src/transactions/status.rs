@@ -248,6 +248,11 @@ impl Copies {
         self.0.get(&id.record)?.status.entry(id.serial)
     }
 
+    /// Whether they show that an attempt is [gone](Status::state).
+    pub fn is_gone(&self, id: AttemptId) -> bool {
+        self.0.get(&id.record).is_some_and(|copy| copy.status.state(id.serial).is_none())
+    }
+
     /// The decision of an attempt that is not gone, if they show it. That holds for any of its intents.
     pub fn lasting_decision(&self, id: AttemptId) -> Option<State> {
         let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
@@ -255,7 +260,8 @@ impl Copies {
     }
 
     /// The decision for an intent that was read after these copies, if they show it. An attempt that was
-    /// gone by then has committed, since a rollback would have left no intent to read.
+    /// gone by then has committed, since a rollback would have left no intent to read. Only a restore can
+    /// bring one back, which the attempt's abort receipt then shows.
     pub fn decision(&self, id: AttemptId) -> Option<State> {
         let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
         let state = copy.status.state(id.serial).unwrap_or(State::Committed);

@@ -116,11 +116,9 @@ fn a_preempted_intent_is_sent_again_only_over_the_same_version() {
 }
 
 #[test]
-fn an_owner_aborts_before_it_rolls_back_and_leaves_a_receipt_once_it_has_sent_a_commit() {
+fn an_owner_aborts_before_it_rolls_back_and_leaves_a_receipt() {
     let unknown = Answer(Resolution::Unknown);
-    for (mut attempt, answer, last) in
-        [(locking(110, None), ABORTED, Remove), (committing(), unknown, SaveReceipt)]
-    {
+    for (mut attempt, answer) in [(locking(110, None), ABORTED), (committing(), unknown)] {
         attempt.give_up();
         assert_eq!(attempt.step(), answer);
         let mut cleanup = attempt.cleanup().unwrap();
@@ -128,7 +126,7 @@ fn an_owner_aborts_before_it_rolls_back_and_leaves_a_receipt_once_it_has_sent_a_
         cleanup.saved_status(&listed(Aborted));
         assert_eq!(cleanup.step(), Unlock(&BTreeSet::from([X, Y]), at(110)));
         [X, Y].into_iter().for_each(|key| cleanup.saved_key(key, at(111)));
-        assert_eq!(cleanup.step(), last);
+        assert_eq!(cleanup.step(), SaveReceipt);
     }
 }
 

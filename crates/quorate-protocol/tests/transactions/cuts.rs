@@ -26,6 +26,7 @@ impl Copy {
         let mut decisions = Decisions::default();
         decisions.begin(Times { earlier: world.time, later: world.time });
         writes.values().for_each(|write| decisions.note(write).unwrap());
+        decisions.find_receipts(|name| Ok(writes.contains_key(&id(Space::Receipt, name)))).unwrap();
         Self(decisions, writes)
     }
 

@@ -38,9 +38,7 @@ fn restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_c
 }
 
 /// The key `a` stands for a group whose disks are copied while a transaction that never commits has locked it.
-#[test]
-#[should_panic(expected = "half of a transaction")]
-fn known_issue_restoring_one_groups_disks_commits_a_lock_that_was_rolled_back() {
+fn with_a_restored_lock() -> (World, Spawner) {
     let (mut world, writer) = pair();
     world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
     let mut keys = declare("a b watched");
@@ -56,8 +54,20 @@ fn known_issue_restoring_one_groups_disks_commits_a_lock_that_was_rolled_back() 
     world.pass(SECOND);
     assert!(!world.is_locked("a") && world.entries().is_empty());
     world.registers.plant(id(Space::User, b"a"), copy.origin, copy.plaintext.unwrap());
-    let seen = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
-    assert_eq!(seen[0].content, seen[1].content, "half of a transaction");
+    (world, writer)
+}
+
+#[test]
+fn restoring_one_groups_disks_commits_no_lock_that_was_rolled_back() {
+    let (mut world, writer) = with_a_restored_lock();
+    assert_eq!(Copy::of(&world).content("a"), world.stored("b"), "in a backup");
+    let reader = world.client(false, PATIENCE);
+    let seen = world.wait(reader.snapshot(world.deadline(), names("a b"))).unwrap();
+    assert_eq!(seen[0].content, seen[1].content, "in a get");
+    let copy = |all: &mut [Option<Content>]| all[1] = all[0].clone();
+    world.wait(writer.transact_declared(world.deadline(), declare("a c"), copy)).unwrap();
+    world.pass(SECOND);
+    assert_eq!(world.stored("c"), world.stored("b"), "in a write");
 }
 
 /// The status records stand for a group whose disks were copied before a transaction that locked only `a`.

@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, LocalBoxFuture, join_all, select};
 
 use super::groups::{self, Need};
-use super::recovery::rewrite;
+use super::recovery::{rewrite, was_rolled_back};
 use super::sharing::share;
 use super::waiting::Wait;
 use super::{status, upgrade};
@@ -170,6 +170,9 @@ async fn glance(
                     reader = new_reader(&Copies::default());
                 }
                 match Box::pin(pass(handle, (key, &intent), &mut reader, &mut clock)).await? {
+                    (ReadStep::Found(_), None) if was_rolled_back(handle, intent.id).await? => {
+                        (intent.old.clone(), None)
+                    }
                     (ReadStep::Found(version), times) => (version.clone(), times),
                     (ReadStep::Wait, _) => return Ok(Glance::Locked(intent.id)),
                     _ => continue,

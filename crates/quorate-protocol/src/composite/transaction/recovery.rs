@@ -140,6 +140,15 @@ pub(super) async fn receipt_stamp(handle: &Handle, name: &[u8]) -> Result<Stamp,
     }
 }
 
+/// Whether an attempt that is gone has aborted. A restore may have brought back its intents.
+pub(super) async fn was_rolled_back(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
+    if !handle.with(|it| it.statuses.copies.is_gone(id)) {
+        return Ok(false);
+    }
+    let receipt = handle.id(Space::Receipt, &resolve::receipt_name(id));
+    Ok(handle.start(receipt, Operation::Admitted(Box::new(Operation::Get))).await?.found.is_some())
+}
+
 pub(super) async fn resolve(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
     let saved = status::edit(handle, id.record, Edit::Abort(id.serial)).await?;
     let resolution = match resolver(handle, &saved).by_status(id, &saved.copy) {

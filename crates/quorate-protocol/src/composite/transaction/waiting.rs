@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::recovery::was_rolled_back;
 use super::status::{self, Edit};
 use super::upgrade;
 use crate::composite::executor::Handle;
@@ -116,6 +117,7 @@ pub(in crate::composite) async fn version_under(
             known => known,
         };
         match writes::version_under(intent, state) {
+            Some(_) if was_rolled_back(handle, id).await? => return Ok(intent.old.clone()),
             Some(version) => return Ok(version.clone()),
             None => wait.go_on(handle).await?,
         }
