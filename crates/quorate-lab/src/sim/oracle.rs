@@ -212,7 +212,9 @@ impl World {
         let host = Host::Server(index);
         self.env.count(match reply {
             Reply::Bounds(all) => {
-                return all.iter().for_each(|(_, bounds)| self.oracle.leads.note_bounds(bounds));
+                return all.iter().for_each(|(_, bounds)| {
+                    self.oracle.leads.note_bounds(bounds, EPOCH + self.env.now)
+                });
             }
             Reply::Tell { tell: Tell::Verdict { verdict, .. }, .. } => match verdict {
                 Verdict::Preempted => "reply: preempted",

@@ -1,7 +1,7 @@
 //! Checks that ballots stay near the clients' clocks, whatever liars claim.
 //!
 //! Within an era, ballots may lead the true time by what the clocks have gained, by two seconds
-//! for each ceiling that an honest replica has taken as its minimum ballot, and by a fixed allowance. A new
+//! for each minimum ballot that an honest replica has shown ahead of time, and by a fixed allowance. A new
 //! era forgets all of that.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,9 +36,9 @@ impl Leads {
         self.drift.insert(era, Micros::MAX);
     }
 
-    /// An honest replica shows these bounds.
-    pub fn note_bounds(&mut self, bounds: &Bounds) {
-        self.minimums.insert(bounds.minimum);
+    /// An honest replica shows these bounds at `true_time`.
+    pub fn note_bounds(&mut self, bounds: &Bounds, true_time: Micros) {
+        self.minimums.extend(Some(bounds.minimum).filter(|it| it.counter > true_time));
     }
 
     /// By how much a ceiling that a client signs at `true_time` is too high, if it is.
