@@ -9,6 +9,7 @@ mod expiry;
 pub mod model;
 #[allow(dead_code, reason = "the protocol's tests use the rest")]
 mod registers;
+mod restores;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use quorate_protocol::composite::{self, Answer, Executor, Setup, Spawner};
 use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::envelope::Space;
 use quorate_protocol::error::{Error, Reason};
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::transactions::id::TransactionId;
@@ -85,13 +87,18 @@ pub struct Bank {
     answers: BTreeMap<Token, Reply>,
     ledger: Ledger,
     history: Vec<Transaction>,
+    /// The history's length at each restore, and the tick at which the last one ended.
+    restores: Vec<usize>,
+    restored_at: u64,
+    /// How many more calls may be aimed at the steps of a restore.
+    aimed_left: usize,
     /// The transactions of unknown outcome, each with its place in the history.
     unresolved: Vec<(TransactionId, usize)>,
     /// The errors of the calls that have failed, and the first call that broke its contract.
     pub failures: Vec<Error>,
     breach: Option<String>,
-    /// Whether a restore or a salvage has happened, after which `resolve` need not answer.
-    pub may_lose_track: bool,
+    /// The era of the last restore or salvage. `resolve` need not answer for an earlier attempt.
+    pub recovered: Era,
     ticks: u64,
 }
 
@@ -112,10 +119,13 @@ impl Bank {
             answers: BTreeMap::new(),
             ledger: Ledger::default(),
             history: Vec::new(),
+            restores: Vec::new(),
+            restored_at: 0,
+            aimed_left: 12,
             unresolved: Vec::new(),
             failures: Vec::new(),
             breach: None,
-            may_lose_track: false,
+            recovered: Era(0),
             ticks: 0,
         }
     }
@@ -239,11 +249,15 @@ impl Bank {
         env.count(call.kind.coverage(outcome));
         if let Err(error) = &result {
             self.failures.push(error.clone());
-            self.unresolved.extend(error.transaction().map(|id| (id, self.history.len())));
+            let id = error.transaction().filter(|_| !self.overlaps_a_restore(call.start));
+            self.unresolved.extend(id.map(|id| (id, self.history.len())));
             let is_named = error.transaction().is_some();
             let is_expected = match error.reason() {
                 Reason::Protocol(cause) => *cause != Cause::BadStatus,
-                Reason::Unresolvable => self.may_lose_track,
+                Reason::Unresolvable => {
+                    self.overlaps_a_restore(call.start)
+                        || error.transaction().is_some_and(|id| self.may_lose_track_of(id))
+                }
                 _ => is_named,
             };
             if !is_expected
@@ -255,11 +269,21 @@ impl Bank {
         self.record(env, call, outcome);
     }
 
+    fn may_lose_track_of(&self, id: TransactionId) -> bool {
+        matches!(id, TransactionId::Attempt(id) if id.serial.ballot.era < self.recovered)
+    }
+
     fn record(&mut self, env: &Env, call: &Call, outcome: Outcome) {
         let (client, start, end, record) =
             (call.user as u32, call.start, self.timed_tick(env), call.record.take());
         for (reads, writes) in record.operations {
-            self.history.push(Transaction { client, reads, writes, start, end, outcome });
+            self.add(Transaction { client, reads, writes, start, end, outcome });
+        }
+        if self.overlaps_a_restore(start) {
+            return;
+        }
+        if let Some(id) = record.unresolvable.into_iter().find(|id| !self.may_lose_track_of(*id)) {
+            self.breach.get_or_insert(format!("{id:?} could not be resolved"));
         }
         for (place, has_committed) in record.resolved {
             let outcome = if has_committed { Outcome::Done } else { Outcome::NotApplied };
@@ -274,12 +298,15 @@ impl Bank {
 
     /// Judges the history of clients whose times had this `drift`.
     fn judge(&self, drift: Drift) -> Result<(), (Check, String)> {
-        let (Self { history, times, readers, .. }, books) = (self, self.ledger.books());
-        let timed = Timed { history, deadlines: &books.deadlines, times, readers, drift };
-        if let Some(detail) = timed.late_find().or_else(|| timed.partial_expiry()) {
-            return Err((Check::Expired, detail));
+        let (Self { times, readers, .. }, books) = (self, self.ledger.books());
+        for history in self.histories() {
+            let timed = Timed { history, deadlines: &books.deadlines, times, readers, drift };
+            if let Some(detail) = timed.late_find().or_else(|| timed.partial_expiry()) {
+                return Err((Check::Expired, detail));
+            }
+            check_transactions(&timed.with_expiries())
+                .map_err(|it| (Check::Serializable, it.to_string()))?;
         }
-        let verdict = check_transactions(&timed.with_expiries()).err().map(|it| it.to_string());
-        self.breach.clone().or(verdict).map_or(Ok(()), |detail| Err((Check::Serializable, detail)))
+        self.breach.clone().map_or(Ok(()), |detail| Err((Check::Serializable, detail)))
     }
 }

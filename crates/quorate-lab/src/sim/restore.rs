@@ -71,6 +71,7 @@ impl World {
             let latency = self.plan.weather.latency;
             let pause = self.env.between(latency, 60 * latency) + self.env.now / 64;
             self.env.after(pause, Task::Restore);
+            self.call_bank_before(pause);
         }
     }
 
@@ -105,6 +106,7 @@ impl World {
     pub fn restore_copies(&mut self) {
         self.env.trace(Host::Operator, format_args!("restores {:?}", self.restorer.target));
         self.oracle.begin_restore(self.users.iter().flat_map(|user| user.unfinished()));
+        self.bank.begin_restore(&self.env);
         self.nemesis.restored.insert(self.restorer.target.0);
         for index in self.restored_members() {
             let downtime = self.env.up_to(self.network.weather.worst);
@@ -157,13 +159,13 @@ impl World {
         let certificate = EraCertificate::Recovery(signed.into());
         if recovery.namespace == self.keys[0].namespace {
             self.note_certificate(&certificate);
+            self.bank.recovered = self.bank.recovered.max(recovery.era);
         }
         certificate
     }
 
     /// The certificate that begins a salvage's era.
     pub fn sign_salvage(&mut self, group: GroupId) -> EraCertificate {
-        self.bank.may_lose_track = true;
         let (namespace, era) = (self.keys[0].namespace, self.next_era());
         self.sign_recovery(Recovery { namespace, era, group, remedy: Remedy::Salvage })
     }
@@ -203,6 +205,7 @@ impl World {
         let keys = Vec::from_iter(self.keys.iter().map(copied_at));
         let (era, _) = self.owner.eras.last_restore(group).expect("it has been signed");
         self.oracle.end_restore(Ballot::first_of(era), keys.into_iter());
+        self.bank.end_restore(&mut self.env, &self.oracle.writes, self.keys[0].namespace);
         if self.thief.as_ref().is_some_and(|thief| thief.is_void()) {
             self.ask_owner(Deed::Revoke);
         }

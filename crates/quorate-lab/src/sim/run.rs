@@ -95,9 +95,7 @@ impl World {
             let (delay, user) = (near_a_burst(self, 30), self.env.below(self.users.len()));
             self.env.after(delay, Task::Submit(user));
         }
-        // A transaction holds promises for several keys at once.
-        let has_bank = self.plan.restores == 0 && self.plan.replica.passes.acceptor.waiters >= 16;
-        for _ in 0..if has_bank { self.enter_bank() } else { 0 } {
+        for _ in 0..self.enter_bank() {
             let (delay, user) = (near_a_burst(self, 60), self.env.below(self.users.len()));
             self.env.after(delay, Task::Bank(user));
         }

@@ -82,6 +82,7 @@ fn eras_lock_out_the_thief_and_lose_nothing() {
     let report = run_all(0..600, Options { eras: true, ..Options::default() }, threads, 3);
     assert_eq!(report.failures, []);
     for path in [
+        "bank: a restore may have erased a write",
         "era: complete",
         "era: group restored",
         "era: overtaken by a recovery",

@@ -13,7 +13,7 @@ use quorate_protocol::composite::{
 };
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::Content;
-use quorate_protocol::error::Error;
+use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
 use quorate_protocol::transactions::id::TransactionId;
@@ -100,6 +100,7 @@ pub struct Notes {
     pub operations: Vec<(Cells, Cells)>,
     /// Places in the history, and whether each committed.
     pub resolved: Vec<(usize, bool)>,
+    pub unresolvable: Vec<TransactionId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -108,6 +109,10 @@ pub struct Record(Arc<Mutex<Notes>>);
 impl Record {
     fn notes(&self) -> MutexGuard<'_, Notes> {
         self.0.lock().expect("a run has one thread")
+    }
+
+    pub fn operations(&self) -> Vec<(Cells, Cells)> {
+        self.notes().operations.clone()
     }
 
     pub fn take(&self) -> Notes {
@@ -166,8 +171,13 @@ fn lineage(value: &Bytes) -> Lineage {
     value.as_ref().map_or(Vec::new(), |bytes| borsh::from_slice(bytes).unwrap_or(vec![Value::MAX]))
 }
 
+/// The number that stands for a value in the history.
+pub fn number(value: &Bytes) -> Option<Value> {
+    lineage(value).last().copied()
+}
+
 fn cell(key: &Use, value: &Bytes) -> (u64, Option<Value>) {
-    (key.account, lineage(value).last().copied())
+    (key.account, number(value))
 }
 
 fn bytes(seen: Seen) -> Bytes {
@@ -272,8 +282,12 @@ impl Caller {
                 Kind::MultiGet => self.multi_get(&keys).await,
                 Kind::Resolve => {
                     for (id, place) in unresolved {
-                        let has_committed = spawner.resolve(deadline, id).await?;
-                        self.record.notes().resolved.push((place, has_committed));
+                        match spawner.resolve(deadline, id).await {
+                            Err(Error::NotApplied(Reason::Unresolvable)) => {
+                                self.record.notes().unresolvable.push(id)
+                            }
+                            answer => self.record.notes().resolved.push((place, answer?)),
+                        }
                     }
                     Ok(())
                 }

@@ -137,6 +137,16 @@ impl World {
         }
     }
 
+    /// May have a call under way after this delay.
+    pub fn call_bank_before(&mut self, delay: Micros) {
+        if self.bank.is_open() && self.bank.aimed_left > 0 {
+            self.bank.aimed_left -= 1;
+            let (lead, user) =
+                (self.env.up_to(16 * self.plan.weather.latency), self.env.below(self.users.len()));
+            self.env.after(delay.saturating_sub(lead), Task::Bank(user));
+        }
+    }
+
     fn begin_bank_call(&mut self, user: usize, kind: Kind, timeout: Micros) {
         let deadline = self.clock(Host::User(user)).steady + timeout;
         self.bank.begin(&mut self.env, user, kind, deadline);
@@ -165,8 +175,7 @@ impl World {
             let failures = self.bank.failures.len();
             self.begin_bank_call(0, kind, PATIENCE);
             self.demand("the bank's calls end", is_idle);
-            let may_fail = matches!(kind, Kind::Resolve) && self.bank.may_lose_track;
-            if let Some(error) = self.bank.failures.get(failures).filter(|_| !may_fail) {
+            if let Some(error) = self.bank.failures.get(failures) {
                 self.oracle
                     .fail(Check::Liveness, format!("the bank's last {kind:?} failed: {error}"));
             }
