@@ -11,7 +11,6 @@ use std::rc::Rc;
 use quorate_protocol::formats::pass;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{GroupId, NodeId, Phase};
-use quorate_protocol::placement;
 use quorate_protocol::quota::Terms;
 use quorate_protocol::record::{Key, Namespace};
 use quorate_protocol::time::{Micros, SECOND};
@@ -206,7 +205,7 @@ impl World {
     }
 
     /// Notes whether more than f members of `group` know that their disks are lost, or may have been
-    /// swapped in. So do those that can't read one key's top, if no honest member has a copy.
+    /// swapped in. So do those that can't read one key's top, if no honest member has that or a later one.
     pub fn count_losses(&mut self, group: GroupId) {
         let is_lost = |server: &&Server| {
             !server.liar
@@ -217,7 +216,7 @@ impl World {
         let intact = || self.listed(group).filter(|it| !it.is_faulty() && !is_lost(it));
         let losers = |key: &Key| {
             let images = || intact().map(|it| it.store.image.borrow());
-            let has_copy = |top| images().any(|it| !it.is_bad(key) && it.rank(key) == top);
+            let has_copy = |top| images().any(|it| !it.is_bad(key) && it.rank(key) >= top);
             images().filter(|it| it.is_bad(key) && !has_copy(it.rank(key))).count()
         };
         let lost = self.listed(group).filter(is_lost).count()
@@ -247,8 +246,7 @@ impl World {
     /// A change needs every server that gains keys, so a real operator would list another.
     pub fn needs_liars(&self) -> bool {
         let map = self.operator.map();
-        let mut gainers = placement::gainers(map).into_values().flatten();
-        if gainers.any(|node| self.servers[&(node.0 as usize)].liar) {
+        if self.operator.gainers.iter().any(|node| self.servers[&(node.0 as usize)].liar) {
             return true;
         }
         map.layouts().flat_map(|layout| layout.groups.values()).any(|members| {

@@ -35,6 +35,8 @@ pub struct Operator {
     pub maps: Vec<Map>,
     /// When it signed each, on the history's clock.
     pub signed_at: Vec<u64>,
+    /// The servers that gain keys under the latest.
+    pub gainers: Vec<NodeId>,
     /// The key of every server that was ever listed.
     server_keys: Vec<SecretKey>,
     dialled: BTreeSet<NodeId>,
@@ -68,6 +70,7 @@ impl Operator {
             admission: Signed::new(&cluster, &key, admission),
             maps: vec![Map::sign(body, &key).expect("placement makes valid maps")],
             signed_at: vec![0],
+            gainers: Vec::new(),
             key,
             owner,
             server_keys,
@@ -142,6 +145,7 @@ impl World {
         let line = format_args!("signs {phase} {} {groups:?}, keys in {homes:?}", map.epoch());
         self.env.trace(Host::Operator, line);
         self.env.count(phase);
+        self.operator.gainers = placement::gainers(&map).into_values().flatten().collect();
         self.operator.maps.push(map);
         self.operator.signed_at.push(self.oracle.tick());
         if self.plan.careless && self.nemesis.storming {
