@@ -10,6 +10,7 @@ use crate::formats::batch::{Held, SignedWrite};
 use crate::formats::bounds::State;
 use crate::map::{SlotSet, slot};
 use crate::record::{Key, Namespace};
+use crate::time::SECOND;
 
 /// All that a disk holds. A clone is a snapshot.
 #[derive(Clone, Default)]
@@ -157,7 +158,15 @@ impl WriteStore for MemoryStore {
         from: Position,
         limit: usize,
     ) -> Result<Poll<Listing>, Damaged> {
-        let all = self.feed.range(from..).filter_map(|(_, (write, _))| self.entry(write.key()));
+        let all = self.feed.range(from..).filter_map(|(_, (write, _))| {
+            let (mut entry, ballot) = (self.entry(write.key())?, write.rank().ballot);
+            // The log's summaries still have such a top's ballot, to about a second.
+            if self.unreadable.contains(write.key()) {
+                let counter = ballot.counter.saturating_add(SECOND);
+                entry.bound = entry.bound.min(Ballot { counter, ..ballot });
+            }
+            Some(entry)
+        });
         let mut due =
             all.filter(|it| wanted.get(&it.key.namespace).is_some_and(|least| it.bound >= *least));
         let entries = due.by_ref().take(limit.max(1)).collect();

@@ -10,6 +10,7 @@ use quorate_protocol::wire::{Cell, Reply, Request};
 
 use crate::group::{Group, LONG_AGO, NEVER, id};
 use crate::passes::{body, follow, has_writes, held, put, request, write};
+use crate::wired::Wired;
 use crate::writes;
 
 /// Every member has keys 0 and 1 of two namespaces. Returns key 0 of the first.
@@ -126,7 +127,9 @@ fn peers_that_lacked_an_unreadable_record_are_asked_again() {
 }
 
 /// Member 3 is down. Member 0 has lost its top's ballot with the top.
-fn mends_a_replaced_write(mut group: Group) {
+#[test]
+fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
+    let mut group = Group::new();
     let writer = group.writer(1);
     (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
     group.set_script(|_, _, _| NEVER);
@@ -142,14 +145,27 @@ fn mends_a_replaced_write(mut group: Group) {
     );
 }
 
+/// The peers no longer have the batch in memory, so member 0 can't accept it, and only a writer can decide it. A
+/// later write of another key is in the segment of its top.
 #[test]
-fn a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down() {
-    mends_a_replaced_write(Group::new());
-}
-
-/// The peers no longer have the batch in memory, so member 0 can't accept it.
-#[test]
-#[should_panic(expected = "the key waits for the member that is down")]
-fn known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down() {
-    mends_a_replaced_write(Group::with(|it| it.passes.acceptor.batch_bytes = 0));
+fn a_write_that_was_replaced_long_ago_is_mended_while_a_member_is_down() {
+    let mut group = Group::with(|it| it.passes.acceptor.batch_bytes = 0);
+    group.disks[0].use_one_segment();
+    let writer = group.writer(1);
+    group.run(6 * SECOND);
+    for member in 0..4 {
+        assert!(write(&mut group, &writer, member, put(0, 1)));
+        assert!(write(&mut group, &writer, member, put(1, 5 * SECOND)));
+    }
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
+    group.disks[0].damage(Key { namespace: writer.namespace, id: id(0) });
+    (1..3).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 3 * SECOND))));
+    group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+    group.run(60 * SECOND);
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.is_lost = |member, _| member == 3;
+    wired.run(20 * SECOND);
+    assert_eq!(wired.group.replicas[0].status().unreadable, 0, "the key waits for member 3");
+    assert_eq!(held(&wired.group, 0, 0), Some(3 * SECOND));
 }

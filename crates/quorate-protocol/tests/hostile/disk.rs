@@ -36,6 +36,11 @@ pub fn lengths(commit: &Commit) -> impl Iterator<Item = usize> {
 }
 
 impl Memory {
+    /// Its index then bounds each top by the highest ballot that it has stored.
+    pub fn use_one_segment(&self) {
+        self.0.borrow_mut().store.segment_bits = 32;
+    }
+
     pub fn commit(&self, commit: &Commit) {
         let Contents { store, last_order, .. } = &mut *self.0.borrow_mut();
         *last_order = commit.updates.iter().find_map(|(_, it)| it.dead).unwrap_or(*last_order);

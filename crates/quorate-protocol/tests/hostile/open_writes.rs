@@ -9,6 +9,7 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::era::REGISTER_ID;
 use quorate_protocol::formats::messages::{Ask, Prepare, Verdict};
 use quorate_protocol::record::MAX_VALUE;
+use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -134,8 +135,11 @@ fn a_liar_with_a_writer_that_overfills_a_merge_stops_no_later_one() {
     assert!(write(&mut group, &writer, 0, put(0, 1)));
     (1..=500).for_each(|key| group.disks[0].plant(writer.sign(put(key, 1))));
     for member in [3, 1] {
-        group.reboot(member);
-        group.run(3 * SECOND);
+        // Each start copies 16 writes that only one peer holds.
+        for _ in 0..if member == 3 { 32 } else { 1 } {
+            group.reboot(member);
+            group.run(3 * SECOND);
+        }
         assert!(group.is_voting(member));
         assert!((0..=500).all(|key| held(&group, member, key) == Some(1)), "each may be chosen");
         let item = put(0, group.now);
@@ -145,8 +149,7 @@ fn a_liar_with_a_writer_that_overfills_a_merge_stops_no_later_one() {
 
 /// Each copy is an open write, which takes memory until it is decided. Three honest peers hold six at most.
 #[test]
-#[should_panic(expected = "the merge has copied")]
-fn known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes() {
+fn a_liar_with_a_writer_gives_a_merge_only_so_many_open_writes() {
     let mut group = Group::with(|it| it.passes.acceptor.open_writes = 1);
     let writer = group.writer(1);
     assert!(write(&mut group, &writer, 0, put(0, 1)));
@@ -155,6 +158,11 @@ fn known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes() {
     group.run(3 * SECOND);
     let copies = (0..=500).filter(|&key| held(&group, 3, key).is_some()).count();
     assert!(copies <= 24, "the merge has copied {copies}");
+    let (other, item) = (group.writer(2), put(0, group.now));
+    assert!(write(&mut group, &other, 3, item), "another namespace waits");
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.run(60 * SECOND);
+    assert_eq!(wired.group.replicas[3].status().wait, None, "a writer does not end the merge");
 }
 
 #[test]

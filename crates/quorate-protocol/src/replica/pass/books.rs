@@ -1,6 +1,8 @@
 //! One namespace's acceptor and ledger: what is staged, what is durable, and what the replica may show.
 
+use std::collections::BTreeMap;
 use std::mem::take;
+use std::task::Poll;
 
 use super::api::{Part, Stored};
 use super::view::View;
@@ -14,7 +16,7 @@ use crate::incarnation::Condition;
 use crate::map::NodeId;
 use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
-use crate::storage::writes::{Change, Dead, Update, WriteStore};
+use crate::storage::writes::{Change, Dead, Entry, Update, WriteStore};
 use crate::time::Micros;
 
 pub(super) struct Books {
@@ -31,11 +33,21 @@ pub(super) struct Books {
     dead: Dead,
     /// How many commits have begun, and how many have landed.
     commits: (u64, u64),
+    /// The keys whose tops it can't read. Each has the tightest bound on its ballot, once that is known.
+    unreadable: BTreeMap<Id, Option<Rank>>,
 }
 
 fn dead_by(ledger: &Ledger) -> Dead {
     let Ledger { watermark, horizon, ripe, .. } = *ledger;
     Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() })
+}
+
+/// A top as a listing shows it. That bounds its own ballot, where the index bounds only its segment's.
+fn listed(store: &dyn WriteStore, top: Entry) -> Option<Rank> {
+    let wanted = BTreeMap::from([(top.key.namespace, Ballot::ZERO)]);
+    let Ok(Poll::Ready(listing)) = store.try_entries(&wanted, top.position, 1) else { return None };
+    let found = listing.entries.into_iter().find(|it| it.key == top.key)?;
+    Some(Rank { ballot: found.bound, fingerprint: found.fingerprint })
 }
 
 impl Books {
@@ -54,6 +66,7 @@ impl Books {
             commit_by: Some(0),
             dead: Dead::default(),
             commits: (0, 0),
+            unreadable: BTreeMap::new(),
         }
     }
 
@@ -128,7 +141,32 @@ impl Books {
             return Top { rank, state: State::Copied };
         }
         rank.ballot = rank.ballot.min(self.acceptor.unlisted_bound().previous());
+        if let Some(Some(tight)) = self.unreadable.get(&id)
+            && tight.fingerprint == rank.fingerprint
+        {
+            rank = rank.min(*tight);
+        }
         Top { rank, state: State::Final }
+    }
+
+    pub(super) fn is_unreadable(&self, id: &Id) -> bool {
+        self.unreadable.contains_key(id)
+    }
+
+    pub(super) fn set_unreadable(&mut self, store: &dyn WriteStore, ids: Vec<Id>) {
+        let bound = |id: Id| {
+            let entry = store.entry(&self.key(id))?;
+            let known = self.unreadable.get(&id).copied().flatten();
+            known.filter(|it| it.fingerprint == entry.fingerprint).or_else(|| listed(store, entry))
+        };
+        self.unreadable = ids.into_iter().map(|id| (id, bound(id))).collect();
+    }
+
+    /// Forgets that the key's top is unreadable, if another is on its way to the disk.
+    pub(super) fn note_replaced(&mut self, id: &Id) {
+        if self.acceptor.staged_tops(id) > 0 {
+            self.unreadable.remove(id);
+        }
     }
 
     /// Takes in a ceiling whose signer may write.

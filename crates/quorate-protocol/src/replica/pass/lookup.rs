@@ -498,6 +498,14 @@ impl Lookup {
             return Ok(Stage::Asking);
         }
         if pass.books().is_merging() {
+            let is_rare = |rank: Rank| {
+                let holders = evidence.tally.holders(rank.fingerprint, State::Copied);
+                !cx.view.faults().include_honest(holders)
+                    && rank.fingerprint != own.top.rank.fingerprint
+            };
+            let has_room = pass.has_room_for_rare_copy(cx.view);
+            let fits = |(rank, _): &&(Rank, Finding)| has_room || !is_rare(*rank);
+            let rumoured = || rumoured.iter().filter(fits);
             // The watermark would vouch for a copy below it.
             let watermark = pass.books().latest().watermark;
             let may_copy =
@@ -510,9 +518,14 @@ impl Lookup {
                         .iter()
                         .any(|it| it.rank() == *rank && evidence.is_authentic(cx, it))
             };
-            if let Some(&(rank, finding)) = known.iter().filter(may_copy).find(is_signed) {
+            if let Some(&(rank, finding)) =
+                known.iter().filter(may_copy).filter(fits).find(is_signed)
+            {
                 evidence.adopt(cx, pass, key, rank, finding);
-            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter().filter(may_copy)) {
+                if is_rare(rank) && pass.books().acceptor.staged_tops(&key.id) > 0 {
+                    pass.note_rare_copy();
+                }
+            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured().filter(may_copy)) {
                 return Ok(fetch);
             } else if is_exact
                 && let Some(&(rank, finding)) =
@@ -520,7 +533,7 @@ impl Lookup {
             {
                 // Nothing above that candidate was chosen, and the replica has what was below its watermark.
                 pass.excuse(cx.view, key.id, rank, finding.through);
-            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured.iter()) {
+            } else if let Some(fetch) = evidence.fetch(cx, key, rumoured()) {
                 // One that it may not copy still shows that nothing higher was chosen.
                 return Ok(fetch);
             }

@@ -542,7 +542,7 @@ impl Passes {
         self.damage = (damaged.collect(), now + self.view.settings.lateness);
         for (namespace, ids) in found {
             if let Some(pass) = self.namespaces.get_mut(&namespace) {
-                pass.set_unreadable(ids);
+                pass.set_unreadable(store, ids);
             }
         }
     }

@@ -128,6 +128,7 @@ impl Pass {
             .books
             .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
         let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
+        self.rare_copies = self.rare_copies.min(self.books.acceptor.open_writes());
         if has_risen || is_level && !self.books.is_merging() {
             self.moved_at = cx.now;
         }

@@ -13,6 +13,7 @@ use crate::replica::pass::hints::Hint;
 use crate::replica::pass::receipts::Named;
 use crate::replica::pass::source::Source;
 use crate::replica::pass::view::Context;
+use crate::storage::writes::WriteStore;
 use crate::time::Micros;
 
 impl Pass {
@@ -239,9 +240,12 @@ impl Pass {
         acceptances
     }
 
-    pub(in crate::replica::pass) fn set_unreadable(&mut self, mut ids: Vec<Id>) {
-        ids.sort_unstable();
+    pub(in crate::replica::pass) fn set_unreadable(
+        &mut self,
+        store: &dyn WriteStore,
+        ids: Vec<Id>,
+    ) {
         ids.iter().for_each(|id| self.agenda.add(*id, None));
-        self.unreadable = ids;
+        self.books.set_unreadable(store, ids);
     }
 }

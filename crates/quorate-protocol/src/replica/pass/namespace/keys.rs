@@ -5,6 +5,7 @@ use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::record::{Fingerprint, Id};
 use crate::replica::pass::view::{Context, View};
+use crate::rules::pass::Allowances;
 use crate::time::Micros;
 
 impl Pass {
@@ -58,7 +59,7 @@ impl Pass {
     }
 
     pub(in crate::replica::pass) fn is_unreadable(&self, id: &Id) -> bool {
-        self.unreadable.binary_search(id).is_ok()
+        self.books.is_unreadable(id)
     }
 
     /// The top that its peers most likely hold.
@@ -108,6 +109,21 @@ impl Pass {
         }
     }
 
+    /// Whether a merge may copy another undecided write that no more than f members hold.
+    ///
+    /// A liar with a writer's key can show any number of those, and each takes memory until it is decided. So a
+    /// process copies twice as many as all members can have accepted. After an upgrade, a restore or an override,
+    /// honest disks may differ on every key.
+    pub(in crate::replica::pass) fn has_room_for_rare_copy(&self, view: &View) -> bool {
+        self.rare_copies < view.settings.acceptor.open_writes.saturating_mul(4 * view.size())
+            || view.allowances != Allowances::default()
+            || self.books.latest().is_suspect()
+    }
+
+    pub(in crate::replica::pass) fn note_rare_copy(&mut self) {
+        self.rare_copies += 1;
+    }
+
     /// Notes the members that have lost a key, if they are too many for a merge to go on.
     pub(in crate::replica::pass) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
         self.agenda.note_losers(id, members);
@@ -120,9 +136,7 @@ impl Pass {
 
     /// The key's lookup is over.
     pub(in crate::replica::pass) fn release(&mut self, cx: Context, id: Id) {
-        if self.books.acceptor.staged_tops(&id) > 0 {
-            self.unreadable.retain(|other| *other != id);
-        }
+        self.books.note_replaced(&id);
         match self.is_unsettled(cx, id) {
             // Room or a writer may come at any moment, and a merge must then go on.
             true => self.agenda.retry(cx.now, &cx.view.settings, id, self.books.is_merging()),

@@ -31,8 +31,8 @@ pub(super) struct Pass {
     sources: Vec<Source>,
     /// Its own keys that a comparison or a merge has yet to look up.
     unchecked: Hints,
-    /// Those whose tops it can't read, in order.
-    unreadable: Vec<Id>,
+    /// How many undecided writes it has copied from no more than f holders.
+    rare_copies: usize,
     agenda: Agenda,
     comparison: Comparison,
     endorser: Endorser,
@@ -54,7 +54,7 @@ impl Pass {
             receipts: Receipts::new(seed),
             sources: Vec::new(),
             unchecked: Hints::new(seed),
-            unreadable: Vec::new(),
+            rare_copies: 0,
             agenda: Agenda::new(seed),
             comparison: Comparison::default(),
             endorser: Endorser::default(),
