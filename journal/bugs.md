@@ -13,7 +13,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Dropped sessions | Under load, a rebooted server may never finish its merge while f liars keep dropping their sessions. The old core did. | The stages `transactions` and `unknown-outcomes` of [the promises](../tests/promises/run) | [merge-restarts-with-a-liars-session](bugs/merge-restarts-with-a-liars-session.md) |
 | Old segments | After an upgrade in the middle of a rotation, some segments of the earlier release stay on disk although later rotations have ended. | The stage `upgrade-mid-rotation` of [the promises](../tests/promises/run) | Nothing. See [checks-after-the-switch](checks-after-the-switch.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
-| Open writes | A lying server that has a writer's key can make a recovering server copy any number of unfinished writes. Each takes memory until a writer finishes it. | [known_issue_a_liar_with_a_writer_gives_a_merge_any_number_of_open_writes](../crates/quorate-protocol/tests/hostile/open_writes.rs) | [porting-the-hostile-tests](porting-the-hostile-tests.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Slow functions | A transaction whose function takes over 250 ms can time out while another client keeps writing its keys. 0.3.0 allowed about a second. | [known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn](../crates/quorate-protocol/tests/transactions/hot_reads.rs) | [commits](commits.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
@@ -23,7 +22,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Past the quota | A write that begins below a quota may pass it. | [known_issue_a_put_that_begins_below_the_quota_may_pass_it](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bugs/large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/by-hand/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
-| Replaced record | While f members are down, a key with a bad sector on another member may wait for them, if the others replaced its value some time ago. | [known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/damage.rs) | [replaced-record-stays-unreadable](bugs/replaced-record-stays-unreadable.md) |
 | Repeated tells | A lying server can make a client spend about a microsecond on each copy of a message that it repeats. | [known_issue_repeated_tells_make_a_client_go_over_a_prepare_again](../crates/quorate-protocol/tests/hostile/chatter.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#what-the-strict-forms-found) |
 | Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bugs/rotation-jams-upgraded-full-disks.md) |
 | Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bugs/burst-at-the-quota-stops-transactions.md) |

@@ -18,7 +18,7 @@ use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Horizon;
 use crate::formats::pass::{Evidence, Report, Stance};
 use crate::incarnation::Condition;
-use crate::record::{Id, Namespace};
+use crate::record::Namespace;
 use crate::time::Micros;
 
 /// What tells one report from another.
