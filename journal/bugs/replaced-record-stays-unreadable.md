@@ -23,5 +23,8 @@ The operator can replace a dead member. While the map changes, 2f answers are en
 ## Since ballots
 
 A member takes a missed batch from its peers as an ordinary accept, which needs no read of the damaged top. A put needs none either. `a_replaced_write_that_is_unreadable_is_mended_while_a_member_is_down` in `tests/hostile/damage.rs` now passes.
-If the peers have forgotten that batch, gets of the key may still have to wait for a put or for the member that is down, by the argument above.
-`known_issue_a_replaced_write_stays_unreadable_while_a_member_is_down` shows that the top then stays unreadable.
+
+If the peers had forgotten that batch, the member still agreed with no later write, since it bounded its top by the highest ballot in its segment. The summaries of the new format have each record's ballot to about a second, and the replica now reads that.
+`a_write_that_was_replaced_long_ago_is_mended_while_a_member_is_down` shows it. The earlier test had exact bounds and no writer, so it failed only because two accepts of four decide nothing.
+
+The key still waits if the later write came within that second, or the record is of an earlier release. That is a limit, by the argument above. A put ends it.
