@@ -70,7 +70,7 @@ impl Attack for FalseEntries {
         rewrite_page(honest, |page| {
             let invented = || Receipt { namespace, root: Digest(rng.random()), accepted: None };
             page.receipts.resize_with(page.receipts.len().max(16), invented);
-            if matches!(**asked, pass::Request::Pull { wants_entries: true, .. }) {
+            if matches!(**asked, pass::Request::Pull { entries: 1.., .. }) {
                 let tops = (0..64).map(|_| (Id(rng.random()), Fingerprint::ABSENT)).collect();
                 page.entries.push(Entries { namespace, bound, tops });
             }

@@ -133,12 +133,12 @@ impl Hoard {
             report.evidence.ceiling = stolen.or(report.evidence.ceiling.take());
         }
         match (request, &mut reply.body) {
-            (pass::Request::Pull { wants_entries, .. }, pass::Body::Page(page)) => {
+            (pass::Request::Pull { entries, .. }, pass::Body::Page(page)) => {
                 for batch in batches() {
                     let (namespace, write) = (batch.writer().namespace, &batch.writes()[0]);
                     let (bound, tops) =
                         (write.rank().ballot, vec![(write.key().id, write.rank().fingerprint)]);
-                    if *wants_entries {
+                    if *entries > 0 {
                         page.entries.push(Entries { namespace, bound, tops });
                     } else if bound.record_version().is_none() {
                         page.receipts.push(Receipt {

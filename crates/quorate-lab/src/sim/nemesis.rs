@@ -351,7 +351,7 @@ impl World {
     /// for a later page, the peer is rolled back.
     pub fn maybe_trap_follower(&mut self, host: Host, peer: NodeId, request: &Request) {
         let Request::Pass { message, .. } = request else { return };
-        let pass::Request::Pull { list, wants_entries: true, .. } = &**message else { return };
+        let pass::Request::Pull { list, entries: 1.., .. } = &**message else { return };
         if !self.nemesis.storming || self.plan.feed_traps == 0.0 {
             return;
         }

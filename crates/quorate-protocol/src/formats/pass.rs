@@ -1,6 +1,6 @@
 //! What a follower asks of a peer, and what the peer answers.
 //!
-//! A session keeps its order, and has one request at a time. Each gets exactly one reply.
+//! A session keeps its order. Each request gets exactly one reply, and several may be in flight.
 
 mod runs;
 
@@ -15,6 +15,7 @@ use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
 use crate::incarnation::Condition;
 use crate::map::{Epoch, NodeId, SlotSet};
 use crate::record::{Fingerprint, Id, Namespace};
+use crate::wire::Cursor;
 
 /// How many keys of a lookup share one digest of the expected answers.
 pub const RUN: usize = 32;
@@ -26,6 +27,19 @@ pub const MAX_PAGE: usize = 4096;
 pub const MAX_REPORTS: usize = 256;
 /// The most namespaces in one request.
 pub const MAX_NAMESPACES: usize = 1 << 14;
+/// The most requests of one session that are unanswered at a time.
+pub const MAX_IN_FLIGHT: usize = 16;
+
+/// One namespace's part in a listing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Wanted {
+    /// The namespace.
+    pub namespace: Namespace,
+    /// Tops below this ballot may be left out.
+    pub least: Ballot,
+    /// So may those before this place, which an earlier listing has reached.
+    pub from: Option<Cursor>,
+}
 
 /// What a follower asks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,10 +50,10 @@ pub enum Request {
     Pull {
         /// Namespaces to report again, with all their evidence.
         again: Vec<Namespace>,
-        /// Unless it is empty, a listing begins: of these namespaces' tops, from these ballots up.
-        list: Vec<(Namespace, Ballot)>,
-        /// Whether the page should go on with the listing.
-        wants_entries: bool,
+        /// Unless it is empty, a listing of these namespaces' tops begins.
+        list: Vec<Wanted>,
+        /// How many more tops of the listing the page may have.
+        entries: u32,
     },
     /// Asks for the tops of some keys.
     Lookup {
@@ -126,7 +140,9 @@ pub struct Page {
     pub entries: Vec<Entries>,
     /// Whether the listing has reached the log's end. Every change of stance has then been reported.
     pub ends_listing: bool,
-    /// About how many tops the listing has yet to pass. It only informs the operator.
+    /// The listing has shown every wanted top before this place.
+    pub cursor: Option<Cursor>,
+    /// About how many tops it has yet to pass. No answer depends on that.
     pub remaining: u64,
     /// Whether receipts or reports were left for the next page.
     pub has_more: bool,

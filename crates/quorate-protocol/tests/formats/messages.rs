@@ -76,7 +76,9 @@ pub fn requests() -> Vec<(&'static str, Request)> {
     let (root, vote) = (batch().root(), vote(0, 1, &[1; 4]));
     let challenges = vec![Challenge::new(&KEY, &vote)];
     let votes = BatchVotes { root, epoch: 1, votes: vec![(Bitmap::all(2), vote)] };
-    let (again, list) = (vec![NAMESPACE], vec![(NAMESPACE, BALLOT)]);
+    let from = Some(Cursor { issuer: 18, position: 19 });
+    let (again, list) =
+        (vec![NAMESPACE], vec![pass::Wanted { namespace: NAMESPACE, least: BALLOT, from }]);
     let (namespace, expected) = (NAMESPACE, Some(vec![root]));
     let cursor = Cursor { issuer: 15, position: 16 };
     let after = Some(Topic::Charter(NAMESPACE));
@@ -105,7 +107,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
             Request::Facts { request, after, since: Some(Cursor { issuer: 18, position: 19 }) },
         ),
         ("open", pass(pass::Request::Open(slots()))),
-        ("pull", pass(pass::Request::Pull { again, list, wants_entries: true })),
+        ("pull", pass(pass::Request::Pull { again, list, entries: 20 })),
         ("tops", pass(pass::Request::Lookup { namespace, ids: vec![id], expected })),
         ("fetch", pass(pass::Request::Fetch(namespace, vec![id]))),
         ("batches", pass(pass::Request::Batches(vec![(namespace, root)]))),
@@ -179,6 +181,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     };
     let (id, root, top) = (KEY.id, batch().root(), write().rank());
     let page = Page {
+        cursor: Some(Cursor { issuer: 18, position: 19 }),
         receipts: vec![Receipt { namespace: NAMESPACE, root, accepted: Some(Bitmap::all(1)) }],
         entries: vec![Entries {
             namespace: NAMESPACE,

@@ -159,6 +159,9 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         let is_served = |r: &&Reply| r.request().is_some() && !matches!(r, Reply::Refused { .. });
         let served = group.replies(caller).iter().filter(is_served).count();
         assert!((1..=4).contains(&served), "{served} of {costly:?}");
+        // Requests that are in flight get their answers in later turns.
+        group.run(SECOND / 10);
+        assert!(group.replies(caller).iter().filter(is_served).count() < pass::MAX_IN_FLIGHT);
     }
 }
 

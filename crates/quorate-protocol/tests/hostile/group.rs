@@ -58,8 +58,10 @@ pub struct Group {
     arrivals: [[Micros; 4]; 4],
     /// Whether each member knows of its present session to each other. What it sends until then is dropped.
     is_connected: [[bool; 4]; 4],
-    /// What each member was last asked by each follower's pass.
+    /// The request of each follower's pass that each member has last answered.
     pub asked: Rc<RefCell<BTreeMap<(usize, usize), pass::Request>>>,
+    /// All the requests of each such session, by id.
+    requests: BTreeMap<(usize, usize), BTreeMap<u64, pass::Request>>,
     /// How long a disk takes over a commit.
     pub commit_time: Micros,
     /// The most bytes of ciphertext that one commit has had.
@@ -114,6 +116,7 @@ impl Group {
             arrivals: Default::default(),
             is_connected: Default::default(),
             asked: Rc::default(),
+            requests: BTreeMap::new(),
             commit_time: 0,
             largest_commit: 0,
             most_notes: 0,
@@ -227,6 +230,18 @@ impl Group {
 
     /// A session keeps its order, so a slow reply holds up those behind it.
     fn pass_on(&mut self, from: usize, to: usize, mut reply: Reply) {
+        if let Reply::Pass { request, .. } = reply {
+            let session = self.requests.entry((from, to)).or_default();
+            let is_ahead = |it: &(_, _, Reply)| {
+                (it.0, it.1) == (from, to)
+                    && it.2.request().is_some_and(|it| session.contains_key(&it))
+            };
+            if self.withheld.iter().any(is_ahead) {
+                return self.withheld.push((from, to, reply));
+            }
+            let asked = session.get(&request);
+            self.asked.borrow_mut().extend(asked.map(|it| ((from, to), it.clone())));
+        }
         let delay = (self.script)(from, to, &mut reply);
         if delay >= NEVER {
             return self.withheld.push((from, to, reply));
@@ -289,8 +304,12 @@ impl Group {
                 if self.member(to) > 3 => {}
             Output::Send(to, _) if !self.is_connected[from][self.member(to)] => {}
             Output::Send(to, request) => {
-                if let Request::Pass { message, .. } = &request {
-                    self.asked.borrow_mut().insert((self.member(to), from), (**message).clone());
+                if let Request::Pass { request, message, .. } = &request {
+                    let session = self.requests.entry((self.member(to), from)).or_default();
+                    if let pass::Request::Open(_) = **message {
+                        session.clear();
+                    }
+                    session.insert(*request, (**message).clone());
                 }
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }

@@ -38,7 +38,7 @@ fn a_liar_cannot_keep_a_key_from_being_fetched() {
     let (asked, (old, replayed)) = (group.asked.clone(), (old.rank(), old.signed()));
     group.set_script(move |from, to, reply| match body(reply) {
         Some(Body::Page(page)) if (from, to) == (0, 3) => {
-            if let pass::Request::Pull { wants_entries: true, .. } = asked.borrow()[&(0, 3)] {
+            if let pass::Request::Pull { entries: 1.., .. } = asked.borrow()[&(0, 3)] {
                 let tops = vec![(key.id, Fingerprint([7; 24])); 1000];
                 page.entries = vec![Entries { namespace: key.namespace, bound: old.ballot, tops }];
                 page.ends_listing = false;

@@ -187,9 +187,9 @@ fn a_rotation_lists_a_key_whose_write_is_not_decided() {
 fn complete_without_member_3(mut group: Group) -> Wired {
     let owner = eras::owner(&group);
     rotate(&mut group);
-    group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
     let mut wired = Wired::join(group, &owner, 0);
     wired.is_lost = |member, _| member == 3;
+    wired.group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
     wired.run(LONG_AGO);
     eras::complete(&mut wired.group, 0..3, 2);
     wired

@@ -436,7 +436,7 @@ fn an_eviction_drops_everything_and_no_liar_or_order_revives_it() {
             Reply::Pass { message, .. } if from == 0 => match &mut message.body {
                 Body::Page(page) => {
                     message.reports.push(report.clone());
-                    if let pass::Request::Pull { wants_entries: true, .. } = asked.borrow()[&(0, to)] {
+                    if let pass::Request::Pull { entries: 1.., .. } = asked.borrow()[&(0, to)] {
                         let tops = vec![(id(0), kept.rank().fingerprint)];
                         page.entries.push(Entries { namespace, bound: kept.rank().ballot, tops });
                     }

@@ -14,6 +14,8 @@ pub(super) struct Agenda {
     /// In the order of a peer's log, in which they are cheapest to fetch.
     fresh: VecDeque<Id>,
     later: BTreeSet<(Micros, Id)>,
+    /// When each of those is due, unless it has been tried.
+    untried: Table<Id, Micros>,
     /// Those that have been offered to writers.
     offered: BTreeSet<Id>,
     /// One that more than f members have lost, and those members.
@@ -25,7 +27,15 @@ pub(super) struct Agenda {
 impl Agenda {
     pub(super) fn new(seed: u64) -> Self {
         let (fresh, later, offered) = Default::default();
-        Self { tries: table(seed), fresh, later, offered, lost: None, was_fresh: false }
+        Self {
+            tries: table(seed),
+            fresh,
+            later,
+            untried: table(seed),
+            offered,
+            lost: None,
+            was_fresh: false,
+        }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -47,12 +57,21 @@ impl Agenda {
 
     /// Adds a key that is due at once, or else `at` some time.
     pub(super) fn add(&mut self, id: Id, at: Option<Micros>) {
-        if !self.contains(&id) {
-            self.tries.insert(id, 0);
-            match at {
-                Some(at) => drop(self.later.insert((at, id))),
-                None => self.fresh.push_back(id),
+        let is_new = !self.contains(&id);
+        match at {
+            Some(at) if is_new => {
+                self.later.insert((at, id));
+                self.untried.insert(id, at);
             }
+            None if is_new => self.fresh.push_back(id),
+            None if let Some(at) = self.untried.remove(&id) => {
+                self.later.remove(&(at, id));
+                self.fresh.push_back(id);
+            }
+            _ => {}
+        }
+        if is_new {
+            self.tries.insert(id, 0);
         }
     }
 
@@ -65,6 +84,7 @@ impl Agenda {
         }
         let due = std::iter::from_fn(|| is_due(&self.later).then(|| self.later.pop_first())?);
         let ids = Vec::from_iter(due.take(limit).map(|(_, id)| id));
+        ids.iter().for_each(|id| _ = self.untried.remove(id));
         let tries = ids.iter().map(|id| self.tries[id]).max().unwrap_or(0);
         (ids, tries)
     }
@@ -94,12 +114,14 @@ impl Agenda {
         self.offered.first().copied()
     }
 
-    /// The second try follows at once, since the first had no exact ballots.
+    /// The second try follows at once, since the first had no exact ballots. Later ones fall on round times, so
+    /// that keys share their lookups.
     pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id, is_urgent: bool) {
         let tries = self.tries.get_mut(&id).expect("the key was taken");
         let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
         *tries = tries.saturating_add(1);
         let longest = if is_urgent { 2 * settings.lateness } else { settings.longest_pause };
-        self.later.insert((now + pause.min(longest), id));
+        let pause = pause.min(longest);
+        self.later.insert(((now + pause / 2).next_multiple_of(pause.max(1)), id));
     }
 }

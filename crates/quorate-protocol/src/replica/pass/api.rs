@@ -40,9 +40,7 @@ pub trait Host {
     }
 
     /// Where its store's feed ends. That only tells followers how much of a listing is left.
-    fn feed_end(&self) -> Position {
-        0
-    }
+    fn feed_end(&self) -> Position;
 }
 
 /// Durations and bounds. No answer depends on one.

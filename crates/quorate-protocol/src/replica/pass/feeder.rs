@@ -6,36 +6,39 @@ use std::task::{Poll, ready};
 use super::api::Output;
 use super::namespace::Pass;
 use super::namespaces::Namespaces;
-use super::pace::{self, DISK_WAIT, Novelty, Pace};
+use super::pace::{self, DISK_WAIT, Pace};
 use super::view::Context;
 use crate::crypto::{Digest, HashDomain};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{
-    Body, Entries, MAX_ASKED, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN, Receipt, Reply,
-    Report, Request, Stance, run_digest,
+    Body, Entries, MAX_ASKED, MAX_IN_FLIGHT, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN,
+    Receipt, Reply, Report, Request, Stance, Wanted, run_digest,
 };
 use crate::formats::write::HashedWrite;
 use crate::map::{NodeId, SlotSet, slot};
 use crate::offence::Offence;
 use crate::record::{Id, Key, Namespace};
+use crate::storage::writes::Entry;
 use crate::storage::{Damaged, Position};
 use crate::time::Micros;
+use crate::wire::Cursor;
 
 /// The part of its time that a replica which serves clients gives to its followers is one in this.
 const SHARE: Micros = 7;
 /// The most words of bits that one listing keeps. Past that it lists what it could have left out.
 const MOST_SHOWN: usize = 1 << 20;
+/// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
+const STRETCHES: usize = 32;
 
 struct Listing {
     wanted: BTreeMap<Namespace, Ballot>,
+    /// Where the listing of each of those begins.
+    starts: BTreeMap<Namespace, Position>,
     position: Position,
     /// A bit for each later top that a lookup has shown, 64 to a word.
     shown: BTreeMap<u64, u64>,
-    novelty: Novelty,
-    /// How many tops its last page had.
-    last_page: usize,
 }
 
 impl Listing {
@@ -45,20 +48,16 @@ impl Listing {
         }
     }
 
-    /// How many tops the next page should have at least. Pages grow while the follower has nearly all that
-    /// they name.
-    fn next_page(&self, usual: usize) -> usize {
-        let grown = if self.novelty.is_low() { 2 * self.last_page } else { 0 };
-        grown.min(MAX_PAGE - usual).min(8 * usual).max(usual.div_ceil(2))
-    }
-
-    fn has_shown(&self, position: Position) -> bool {
-        self.shown.get(&(position / 64)).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    fn wants(&self, &Entry { key, bound, position, .. }: &Entry) -> bool {
+        self.shown.get(&(position / 64)).is_none_or(|word| word >> (position % 64) & 1 == 0)
+            && self.wanted.get(&key.namespace).is_some_and(|least| bound >= *least)
+            && position >= self.starts[&key.namespace]
     }
 }
 
 /// One follower's session.
 struct Feed {
+    issuer: u64,
     slots: SlotSet,
     receipts: VecDeque<Receipt>,
     /// The namespaces whose reports have changed.
@@ -74,8 +73,10 @@ type Served<T> = Poll<Result<T, Damaged>>;
 
 pub(super) struct Feeder {
     feeds: BTreeMap<NodeId, Feed>,
-    /// At most one for each follower, oldest first.
-    requests: VecDeque<(NodeId, Request)>,
+    /// The followers take turns, and each one's requests are served in order.
+    requests: VecDeque<(NodeId, VecDeque<Request>)>,
+    /// Marks its cursors. Another's may be of a feed that has since been rolled back.
+    issuer: u64,
     /// Until then, those that are left wait for the disk.
     stalled_until: Micros,
     pub(super) pace: Pace,
@@ -96,21 +97,25 @@ fn is_fit(request: &Request) -> bool {
 
 /// Receipts and reports are never held back, since other members' writes wait for them to become final.
 fn is_paced(request: &Request) -> bool {
-    !matches!(request, Request::Pull { again, list, wants_entries: false } if again.is_empty() && list.is_empty())
+    !matches!(request, Request::Pull { again, list, entries: 0 } if again.is_empty() && list.is_empty())
 }
 
 impl Feeder {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(issuer: u64) -> Self {
         let (feeds, requests) = Default::default();
-        Self { feeds, requests, stalled_until: 0, pace: Pace::new(SHARE) }
+        Self { feeds, requests, issuer, stalled_until: 0, pace: Pace::new(SHARE) }
     }
 
     pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
-        if !is_fit(&request) || self.requests.iter().any(|(other, _)| *other == follower) {
+        let queue = self.requests.iter_mut().find(|it| it.0 == follower).map(|it| &mut it.1);
+        if !is_fit(&request) || queue.as_ref().is_some_and(|it| it.len() >= MAX_IN_FLIGHT) {
             self.left(follower);
             return Err(Offence::UnfitReply);
         }
-        self.requests.push_back((follower, request));
+        match queue {
+            Some(queue) => queue.push_back(request),
+            None => self.requests.push_back((follower, [request].into())),
+        }
         self.stalled_until = 0;
         Ok(())
     }
@@ -145,7 +150,7 @@ impl Feeder {
 
     pub(super) fn next_wake(&self) -> Micros {
         let due =
-            |(_, request): &(_, Request)| if is_paced(request) { self.pace.ready() } else { 0 };
+            |(_, queue): &(_, VecDeque<_>)| if is_paced(&queue[0]) { self.pace.ready() } else { 0 };
         self.requests.iter().map(due).min().unwrap_or(Micros::MAX).max(self.stalled_until)
     }
 
@@ -155,21 +160,25 @@ impl Feeder {
         namespaces: &Namespaces,
         out: &mut Vec<Output>,
     ) -> Result<(), Damaged> {
-        for (follower, mut request) in std::mem::take(&mut self.requests) {
-            if !is_paced(&request) || self.pace.ready() <= cx.now {
-                let served = self.serve(cx, namespaces, follower, &mut request)?;
-                if let Poll::Ready((reports, body)) = served {
+        let mut served = VecDeque::new();
+        for (follower, mut queue) in std::mem::take(&mut self.requests) {
+            if !is_paced(&queue[0]) || self.pace.ready() <= cx.now {
+                let reply = self.serve(cx, namespaces, follower, &mut queue[0])?;
+                if let Poll::Ready((reports, body)) = reply {
                     let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());
                     out.push(Output::Answer(
                         follower,
                         Reply { epoch, incarnations, reports, body },
                     ));
+                    queue.pop_front();
+                    served.extend((!queue.is_empty()).then_some((follower, queue)));
                     continue;
                 }
                 self.stalled_until = cx.now + DISK_WAIT;
             }
-            self.requests.push_back((follower, request));
+            self.requests.push_back((follower, queue));
         }
+        self.requests.append(&mut served);
         Ok(())
     }
 
@@ -184,7 +193,7 @@ impl Feeder {
             self.feeds.remove(&follower);
             // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
             if cx.view.me().is_some() && cx.view.group().scope.slots.covers(slots) {
-                self.feeds.insert(follower, Feed::new(slots.clone(), namespaces));
+                self.feeds.insert(follower, Feed::new(self.issuer, slots.clone(), namespaces));
             }
         }
         // A follower can name namespaces without end.
@@ -194,10 +203,10 @@ impl Feeder {
         let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
         let mut effort = 1;
         let served = match request {
-            Request::Open(_) => feed.page(cx, namespaces, false, &mut effort),
-            Request::Pull { again, list, wants_entries } => {
+            Request::Open(_) => feed.page(cx, namespaces, 0, &mut effort),
+            Request::Pull { again, list, entries } => {
                 feed.begin(std::mem::take(again), std::mem::take(list));
-                feed.page(cx, namespaces, *wants_entries, &mut effort)
+                feed.page(cx, namespaces, *entries as usize, &mut effort)
             }
             Request::Lookup { namespace, ids, expected } => match namespaces.get(namespace) {
                 Some(pass) if feed.wants(ids) => {
@@ -223,29 +232,30 @@ impl Feeder {
 }
 
 impl Feed {
-    fn new(slots: SlotSet, namespaces: &Namespaces) -> Self {
+    fn new(issuer: u64, slots: SlotSet, namespaces: &Namespaces) -> Self {
         let (receipts, sent, answers) = Default::default();
         let unreported = namespaces.names().collect();
-        Self { slots, receipts, unreported, sent, listing: None, answers }
+        Self { issuer, slots, receipts, unreported, sent, listing: None, answers }
     }
 
     fn wants(&self, ids: &[Id]) -> bool {
         ids.iter().all(|id| self.slots.contains(slot(id)))
     }
 
-    fn begin(&mut self, again: Vec<Namespace>, list: Vec<(Namespace, Ballot)>) {
+    fn begin(&mut self, again: Vec<Namespace>, list: Vec<Wanted>) {
         for namespace in again {
             self.unreported.insert(namespace);
             self.sent.remove(&namespace);
         }
-        if !list.is_empty() {
-            let wanted = list.into_iter().collect();
+        let start = |it: &Wanted| {
+            it.from.filter(|from| from.issuer == self.issuer).map_or(0, |from| from.position)
+        };
+        if let Some(position) = list.iter().map(start).min() {
             self.listing = Some(Listing {
-                wanted,
-                position: 0,
+                wanted: list.iter().map(|it| (it.namespace, it.least)).collect(),
+                starts: list.iter().map(|it| (it.namespace, start(it))).collect(),
+                position,
                 shown: BTreeMap::new(),
-                novelty: Novelty::default(),
-                last_page: 0,
             });
         }
     }
@@ -274,16 +284,16 @@ impl Feed {
         &mut self,
         cx: Context,
         namespaces: &Namespaces,
-        wants_entries: bool,
+        entries: usize,
         effort: &mut Micros,
     ) -> Served<(Vec<Report>, Body)> {
         let limit = MAX_PAGE.min(4 * cx.view.settings.page);
         let has_all_receipts = self.receipts.len() <= limit;
         let has_more = !has_all_receipts || self.unreported.len() > MAX_REPORTS;
         let mut page = Page { has_more, ..Page::default() };
-        if wants_entries && !has_more {
+        if entries > 0 && !has_more {
             // Receipts go out even while the listing waits for the disk.
-            let listed = self.list(cx, &mut page, effort)?;
+            let listed = self.list(cx, entries, &mut page, effort)?;
             if listed.is_pending() && self.receipts.is_empty() {
                 return Poll::Pending;
             }
@@ -303,43 +313,46 @@ impl Feed {
         Poll::Ready(Ok((reports, Body::Page(page))))
     }
 
-    fn list(&mut self, cx: Context, page: &mut Page, effort: &mut Micros) -> Served<()> {
+    fn list(
+        &mut self,
+        cx: Context,
+        most: usize,
+        page: &mut Page,
+        effort: &mut Micros,
+    ) -> Served<()> {
         let Some(listing) = &mut self.listing else { return Poll::Ready(Ok(())) };
         let mut groups = BTreeMap::<Namespace, Entries>::new();
-        let (limit, mut count) = (cx.view.settings.page.min(MAX_PAGE / 4), 0);
-        // Most of a long stretch may have been shown, and a round trip for each page of it would be slow.
-        let enough = listing.next_page(limit);
-        for stretch in 0..8 + 2 * enough / limit {
+        let (limit, mut count, mut served) = (cx.view.settings.page, 0, Poll::Pending);
+        'page: for _ in 0..STRETCHES {
             let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
-            let found = match found {
-                Poll::Ready(found) => found,
-                Poll::Pending if stretch == 0 => return Poll::Pending,
-                Poll::Pending => break,
-            };
-            *effort += pace::of_probes(limit / 4);
-            for entry in found.entries.iter().filter(|it| !listing.has_shown(it.position)) {
-                let (Key { namespace, id }, bound) = (entry.key, entry.bound);
-                let is_wanted = listing.wanted.get(&namespace).is_some_and(|least| bound >= *least);
-                if is_wanted && self.slots.contains(slot(&id)) {
-                    let new = || Entries { namespace, bound, tops: Vec::new() };
-                    let group = groups.entry(namespace).or_insert_with(new);
-                    group.bound = group.bound.max(bound);
-                    group.tops.push((id, entry.fingerprint));
-                    count += 1;
+            let Poll::Ready(found) = found else { break };
+            (served, *effort) = (Poll::Ready(Ok(())), *effort + pace::of_probes(limit / 4));
+            for entry in found.entries {
+                if !listing.wants(&entry) || !self.slots.contains(slot(&entry.key.id)) {
+                    continue;
                 }
+                if count == most || count + groups.len() + 2 > MAX_PAGE {
+                    listing.position = entry.position;
+                    break 'page;
+                }
+                let (Key { namespace, id }, bound) = (entry.key, entry.bound);
+                let new = || Entries { namespace, bound, tops: Vec::new() };
+                let group = groups.entry(namespace).or_insert_with(new);
+                group.bound = group.bound.max(bound);
+                group.tops.push((id, entry.fingerprint));
+                count += 1;
             }
             (listing.position, page.ends_listing) = (found.next, found.is_last);
-            if found.is_last || count >= enough {
+            if found.is_last {
                 break;
             }
         }
-        listing.last_page = count;
-        listing.novelty.note_page(count);
+        page.cursor = Some(Cursor { issuer: self.issuer, position: listing.position });
         listing.shown = listing.shown.split_off(&(listing.position / 64));
         page.remaining = cx.host.feed_end().saturating_sub(listing.position);
         self.listing.take_if(|_| page.ends_listing);
         page.entries = groups.into_values().collect();
-        Poll::Ready(Ok(()))
+        served
     }
 
     fn look_up(
@@ -371,7 +384,6 @@ impl Feed {
         let mut answer = |(index, id): (usize, &Id)| {
             let top = books.top(store, *id);
             if let Some(listing) = &mut listing {
-                listing.novelty.note_lacked(1);
                 let entry = store.entry(&books.key(*id));
                 let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
                 shown.into_iter().for_each(|it| listing.note_shown(it.position));

@@ -116,7 +116,7 @@ impl Passes {
             view: View::new(settings, cluster, (node, secret), group, incarnations, rng.random()),
             namespaces: Namespaces::default(),
             follower: Follower::new(),
-            feeder: Feeder::new(),
+            feeder: Feeder::new(rng.random()),
             rng,
             in_flight: None,
             damage: Default::default(),

@@ -56,33 +56,3 @@ impl Pace {
         }
     }
 }
-
-/// How many of the tops that listings have lately named were news to their follower.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Novelty {
-    listed: usize,
-    lacked: usize,
-    /// For how many pages in a row those have been few.
-    quiet_pages: u32,
-}
-
-impl Novelty {
-    /// Each page makes the earlier ones count for less.
-    pub(super) fn note_page(&mut self, listed: usize) {
-        self.quiet_pages = if self.is_quiet() { self.quiet_pages.saturating_add(1) } else { 0 };
-        (self.listed, self.lacked) = (self.listed / 4 * 3 + listed, self.lacked / 4 * 3);
-    }
-
-    pub(super) fn note_lacked(&mut self, count: usize) {
-        self.lacked += count;
-    }
-
-    /// Such listings must hurry, or they would never gain on live writes. Others must not outrun their lookups.
-    pub(super) fn is_low(self) -> bool {
-        self.is_quiet() && self.quiet_pages >= 4
-    }
-
-    fn is_quiet(self) -> bool {
-        16 * self.lacked < self.listed
-    }
-}

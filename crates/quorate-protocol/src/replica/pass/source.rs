@@ -9,6 +9,7 @@ use crate::incarnation::Condition;
 use crate::record::Id;
 use crate::rules::pass::Cover;
 use crate::time::Micros;
+use crate::wire::Cursor;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -21,7 +22,7 @@ enum Stage {
     Following,
 }
 
-/// What lasts for one session.
+/// What lasts for one session. The hints and the cursor go on to the next.
 pub(super) struct Session {
     stage: Stage,
     stance: Option<Stance>,
@@ -32,6 +33,8 @@ pub(super) struct Session {
     /// The last one that had no unaccounted write below it.
     minimum: Ballot,
     pub(super) hints: Hints,
+    /// Each of the peer's tops before this place is held, hinted or looked up, so no listing need repeat it.
+    cursor: Option<Cursor>,
     /// How many of its hints have lately come to nothing.
     vain_hints: usize,
 }
@@ -62,8 +65,15 @@ impl Session {
             paged: Ballot::ZERO,
             minimum: Ballot::ZERO,
             hints: Hints::new(seed),
+            cursor: None,
             vain_hints: 0,
         }
+    }
+
+    /// The session has ended. It counts for nothing until another has listed the rest.
+    pub(super) fn close(&mut self) {
+        (self.stage, self.stance, self.listed) = (Stage::Unlisted(0), None, None);
+        (self.paged, self.minimum) = (Ballot::ZERO, Ballot::ZERO);
     }
 
     pub(super) fn stance(&self) -> Option<&Stance> {
@@ -115,8 +125,19 @@ impl Session {
         (is_of_use && self.stance.is_some() && self.hints.len() <= most_hints / 2).then_some(at)
     }
 
-    pub(super) fn begin_listing(&mut self) {
+    /// Returns where the listing may begin.
+    pub(super) fn begin_listing(&mut self) -> Option<Cursor> {
         self.stage = Stage::Listing;
+        self.cursor
+    }
+
+    /// The listing has reached a place. That counts only if it has shed no hint.
+    pub(super) fn reach(&mut self, cursor: Option<Cursor>) {
+        let Some(cursor) = cursor else { return };
+        let is_past = |it: Cursor| it.issuer == cursor.issuer && it.position > cursor.position;
+        if self.is_listing() && !self.cursor.is_some_and(is_past) {
+            self.cursor = Some(cursor);
+        }
     }
 
     /// `is_fenced` says whether the peer knew the latest incarnations. Members that don't vote count only
@@ -132,13 +153,14 @@ impl Session {
     /// A later incarnation of some member has become known.
     pub(super) fn unfence(&mut self) {
         if self.listed.is_some_and(|it| it.condition != Condition::Voting) {
-            self.unlist(0);
+            self.listed = None;
+            self.spoil(0);
         }
     }
 
-    /// It counts for nothing until another listing has ended.
+    /// It counts for nothing until it has listed everything again.
     pub(super) fn unlist(&mut self, retry_at: Micros) {
-        self.listed = None;
+        (self.listed, self.cursor) = (None, None);
         self.spoil(retry_at);
     }
 

@@ -124,7 +124,9 @@ impl<S: Storage> Replica<S> {
                 let accepted = acceptor.accept(now, Some(session), &batch, wanted);
                 stored +=
                     accepted.iter().map(|at| size(writes[at].ciphertext().len())).sum::<u64>();
-                self.sets[set].note_clients(now, wanted.len() as u64);
+                if !wanted.is_empty() {
+                    self.sets[set].note_clients(now, wanted.len() as u64);
+                }
             }
         }
         self.bound_kept_bytes(namespace);

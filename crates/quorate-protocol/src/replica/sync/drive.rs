@@ -82,13 +82,15 @@ impl<S: Storage> Replica<S> {
         match output {
             pass::Output::Ask(peer, message) => {
                 let (request, slot) = (self.peers.tick(), set.duty.first_slot());
-                set.followed.insert(peer, Some((request, self.now.steady)));
+                set.followed.entry(peer).or_default().push_back((request, self.now.steady));
                 let request = Request::Pass { request, slot, message: Box::new(message) };
                 self.sessions.outputs.push(Output::Send(peer, request));
             }
             pass::Output::Answer(follower, message) => {
                 let owed = set.followers.get_mut(&follower);
-                if let Some((session, request)) = owed.and_then(|it| Some((it.0, it.1.take()?))) {
+                if let Some((session, request)) =
+                    owed.and_then(|it| Some((it.0, it.1.pop_front()?)))
+                {
                     self.tell_evictions(session);
                     self.sessions
                         .reply(session, Reply::Pass { request, message: Box::new(message) });

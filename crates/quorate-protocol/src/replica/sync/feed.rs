@@ -113,16 +113,19 @@ impl<S: Storage> Replica<S> {
             _ => true,
         };
         let set = set.filter(|_| may_follow).ok_or(Refusal::Moved)?;
-        // A follower that has given up a request, or a session, has missed a reply.
-        if let Some((earlier, unanswered)) =
-            set.followers.insert(follower, (session, Some(request)))
-            && (earlier != session || unanswered.is_some())
+        let (latest, unanswered) = set.followers.entry(follower).or_insert((session, [].into()));
+        let earlier = std::mem::replace(latest, session);
+        // A follower that has given up its requests, or a session, has missed replies.
+        if earlier != session
+            || matches!(message, pass::Request::Open(_))
+            || unanswered.len() == pass::MAX_IN_FLIGHT
         {
             set.passes.follower_left(follower);
-            if let Some(unanswered) = unanswered {
-                self.sessions.refuse(earlier, unanswered, Refusal::Inapplicable);
+            for request in unanswered.drain(..) {
+                self.sessions.refuse(earlier, request, Refusal::Inapplicable);
             }
         }
+        unanswered.push_back(request);
         set.passes.request(follower, message);
         Ok(())
     }

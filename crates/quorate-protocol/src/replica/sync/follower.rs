@@ -201,12 +201,15 @@ impl<S: Storage> Replica<S> {
 
     fn hear_answer(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
         let (now, peer, request) = (self.now.steady, follower.peer, reply.request());
-        if let Some(set) =
-            self.sets.each.iter_mut().find(|it| it.asked(peer).map(|it| it.0) == request)
-        {
-            set.followed.insert(peer, None);
+        for set in &mut self.sets.each {
+            let Some(asked) = set.followed.get_mut(&peer) else { continue };
+            let Some(place) = asked.iter().position(|it| Some(it.0) == request) else { continue };
             match reply {
-                Reply::Pass { message, .. } => set.passes.reply(peer, *message),
+                Reply::Pass { message, .. } if place == 0 => {
+                    asked.pop_front();
+                    asked.iter_mut().for_each(|(_, since)| *since = now);
+                    set.passes.reply(peer, *message);
+                }
                 _ => follower.resumes_at = Some(now + self.tuning.passes.patience),
             }
             return Ok(());

@@ -1,6 +1,6 @@
 //! The passes of each set of slots, and which set a key is in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 
 use super::drops::Drops;
@@ -22,10 +22,10 @@ pub(super) struct Set {
     pub(super) serial: u64,
     /// Why the state in effect lets no client be answered, if it does not.
     pub(super) refusal: Option<Refusal>,
-    /// The peers that its passes follow, each with the request in flight and when it was sent.
-    pub(super) followed: BTreeMap<NodeId, Option<(RequestId, Micros)>>,
-    /// Its followers' sessions, each with the request that it has yet to answer.
-    pub(super) followers: BTreeMap<NodeId, (SessionId, Option<RequestId>)>,
+    /// The peers that its passes follow, each with its requests in flight and since when they have waited.
+    pub(super) followed: BTreeMap<NodeId, VecDeque<(RequestId, Micros)>>,
+    /// Its followers' sessions, each with the requests that it has yet to answer.
+    pub(super) followers: BTreeMap<NodeId, (SessionId, VecDeque<RequestId>)>,
 }
 
 impl Set {
@@ -33,14 +33,14 @@ impl Set {
         if !is_wanted && self.followed.remove(&peer).is_some() {
             self.passes.disconnected(peer);
         } else if is_wanted && self.duty.follows(peer) && !self.followed.contains_key(&peer) {
-            self.followed.insert(peer, None);
+            self.followed.insert(peer, VecDeque::new());
             self.passes.connected(peer);
         }
     }
 
-    /// The request in flight to a peer, and when it was sent.
+    /// The oldest request in flight to a peer, and since when it has waited.
     pub(super) fn asked(&self, peer: NodeId) -> Option<(RequestId, Micros)> {
-        *self.followed.get(&peer)?
+        self.followed.get(&peer)?.front().copied()
     }
 
     /// Takes up another duty for the same slots.

@@ -159,6 +159,10 @@ impl WriteStore for Disk {
 }
 
 impl Host for Disk {
+    fn feed_end(&self) -> Position {
+        self.end
+    }
+
     fn store(&self) -> &dyn WriteStore {
         self
     }

@@ -167,7 +167,7 @@ impl FalsePeer {
                 self.followers.entry(follower.node).or_default().1 = None;
                 self.page(follower, signed, false)
             }
-            Request::Pull { wants_entries, .. } => self.page(follower, signed, wants_entries),
+            Request::Pull { entries, .. } => self.page(follower, signed, entries > 0),
             Request::Lookup { namespace, ids, .. } => {
                 let mut answer = |&id: &Id| {
                     let write = self.pick(Key { namespace, id }, follower, honest, signed);

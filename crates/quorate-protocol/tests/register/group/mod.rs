@@ -137,13 +137,15 @@ pub struct Group {
     pub peer_bytes: BTreeMap<usize, usize>,
     pub trap: Option<Trap>,
     pub held: Vec<Packet>,
+    /// What waits behind those, by follower, peer and resets.
+    behind: BTreeMap<(usize, usize, u64), Vec<Packet>>,
     /// What a formatted disk holds.
     pub blank: Disk,
     settings: Settings,
     last_incarnation: u32,
     cut_off: BTreeSet<usize>,
-    /// How often each follower's session to each peer has been reset.
-    peer_links: BTreeMap<(usize, usize), u64>,
+    /// Each follower's session to each peer.
+    peer_links: BTreeMap<(usize, usize), Link>,
     links: BTreeMap<(usize, usize), Link>,
     agenda: BTreeMap<(Micros, u64), Event>,
     events: u64,
@@ -193,6 +195,7 @@ impl Group {
             peer_bytes: BTreeMap::new(),
             trap: None,
             held: Vec::new(),
+            behind: BTreeMap::new(),
             blank,
             settings,
             last_incarnation: 1,

@@ -10,7 +10,7 @@ use quorate_protocol::replica::pass::Output;
 use quorate_protocol::time::MILLISECOND;
 use rand::RngExt;
 
-use super::{Disk, Event, Group, is_traced};
+use super::{Disk, Event, Group, Link, is_traced};
 
 #[derive(Clone, Debug)]
 pub enum Message {
@@ -40,7 +40,8 @@ fn id(node: usize) -> NodeId {
 impl Group {
     /// Ends a follower's session. It connects again a little later.
     pub fn reset_peer(&mut self, follower: usize, peer: usize) {
-        *self.peer_links.entry((follower, peer)).or_default() += 1;
+        let link = self.peer_links.entry((follower, peer)).or_default();
+        *link = Link { resets: link.resets + 1, ..Link::default() };
         self.member_mut(follower).passes.disconnected(id(peer));
         if let Some(peer) = self.members.iter_mut().find(|it| it.node == peer) {
             peer.passes.follower_left(id(follower));
@@ -108,9 +109,8 @@ impl Group {
     /// Lets go of the packets that the trap has held, and removes it.
     pub fn release(&mut self) {
         self.trap = None;
-        for packet in std::mem::take(&mut self.held) {
-            self.at(self.now, Event::Peer(Box::new(packet)));
-        }
+        let behind = std::mem::take(&mut self.behind).into_values().flatten();
+        std::mem::take(&mut self.held).into_iter().chain(behind).for_each(|it| self.deliver(it));
     }
 
     fn send(&mut self, follower: usize, peer: usize, message: Message) {
@@ -125,7 +125,10 @@ impl Group {
                 Message::Reply(reply) => encode(reply).len(),
             };
         }
-        let (resets, due) = (self.peer_links[&(follower, peer)], self.delay());
+        let (due, link) = (self.delay(), self.peer_links.get_mut(&(follower, peer)).unwrap());
+        let last = if sender == peer { &mut link.last_reply } else { &mut link.last_request };
+        *last = due.max(*last);
+        let (due, resets) = (*last, link.resets);
         self.at(
             due,
             Event::Peer(Box::new(Packet { follower, peer, resets, incarnations, message })),
@@ -135,10 +138,14 @@ impl Group {
     pub(super) fn deliver(&mut self, mut packet: Packet) {
         let (follower, peer) = (packet.follower, packet.peer);
         let is_cut = self.cut_off.contains(&follower) || self.cut_off.contains(&peer);
-        if is_cut || packet.resets != self.peer_links[&(follower, peer)] {
+        if is_cut || packet.resets != self.peer_links[&(follower, peer)].resets {
             return;
         }
+        if let Some(behind) = self.behind.get_mut(&(follower, peer, packet.resets)) {
+            return behind.push(packet);
+        }
         if self.trap.as_mut().is_some_and(|trap| trap(&mut packet)) {
+            self.behind.insert((follower, peer, packet.resets), Vec::new());
             return self.held.push(packet);
         }
         if is_traced() {

@@ -18,6 +18,7 @@ use quorate_protocol::record::{Id, Key};
 use quorate_protocol::replica::acceptor::CheckedBatch;
 use quorate_protocol::replica::pass::{Cause, Group, Output, Phase, Settings};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::Cursor;
 
 use super::quick;
 use crate::group::{self, Disk, Member, Orders, Signed};
@@ -42,6 +43,8 @@ pub struct Puppet {
     /// Whether its listings have its tops, and whether they end.
     pub lists: bool,
     pub ends_listings: bool,
+    /// Where they say that they have got to. One that begins there names nothing.
+    pub cursor: Option<Cursor>,
     /// Whether it tells lookups that every key is absent, and the state that it gives "absent".
     pub answers_absent: bool,
     pub absent_state: State,
@@ -51,7 +54,7 @@ pub struct Puppet {
     /// It leaves a request unanswered while this passes.
     pub ignores: fn(&Request) -> bool,
     pub requests: Vec<Request>,
-    unanswered: Option<Request>,
+    unanswered: VecDeque<Request>,
     listing: Option<(Ballot, bool)>,
 }
 
@@ -67,13 +70,15 @@ impl Puppet {
         let is_page = matches!(request, Request::Open(_) | Request::Pull { .. });
         let (mut reports, body) = match request {
             Request::Open(_) => (report(self), Body::Page(Page::default())),
-            Request::Pull { list, wants_entries, .. } => {
+            Request::Pull { list, entries, .. } => {
                 self.listing = list
                     .first()
-                    .map(|(it, least)| (*least, self.lists && *it == NAMESPACE))
+                    .map(|it| {
+                        (it.least, self.lists && it.namespace == NAMESPACE && it.from.is_none())
+                    })
                     .or(self.listing);
                 let mut page = Page { receipts: take(&mut self.receipts), ..Page::default() };
-                if let Some((least, is_due)) = self.listing.as_mut().filter(|_| wants_entries) {
+                if let Some((least, is_due)) = self.listing.as_mut().filter(|_| entries > 0) {
                     let is_due = take(is_due);
                     let tops = self.tops.iter().map(|(id, (write, _))| (*id, write.rank()));
                     for (id, Rank { ballot, fingerprint }) in
@@ -85,7 +90,7 @@ impl Puppet {
                             tops: vec![(id, fingerprint)],
                         });
                     }
-                    page.ends_listing = self.ends_listings;
+                    (page.ends_listing, page.cursor) = (self.ends_listings, self.cursor);
                 }
                 (report(self), Body::Page(page))
             }
@@ -213,13 +218,14 @@ impl Bench {
             batches: Vec::new(),
             lists: true,
             ends_listings: true,
+            cursor: None,
             answers_absent: false,
             absent_state: State::Final,
             gives_writes: true,
             forged: None,
             ignores: |_| false,
             requests: Vec::new(),
-            unanswered: None,
+            unanswered: VecDeque::new(),
             listing: None,
         };
         let mut bench = Self {
@@ -252,7 +258,7 @@ impl Bench {
     }
 
     pub fn reconnect(&mut self, peer: usize) {
-        self.peer(peer).unanswered = None;
+        self.peer(peer).unanswered.clear();
         self.member.passes.connected(NodeId(peer as u32));
     }
 
@@ -334,7 +340,8 @@ impl Bench {
             self.member.landed(self.now, &mut self.signed);
         }
         for (node, peer) in &mut self.peers {
-            if let Some(request) = peer.unanswered.take_if(|request| !(peer.ignores)(request)) {
+            if let Some(request) = peer.unanswered.pop_front_if(|request| !(peer.ignores)(request))
+            {
                 self.member.learn(&peer.incarnations);
                 self.member.passes.reply(NodeId(*node as u32), peer.answer(request));
             }
@@ -346,7 +353,8 @@ impl Bench {
                 Output::Ask(peer, request) => {
                     let peer = self.peer(peer.0 as usize);
                     peer.requests.push(request.clone());
-                    assert_eq!(peer.unanswered.replace(request), None, "one request at a time");
+                    peer.unanswered.push_back(request);
+                    assert!(peer.unanswered.len() <= MAX_IN_FLIGHT);
                 }
                 Output::Answer(_, reply) => self.answers.push_back(reply),
                 Output::Check(check) => {

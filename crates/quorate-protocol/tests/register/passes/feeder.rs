@@ -3,11 +3,12 @@
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State::Final;
-use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, run_digest};
+use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, Wanted, run_digest};
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::pass::Settings;
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Cursor;
 
 use super::bench::Bench;
 use super::quick;
@@ -25,8 +26,13 @@ fn feeding(settings: Settings, wants_all: bool) -> Bench {
 }
 
 fn pull(bench: &mut Bench, begins: bool, wants_entries: bool) -> (Reply, Page) {
-    let list = Vec::from_iter(begins.then_some((NAMESPACE, Ballot::ZERO)));
-    let reply = bench.ask(Request::Pull { again: Vec::new(), list, wants_entries });
+    let list = Vec::from_iter(begins.then_some(Wanted {
+        namespace: NAMESPACE,
+        least: Ballot::ZERO,
+        from: None,
+    }));
+    let reply =
+        bench.ask(Request::Pull { again: Vec::new(), list, entries: 2 * u32::from(wants_entries) });
     let Body::Page(page) = reply.body.clone() else { panic!("{reply:?}") };
     (reply, page)
 }
@@ -52,6 +58,18 @@ fn a_listing_has_moved_and_unreadable_tops_but_none_that_a_lookup_has_shown() {
         }
     }
     assert_eq!(listed, [0, 1, 2, 3, 5, 7, 8, 4]);
+}
+
+#[test]
+fn a_listing_goes_on_from_a_cursor_unless_its_issuer_has_restarted() {
+    let mut bench = feeding(quick(), true);
+    let from = pull(&mut bench, true, true).1.cursor;
+    for (from, first) in [(from, 2), (from.map(|it| Cursor { issuer: !it.issuer, ..it }), 0)] {
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+        let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from }];
+        let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 1 });
+        assert!(matches!(reply.body, Body::Page(page) if names(&page).eq([first])));
+    }
 }
 
 #[test]
@@ -86,7 +104,7 @@ fn a_follower_that_falls_too_far_behind_loses_its_session() {
     let mut bench = feeding(Settings { unsent_receipts: 3, ..quick() }, true);
     (10..14).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
     bench.run();
-    let request = Request::Pull { again: Vec::new(), list: Vec::new(), wants_entries: false };
+    let request = Request::Pull { again: Vec::new(), list: Vec::new(), entries: 0 };
     assert_eq!(bench.ask(request).body, Body::Closed);
 }
 

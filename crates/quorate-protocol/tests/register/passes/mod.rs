@@ -2,10 +2,12 @@
 
 mod bench;
 mod costs;
+mod distance;
 mod feeder;
 mod groups;
 mod horizons;
 mod merges;
+mod sessions;
 mod stalls;
 mod watermarks;
 

@@ -263,7 +263,7 @@ fn a_listing_waits_for_lookups_rather_than_begin_again() {
     bench.each([2, 3], |peer| peer.ignores = is_lookup);
     bench.peer(1).hold(&put(10), Final);
     bench.run();
-    let is_listing = |it: &&Request| matches!(it, Request::Pull { wants_entries: true, .. });
+    let is_listing = |it: &&Request| matches!(it, Request::Pull { entries: 1.., .. });
     assert!(bench.peer(1).requests.iter().filter(is_listing).count() < 10);
 }
 

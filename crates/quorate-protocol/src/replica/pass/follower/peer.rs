@@ -1,19 +1,16 @@
-//! One session to a peer: the request that is under way, and the page that is being taken in.
+//! One session to a peer: its requests in flight, its listing, and the receipts that are being taken in.
 
 use std::collections::BTreeSet;
-use std::mem::take;
-use std::sync::Arc;
 
+use super::listing::Listing;
+use super::pipeline::{Asked, Pipeline};
 use crate::crypto::Digest;
-use crate::formats::ballot::Rank;
 use crate::formats::batch::MAX_ITEMS;
-use crate::formats::pass::{Entries, MAX_NAMESPACES, Page, Receipt, Reply, Report, Request};
+use crate::formats::pass::{MAX_NAMESPACES, Page, Receipt, Report, Request};
 use crate::formats::votes::Bitmap;
-use crate::record::{Id, Key, Namespace};
-use crate::replica::acceptor::{CheckedBatch, PREFETCHED};
-use crate::replica::pass::lookup::Question;
+use crate::record::Namespace;
+use crate::replica::acceptor::CheckedBatch;
 use crate::replica::pass::namespaces::Namespaces;
-use crate::replica::pass::pace::Novelty;
 use crate::replica::pass::view::Context;
 use crate::time::Micros;
 
@@ -21,37 +18,11 @@ use crate::time::Micros;
 const REST_PER_REPORT: Micros = 20;
 const REST_PER_RECEIPT: Micros = 4;
 const REST_PER_PAGE: Micros = 1000;
-/// How long its listing rests for each lookup that it has caused in vain.
-const REST_PER_VAIN_HINT: Micros = 1000;
-/// How many times shorter that rest is in a merge.
-const MERGE_HASTE: usize = 64;
-
-#[derive(Debug)]
-pub(super) enum Asked {
-    /// Its session has been given up, so the reply is dropped.
-    Void,
-    Page {
-        has_entries: bool,
-    },
-    Lookup(u64, Arc<Question>),
-    Fetch(u64, Namespace, Vec<(usize, Id)>),
-    Batches(Vec<(Namespace, Digest)>),
-}
-
-#[derive(Debug, Default)]
-pub(super) enum Stage {
-    #[default]
-    Idle,
-    Asked(Asked),
-    /// The reply names an incarnation whose signature the replica has yet to take in.
-    Parked(Asked, Box<Reply>),
-    Checking(Asked, u64),
-}
 
 /// A connected peer.
 #[derive(Default)]
 pub(super) struct Peer {
-    pub(super) stage: Stage,
+    pub(super) pipeline: Pipeline,
     pub(super) is_open: bool,
     /// It is asked nothing until then.
     pub(super) ready_at: Micros,
@@ -62,15 +33,10 @@ pub(super) struct Peer {
     pub(super) again: BTreeSet<Namespace>,
     /// Those that a new session has yet to report. The peer may not know them.
     pub(super) unheard: BTreeSet<Namespace>,
-    /// Those in the listing that is under way.
-    pub(super) listing: Vec<Namespace>,
-    /// How many tops that has yet to pass, by the peer's word.
-    pub(super) remaining: u64,
+    pub(super) listing: Option<Listing>,
     /// When it was last asked for entries, and when it may be again.
     pub(super) listed_at: (Micros, Micros),
-    /// Since when its listing has given way to lookups.
-    pub(super) waits_since: Option<Micros>,
-    /// Its last page's receipts for batches that the replica lacks, and when they came.
+    /// Its receipts for batches that the replica lacks, and when the first came.
     pub(super) missing: (Vec<Receipt>, Micros),
     /// The namespaces whose minimum ballots wait for those.
     paged: Vec<Namespace>,
@@ -79,15 +45,36 @@ pub(super) struct Peer {
 
 impl Peer {
     pub(super) fn close(&mut self, ready_at: Micros) {
-        let is_asked = matches!(self.stage, Stage::Asked(_));
-        let stage = if is_asked { Stage::Asked(Asked::Void) } else { Stage::Idle };
-        *self = Self { stage, ready_at: ready_at.max(self.ready_at), ..Self::default() };
+        let (pipeline, ready_at) = (self.pipeline.successor(), ready_at.max(self.ready_at));
+        *self = Self { pipeline, ready_at, ..Self::default() };
     }
 
-    /// Whether its listing should wait a while for lookups. One that sheds a hint must begin again, and would
-    /// then show the same writes if they are only lower than the replica's.
-    pub(super) fn is_congested(&self, cx: Context, namespaces: &Namespaces, member: usize) -> bool {
-        cx.now < self.listed_at.0 + cx.view.settings.lateness && namespaces.is_congested(member)
+    pub(super) fn is_page_due(&self, now: Micros) -> bool {
+        self.pull_at <= now
+            && self.missing.0.is_empty()
+            && !self.pipeline.in_flight().any(|it| matches!(it, Asked::Page { .. }))
+    }
+
+    /// Whether it may be asked for entries, and if so whether that goes ahead of lookups.
+    pub(super) fn listing_turn(
+        &self,
+        cx: Context,
+        namespaces: &Namespaces,
+        member: usize,
+    ) -> Option<bool> {
+        let (settings, listing) = (&cx.view.settings, self.listing.as_ref());
+        let is_listing = |it: &&Asked| matches!(it, Asked::Page { has_entries: true });
+        let in_flight = self.pipeline.in_flight().filter(is_listing).count();
+        let waited = cx.now - self.listed_at.0;
+        let is_overdue = waited >= settings.lateness;
+        let has_room = !namespaces.is_congested(member)
+            && (!namespaces.has_fresh_keys() || listing.is_some_and(|it| it.is_quiet));
+        let may_list = (has_room || is_overdue)
+            && self.missing.0.is_empty()
+            && self.listed_at.1 <= cx.now
+            && in_flight < listing.map_or(1, |it| it.depth(settings))
+            && (listing.is_some() || !namespaces.unlisted(cx.now, cx.view, member).is_empty());
+        may_list.then(|| is_overdue || listing.is_some_and(|it| it.leads(settings)))
     }
 
     pub(super) fn pull(
@@ -95,23 +82,19 @@ impl Peer {
         cx: Context,
         namespaces: &mut Namespaces,
         member: usize,
-        wants_entries: bool,
+        has_entries: bool,
     ) -> (Asked, Request) {
-        let mut list = Vec::new();
-        if wants_entries && self.listing.is_empty() {
-            self.listing = namespaces.unlisted(cx.now, cx.view, member);
-            self.listing.truncate(MAX_NAMESPACES);
-            for namespace in &self.listing {
-                let pass = namespaces.get_mut(namespace).expect("it was just named");
-                pass.session_mut(member).begin_listing();
-                list.push((*namespace, pass.least_wanted(cx.view)));
-            }
-        }
-        if wants_entries {
-            (self.listed_at.0, self.waits_since) = (cx.now, None);
+        let (mut list, mut entries) = (Vec::new(), 0);
+        if has_entries {
+            let listing = self.listing.get_or_insert_with(|| {
+                let listing;
+                (listing, list) = Listing::begin(cx, namespaces, member);
+                listing
+            });
+            (entries, self.listed_at.0) = (listing.page_size as u32, cx.now);
         }
         let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_NAMESPACES).collect();
-        (Asked::Page { has_entries: wants_entries }, Request::Pull { again, list, wants_entries })
+        (Asked::Page { has_entries }, Request::Pull { again, list, entries })
     }
 
     pub(super) fn read_page(
@@ -119,14 +102,10 @@ impl Peer {
         cx: Context,
         namespaces: &mut Namespaces,
         member: usize,
-        (reports, page): (Vec<Report>, Page),
-        is_fenced: bool,
-        novelty: &mut Novelty,
+        (reports, mut page): (Vec<Report>, Page),
+        (has_entries, is_fenced): (bool, bool),
     ) {
-        let Page { receipts, entries, ends_listing, remaining, has_more } = page;
-        if ends_listing || !entries.is_empty() {
-            self.remaining = remaining;
-        }
+        let (receipts, entries, has_more) = (&mut page.receipts, &page.entries, page.has_more);
         let rest = REST_PER_REPORT * reports.len() as Micros
             + REST_PER_RECEIPT * receipts.len() as Micros
             + REST_PER_PAGE * Micros::from(entries.is_empty());
@@ -143,43 +122,16 @@ impl Peer {
                 pass.hear(cx, member, report, true);
             }
         }
-        self.missing = (receipts, cx.now);
+        if self.missing.0.is_empty() {
+            self.missing.1 = cx.now;
+        }
+        self.missing.0.append(receipts);
         self.count_receipts(cx, namespaces, member);
-        let most_hints =
-            if entries.is_empty() { 0 } else { namespaces.most_hints(cx.view, member) };
-        let (mut listed, mut lacked) = (0, 0);
-        for Entries { namespace, bound, tops } in entries {
-            let Some(pass) = namespaces.get_mut(&namespace) else { continue };
-            listed += tops.len();
-            // Lower tops come again in each listing, so one would never end if no page of them could fit.
-            let has_room =
-                most_hints == cx.view.settings.hints && pass.session(member).hints.len() == 0;
-            let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
-            for tops in tops.chunks(PREFETCHED) {
-                let keys = Vec::from_iter(tops.iter().map(|&(id, _)| Key { namespace, id }));
-                cx.host.store().prefetch(&keys);
-                pass.books().acceptor.prefetch(keys.iter().map(|key| key.id));
-                for &(id, fingerprint) in tops {
-                    let top = (id, Rank { ballot: bound, fingerprint });
-                    lacked += usize::from(pass.listed(cx, member, top, most_hints));
-                }
-            }
-            // A liar can list for ever, and each key costs every member a lookup.
-            let in_vain = pass.session_mut(member).take_vain_hints();
-            // A merge may need this peer, whose tops may just be old.
-            let in_vain = if pass.books().is_merging() { in_vain / MERGE_HASTE } else { in_vain };
-            self.listed_at.1 =
-                self.listed_at.1.max(cx.now) + REST_PER_VAIN_HINT * in_vain as Micros;
+        if let Some(listing) = self.listing.as_mut().filter(|_| has_entries) {
+            self.listed_at.1 += listing.read(cx, namespaces, member, &page);
         }
-        if listed > 0 {
-            novelty.note_page(listed);
-            novelty.note_lacked(lacked);
-        }
-        for namespace in if ends_listing { take(&mut self.listing) } else { Vec::new() } {
-            if let Some(pass) = namespaces.get_mut(&namespace) {
-                pass.session_mut(member).end_listing(is_fenced, cx.now + cx.view.settings.period);
-                self.paged.push(namespace);
-            }
+        if let Some(listing) = self.listing.take_if(|_| page.ends_listing) {
+            self.paged.extend(listing.end(cx, namespaces, member, is_fenced));
         }
         self.end_page(namespaces, member);
     }

@@ -1,5 +1,7 @@
 //! What peers show of a namespace: reports, receipts and listed tops.
 
+use std::task::Poll;
+
 use super::Pass;
 use crate::crypto::Digest;
 use crate::formats::ballot::{Ballot, Rank};
@@ -7,6 +9,7 @@ use crate::formats::batch::Held;
 use crate::formats::bounds::State;
 use crate::formats::pass::{Evidence, Report};
 use crate::formats::votes::Bitmap;
+use crate::formats::write::HashedWrite;
 use crate::record::Id;
 use crate::replica::acceptor::{Acceptance, CheckedBatch};
 use crate::replica::pass::hints::Hint;
@@ -83,7 +86,9 @@ impl Pass {
         most_hints: usize,
     ) -> bool {
         let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
-        missed.retain(|&(_, id, rank)| self.lacks(cx, id, &Hint::of_receipt(rank)));
+        missed.retain(|&(_, id, rank)| {
+            self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
+        });
         let may_accept = !missed.is_empty()
             && self.votes(cx.view)
             && cx.host.is_within_quota(&self.books.namespace());
@@ -142,7 +147,12 @@ impl Pass {
     fn catch_up(&mut self, cx: Context, root: Digest, (index, id, rank): Named) {
         let is_higher = match self.books.acceptor.latest_top(&id) {
             Some(own) => own.rank < rank,
-            None => self.books.top(cx.host.store(), id).rank.ballot < rank.ballot,
+            None => {
+                let own = self.books.top(cx.host.store(), id).rank;
+                own.ballot < rank.ballot
+                    || own.fingerprint != rank.fingerprint
+                        && self.stored_rank(cx, id).is_some_and(|own| own < rank)
+            }
         };
         let is_due = is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id);
         let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
@@ -172,6 +182,10 @@ impl Pass {
             self.hint(cx, member, (id, hint), None, most_hints);
         }
         is_news
+    }
+
+    pub(in crate::replica::pass) fn unsettled_keys(&self) -> usize {
+        self.agenda.len()
     }
 
     fn hint(
@@ -210,10 +224,26 @@ impl Pass {
         })
     }
 
+    /// The true rank of a top that is not in the acceptor's table, unless that takes a wait for the disk.
+    ///
+    /// A merge keeps no final top in the table, so without this each write of a busy key would take a lookup.
+    fn stored_rank(&self, cx: Context, id: Id) -> Option<Rank> {
+        let key = self.books.key(id);
+        let Ok(Poll::Ready(Some(stored))) = cx.host.store().try_write(&key) else { return None };
+        Some(HashedWrite::new(key, stored.write).rank())
+    }
+
     fn lacks(&self, cx: Context, id: Id, hint: &Hint) -> bool {
         cx.view.keeps(&id)
             && !hint.is_below(self.least_wanted(cx.view))
             && !hint.is_covered_by(self.held(cx, id))
+    }
+
+    /// Whether a top that has left the acceptor's table is above this write.
+    fn has_passed(&self, cx: Context, id: Id, write: Rank) -> bool {
+        self.books.acceptor.latest_top(&id).is_none()
+            && self.books.top(cx.host.store(), id).rank.ballot > write.ballot
+            && self.stored_rank(cx, id).is_some_and(|own| own.ballot > write.ballot)
     }
 
     pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {

@@ -1,0 +1,149 @@
+//! One peer's listing, as its follower sees it: what its pages bring, and how large the next should be.
+//!
+//! A peer leaves out the tops that it has been asked about. So it is cheapest if one peer lists ahead in large
+//! pages, and the others follow in small ones. Pages therefore grow unless they name keys that others have.
+
+use crate::formats::ballot::Rank;
+use crate::formats::pass::{Entries, MAX_NAMESPACES, MAX_PAGE, Page, Wanted};
+use crate::record::{Key, Namespace};
+use crate::replica::acceptor::PREFETCHED;
+use crate::replica::pass::api::Settings;
+use crate::replica::pass::namespaces::Namespaces;
+use crate::replica::pass::view::Context;
+use crate::storage::Position;
+use crate::time::Micros;
+use crate::wire::Cursor;
+
+/// How long it rests for each lookup that it has caused in vain.
+const REST_PER_VAIN_HINT: Micros = 1000;
+/// How many times shorter that rest is in a merge.
+const MERGE_HASTE: usize = 64;
+
+pub(super) struct Listing {
+    namespaces: Vec<Namespace>,
+    /// Where its last page ended.
+    pub(super) cursor: Option<Cursor>,
+    /// How many tops it has yet to pass, by the peer's word.
+    pub(super) remaining: u64,
+    /// Where the peer's feed ended at the first page.
+    first_end: Option<Position>,
+    pub(super) page_size: usize,
+    /// Whether the replica held nearly all of the last page, so that the next need not wait for lookups.
+    pub(super) is_quiet: bool,
+}
+
+fn smallest_page(settings: &Settings) -> usize {
+    settings.page.div_ceil(8)
+}
+
+/// Two of them, and the answers to the lookups that are under way, fit in half of the hints.
+fn largest_page(settings: &Settings) -> usize {
+    (settings.hints / 8).clamp(settings.page, MAX_PAGE.min(8 * settings.page))
+}
+
+impl Listing {
+    /// Begins one of the namespaces that are due. Returns it, and what to ask the peer for.
+    pub(super) fn begin(
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+    ) -> (Self, Vec<Wanted>) {
+        let mut names = namespaces.unlisted(cx.now, cx.view, member);
+        names.truncate(MAX_NAMESPACES);
+        let begin = |&namespace: &Namespace| {
+            let pass = namespaces.get_mut(&namespace).expect("it was just named");
+            let from = pass.session_mut(member).begin_listing();
+            Wanted { namespace, least: pass.least_wanted(cx.view), from }
+        };
+        let wanted = names.iter().map(begin).collect();
+        let listing = Self {
+            namespaces: names,
+            cursor: None,
+            remaining: 0,
+            first_end: None,
+            page_size: smallest_page(&cx.view.settings),
+            is_quiet: false,
+        };
+        (listing, wanted)
+    }
+
+    /// Whether it is ahead of the other peers' listings, or names other keys.
+    pub(super) fn leads(&self, settings: &Settings) -> bool {
+        self.page_size > smallest_page(settings)
+    }
+
+    /// How many of its pages may be in flight.
+    pub(super) fn depth(&self, settings: &Settings) -> usize {
+        if self.page_size > settings.page { 2 } else { 1 }
+    }
+
+    /// Takes in a page's entries. Returns how long the listing must rest.
+    pub(super) fn read(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        page: &Page,
+    ) -> Micros {
+        let (settings, most_hints) = (&cx.view.settings, namespaces.most_hints(cx.view, member));
+        let (mut listed, mut lacked, mut repeated, mut in_vain) = (0, 0, 0, 0);
+        for &Entries { namespace, bound, ref tops } in &page.entries {
+            let Some(pass) = namespaces.get_mut(&namespace) else { continue };
+            // A listing that sheds a hint goes back to that page, so it would never end if the page could not fit.
+            let has_room = most_hints == settings.hints && pass.session(member).hints.len() == 0;
+            let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
+            let (unsettled, mut news) = (pass.unsettled_keys(), 0);
+            for tops in tops.chunks(PREFETCHED) {
+                let keys = Vec::from_iter(tops.iter().map(|&(id, _)| Key { namespace, id }));
+                cx.host.store().prefetch(&keys);
+                pass.books().acceptor.prefetch(keys.iter().map(|key| key.id));
+                for &(id, fingerprint) in tops {
+                    let top = (id, Rank { ballot: bound, fingerprint });
+                    news += usize::from(pass.listed(cx, member, top, most_hints));
+                }
+            }
+            (listed, lacked) = (listed + tops.len(), lacked + news);
+            repeated += news - (pass.unsettled_keys() - unsettled);
+            // A liar can list for ever, and each key costs every member a lookup. But a merge may need this
+            // peer, whose tops may just be old.
+            let haste = if pass.books().is_merging() { MERGE_HASTE } else { 1 };
+            in_vain += pass.session_mut(member).take_vain_hints() / haste;
+        }
+        for Entries { namespace, .. } in &page.entries {
+            if let Some(pass) = namespaces.get_mut(namespace) {
+                pass.session_mut(member).reach(page.cursor);
+            }
+        }
+        // Past the first end it must gain on live writes, whatever that costs.
+        let mut is_in_tail = false;
+        if let Some(Cursor { position, .. }) = page.cursor {
+            is_in_tail =
+                position >= *self.first_end.get_or_insert(position.saturating_add(page.remaining));
+            (self.cursor, self.remaining) = (page.cursor, page.remaining);
+        }
+        self.is_quiet = 16 * lacked <= listed;
+        self.page_size = match is_in_tail || 2 * repeated <= listed {
+            true if listed == 0 => self.page_size,
+            true if self.is_quiet || is_in_tail => largest_page(settings),
+            true => largest_page(settings).min(4 * self.page_size),
+            false => smallest_page(settings),
+        };
+        REST_PER_VAIN_HINT * in_vain as Micros
+    }
+
+    pub(super) fn end(
+        self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        is_fenced: bool,
+    ) -> Vec<Namespace> {
+        for namespace in &self.namespaces {
+            if let Some(session) = namespaces.get_mut(namespace).map(|it| it.session_mut(member)) {
+                session.reach(self.cursor);
+                session.end_listing(is_fenced, cx.now + cx.view.settings.period);
+            }
+        }
+        self.namespaces
+    }
+}
