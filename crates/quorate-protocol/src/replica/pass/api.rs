@@ -39,6 +39,9 @@ pub trait Host {
         self.may_sign(namespace, signer, era)
     }
 
+    /// Whether a peer says that it votes, though perhaps not in every namespace.
+    fn is_voting(&self, peer: NodeId) -> bool;
+
     /// Where its store's feed ends. That only tells followers how much of a listing is left.
     fn feed_end(&self) -> Position;
 }

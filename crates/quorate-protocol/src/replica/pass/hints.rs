@@ -15,7 +15,7 @@ pub(super) struct Hint {
     /// The peer counts for no higher watermark.
     allows: Ballot,
     /// A merge must still look the key up.
-    blocks_merge: bool,
+    pub(super) blocks_merge: bool,
 }
 
 impl Hint {

@@ -7,6 +7,7 @@ use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
 use crate::formats::write::HashedWrite;
+use crate::map::NodeId;
 use crate::record::Namespace;
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
@@ -43,6 +44,10 @@ impl<S: Storage> Host for Replica<S> {
     fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
         self.is_warranted(Holder { namespace: *namespace, key: *signer }, era)
             || self.may_sign(namespace, signer, era)
+    }
+
+    fn is_voting(&self, peer: NodeId) -> bool {
+        self.peers.standing(peer).is_some_and(|it| it.is_voting())
     }
 
     fn feed_end(&self) -> Position {

@@ -26,6 +26,8 @@ pub struct Disk {
     index: BTreeMap<Key, Position>,
     log: BTreeMap<Position, (Held, State)>,
     end: Position,
+    /// The peers that vote in no namespace.
+    pub merging_peers: Vec<NodeId>,
     /// A segment has two to this power of tops.
     pub segment_bits: u32,
     /// The highest ballot in each, which is all that an entry shows.
@@ -159,6 +161,10 @@ impl WriteStore for Disk {
 }
 
 impl Host for Disk {
+    fn is_voting(&self, peer: NodeId) -> bool {
+        !self.merging_peers.contains(&peer)
+    }
+
     fn feed_end(&self) -> Position {
         self.end
     }

@@ -2,7 +2,8 @@
 
 use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State::{Accepted, Final};
-use quorate_protocol::incarnation::Condition::Lost;
+use quorate_protocol::incarnation::Condition::{Lost, Unproven};
+use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::pass::Settings;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Cursor;
@@ -89,4 +90,25 @@ fn keys_that_are_retried_share_their_lookups() {
     let before = lookups(&mut bench);
     bench.run_for(3 * SECOND);
     assert!((1..=4).contains(&(lookups(&mut bench) - before)));
+}
+
+/// An operator who saw it vote would take the next disk away. Peer 3 lies, and drops its session now and then.
+#[test]
+fn a_lost_disk_does_not_blame_a_namespace_for_a_lack_of_voters() {
+    let mut bench = Bench::new();
+    bench.member.disk.merging_peers.push(NodeId(3));
+    bench.start(Some(Lost));
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    bench.peer(3).hold(&put(15), Accepted);
+    (bench.peer(3).stance.condition, bench.peer(3).gives_writes) = (Unproven, false);
+    bench.seal(PEERS, 20);
+    for _ in 0..10 {
+        bench.run_for(700 * MILLISECOND);
+        assert!(!bench.member.passes.has_resumed(bench.now));
+        bench.member.passes.disconnected(NodeId(3));
+        let before = lookups(&mut bench);
+        bench.run_for(500 * MILLISECOND);
+        assert_eq!(lookups(&mut bench), before, "no lookup could have a quorum");
+        bench.reconnect(3);
+    }
 }

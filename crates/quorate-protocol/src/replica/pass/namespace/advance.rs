@@ -134,6 +134,11 @@ impl Pass {
         }
         if self.books.is_merging() {
             self.end_merge(view, &covers, has_everyone);
+            if std::mem::take(&mut self.has_gained)
+                || !self.has_basis(view, |at, _| cx.host.is_voting(view.node_of(at)))
+            {
+                self.unblamed_at = cx.now;
+            }
         }
         let is_idle = goal.is_some() && self.agenda.len() == 0 && !self.comparison.is_scanning();
         let starts_again = self.has_forgotten_keys && is_idle;
@@ -330,8 +335,11 @@ impl Pass {
             needs_writer || faults.include_honest((0..view.size()).filter(is_estranged));
         // A copy that lacks a key would stop the switch, and with it every namespace.
         let merged = covers.iter().filter(|it| it.is_merged).map(|it| it.member);
+        // Once a member votes, its operator may take the next disk away.
+        let patience = if self.books.latest().condition == Condition::Lost { 5 } else { 2 };
+        let is_to_blame = self.unblamed_at + patience * view.settings.lateness <= now;
         self.is_stalled(now, view)
-            && (view.me().is_some() || faults.is_quorum(merged))
+            && (if view.me().is_some() { is_to_blame } else { faults.is_quorum(merged) })
             && faults.is_quorum(others.chain(ahead()))
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())
     }

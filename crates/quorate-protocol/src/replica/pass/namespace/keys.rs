@@ -3,6 +3,8 @@
 use super::Pass;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
+use crate::formats::pass::Stance;
+use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id};
 use crate::replica::pass::view::{Context, View};
 use crate::rules::pass::Allowances;
@@ -18,9 +20,20 @@ impl Pass {
         // Once the group has switched, its members' tops only serve merges.
         let is_of_use = self.books.is_merging() || !view.has_switched();
         let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX && is_of_use)?;
-        let peers = (0..view.size()).filter(|member| self.would_ask(*member));
-        let members = peers.chain(view.me()).chain(view.allowances.declared.iter().copied());
-        view.faults().is_quorum(members).then_some(due)
+        self.has_basis(view, |_, it| it.condition == Condition::Voting).then_some(due)
+    }
+
+    /// Whether it has sessions with a quorum of voters, or in a merge with everyone.
+    pub(super) fn has_basis(&self, view: &View, votes: impl Fn(usize, &Stance) -> bool) -> bool {
+        let peers = || (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
+        let declared = || view.allowances.declared.iter().copied();
+        let voters =
+            peers().filter(|(at, stance)| votes(*at, stance)).map(|it| it.0).chain(declared());
+        let all = peers().map(|it| it.0).chain(declared()).chain(view.me());
+        match self.books.is_merging() {
+            true => view.faults().is_quorum(voters) || view.faults().are_all(all),
+            false => view.faults().is_quorum(voters.chain(view.me())),
+        }
     }
 
     /// The keys of the next lookup, and the most tries of any.
@@ -82,6 +95,11 @@ impl Pass {
         // After a switch, hints hold back only the merge.
         let through = if view.has_switched() { Ballot::MAX } else { through };
         let was_vain = self.books.acceptor.staged_tops(&id) == 0;
+        let blocks =
+            |at: &usize| self.session(*at).hints.get(&id).is_some_and(|it| it.blocks_merge);
+        self.has_gained |= !was_vain
+            && !self.has_gained
+            && view.faults().include_honest((0..view.size()).filter(blocks));
         self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, was_vain));
     }
 

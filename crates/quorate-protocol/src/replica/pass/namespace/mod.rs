@@ -41,7 +41,10 @@ pub(super) struct Pass {
     /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
     has_forgotten_keys: bool,
     moved_at: Micros,
-
+    /// Whether its merge has stored a key that it needed, since the last tick.
+    has_gained: bool,
+    /// When it last had, or lacked the members that any namespace's would.
+    unblamed_at: Micros,
     next_tick: Micros,
     last_shown: Option<Shown>,
 }
@@ -61,6 +64,8 @@ impl Pass {
             has_merged: false,
             has_forgotten_keys: false,
             moved_at: cx.now,
+            has_gained: false,
+            unblamed_at: cx.now,
             next_tick: 0,
             last_shown: None,
         };
