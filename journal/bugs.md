@@ -9,8 +9,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Stalled merges | After several faults at once, a merge or a change of the map can stall for good. | The simulator's two tests of seeds, which fail | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
 | Flushes | `FLUSHDB` can stop making progress in a large namespace, since each try reads the deleted keys again. | [known_issue_a_repeated_flush_starts_from_the_beginning](../crates/quorate-lab/tests/cluster/listing.rs) | [repeated-flush-never-ends](bugs/repeated-flush-never-ends.md) |
-| Distant copy | Under thousands of writes a second, a change of the map may never finish copying between servers that are tens of milliseconds apart. The old core did. | No test in this repository. The entry has the steps | [distant-copy-never-catches-up](bugs/distant-copy-never-catches-up.md) |
-| Dropped sessions | Under load, a rebooted server may never finish its merge while f liars keep dropping their sessions. The old core did. | The stages `transactions` and `unknown-outcomes` of [the promises](../tests/promises/run) | [merge-restarts-with-a-liars-session](bugs/merge-restarts-with-a-liars-session.md) |
 | Old segments | After an upgrade in the middle of a rotation, some segments of the earlier release stay on disk although later rotations have ended. | The stage `upgrade-mid-rotation` of [the promises](../tests/promises/run) | Nothing. See [checks-after-the-switch](checks-after-the-switch.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |

@@ -8,8 +8,8 @@ No check showed a lost write or a wrong value. But five of the 14 stages fail, a
 
 | Regression | State |
 |---|---|
-| [A merge under load does not end beside f liars that drop their sessions](bugs/merge-restarts-with-a-liars-session.md) | Open |
-| [A distant newcomer's copy does not catch up with steady writes](bugs/distant-copy-never-catches-up.md) | Open |
+| [A merge under load does not end beside f liars that drop their sessions](bugs/merge-restarts-with-a-liars-session.md) | Fixed |
+| [A distant newcomer's copy does not catch up with steady writes](bugs/distant-copy-never-catches-up.md) | Fixed |
 | Old segments remain after an upgrade in the middle of a rotation | Open, and not diagnosed |
 | [A wrong clock fails merged transactions that meet no deadline](bugs/wrong-clock-fails-merged-transactions.md#again-on-the-core-of-ballots) | Fixed, and its script passes |
 
