@@ -104,8 +104,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("ceiling-never-written", ceiling_never_written),
     on_four("chosen-then-killed", |world| chosen_then(world, |world| world.kill(ALL))),
     on_four("chosen-then-wiped", |world| chosen_then(world, wipe_in_turn)),
-    on_four("vote-outlives-its-disk", |world| vote_outlives_its_disk(world, true)),
-    on_four("vote-outlives-one-fence", |world| vote_outlives_its_disk(world, false)),
+    on_four("vote-outlives-its-disk", |world| vote_outlives_its_disk(world, true, &[B, C, D])),
+    on_four("vote-outlives-one-fence", |world| vote_outlives_its_disk(world, false, &[B, C, D])),
+    on_four("vote-outlives-a-merge", |world| vote_outlives_its_disk(world, false, &[])),
+    on_four("vote-outlives-its-number", |world| vote_outlives_its_disk(world, true, &[])),
     on_four("two-disks-lost", two_disks_lost),
     on_four("mended-from-the-last-copy", damage::mended_from_the_last_copy),
     on_four("unreadable-is-not-absent", damage::unreadable_is_not_absent),
@@ -301,9 +303,9 @@ fn wipe_in_turn(world: &mut World) {
 }
 
 /// A votes, goes back to an earlier disk, and merges before the others have the write. They hear of
-/// that only by its fences, and are killed. If it `reuses_number`, its first new incarnation has the
+/// that only by its fences. Those that are then `killed` refuse the write's ballot. If it `reuses_number`, its first new incarnation has the
 /// number that it voted under, and it fences more than once.
-fn vote_outlives_its_disk(world: &mut World, reuses_number: bool) {
+fn vote_outlives_its_disk(world: &mut World, reuses_number: bool, killed: &[usize]) {
     let before = world.snapshot(A);
     if reuses_number {
         world.reboot(A, 0);
@@ -314,8 +316,9 @@ fn vote_outlives_its_disk(world: &mut World, reuses_number: bool) {
     world.deafen(&[B, C, D], A);
     world.replace_disk(A, Some(before));
     world.pause();
+    world.expect(world.servers[&A].serves().is_some(), "A has not merged");
     world.part(A, &[B, C, D]);
-    world.kill(&[B, C, D]);
+    world.kill(killed);
     world.talk(0, &[B, C]);
 }
 

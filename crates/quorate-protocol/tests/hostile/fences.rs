@@ -1,5 +1,8 @@
 //! Fences, by which a replica has its peers record its new incarnation.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::{Incarnation, Override, Remedy};
@@ -58,4 +61,37 @@ fn a_replica_that_is_vouched_for_votes_only_once_two_peers_have_its_incarnation(
         group.run(SECOND);
         assert_eq!(group.is_voting(0), peers == 2, "with {peers} peers");
     }
+}
+
+/// Its votes must void those of member 1's earlier incarnations, as they did before its disk was lost.
+#[test]
+fn a_merge_learns_the_incarnation_of_a_member_that_it_cannot_reach() {
+    let mut group = Group::new();
+    group.set_script(|from, to, _| if from == 1 || to == 1 { NEVER } else { MILLISECOND });
+    let caller = group.call(2, group.key(1).public(), None);
+    group.send(caller, Request::Fence { request: 1, incarnation: group.incarnation(1, 8) });
+    group.run(SECOND);
+    group.wipe(0);
+    group.run(2 * SECOND);
+    assert!(group.replicas[0].status().standing.number(group.node(1)) >= 8);
+}
+
+/// The peer may have come back on a disk that lacks the first fence.
+#[test]
+fn a_merge_fences_a_peer_again_that_takes_another_incarnation() {
+    let (mut group, fences) = (Group::new(), Rc::new(Cell::new(0)));
+    let counted = fences.clone();
+    group.set_script(move |from, to, reply| {
+        counted
+            .update(|it| it + usize::from(matches!((from, to, reply), (1, 0, Reply::Done { .. }))));
+        if (from, to) == (3, 0) { NEVER } else { MILLISECOND }
+    });
+    group.reboot(0);
+    group.run(SECOND);
+    assert!(fences.take() > 0);
+    let caller = group.call(1, key(OPERATOR).public(), None);
+    group.send(caller, Request::Learn(Fact::Incarnation(group.incarnation(1, 8))));
+    group.run(2 * SECOND);
+    assert!(group.replicas[1].status().standing.number(group.node(1)) > 8 && !group.is_voting(0));
+    assert!(fences.get() > 0);
 }

@@ -72,7 +72,7 @@ pub struct Group {
     pub is_full: bool,
     /// For the members that start from now on.
     pub tuning: Tuning,
-    markers: BTreeMap<usize, Marker>,
+    pub markers: BTreeMap<usize, Marker>,
     in_flight: BTreeMap<(Micros, u64), (usize, Event)>,
     serial: u64,
     /// What callers have been sent.
@@ -130,14 +130,14 @@ impl Group {
         };
         for member in 0..4 {
             group.disks[member].commit(&replica::format(&group.key(member).public(), None));
-            group.replicas.push(group.start(member, Disk::default()));
+            group.replicas.push(group.start(member, Disk::default()).0);
         }
         group.run(SECOND);
         assert!((0..4).all(|member| group.is_voting(member)));
         group
     }
 
-    fn start(&self, member: usize, disk: Disk) -> Replica<Memory> {
+    pub fn start(&self, member: usize, disk: Disk) -> (Replica<Memory>, Marker) {
         let seed = [self.now.to_le_bytes(), member.to_le_bytes(), [0; 8], [0; 8]];
         let config = replica::Config {
             key: self.key(member),
@@ -145,7 +145,7 @@ impl Group {
             seed: seed.as_flattened().try_into().unwrap(),
             tuning: self.tuning,
         };
-        Replica::start(self.clock(), config, self.disks[member].clone(), disk).unwrap().0
+        Replica::start(self.clock(), config, self.disks[member].clone(), disk).unwrap()
     }
 
     /// Restarts a member on an empty disk.
@@ -170,7 +170,7 @@ impl Group {
     }
 
     fn start_again(&mut self, member: usize, disk: Disk) {
-        self.replicas[member] = self.start(member, disk);
+        self.replicas[member] = self.start(member, disk).0;
         self.in_flight.retain(|_, (to, _)| *to != member);
         for peer in (0..4).filter(|&peer| peer != member) {
             self.dial(peer, member);

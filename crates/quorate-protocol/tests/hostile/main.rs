@@ -19,6 +19,7 @@ mod floods;
 mod gains;
 mod group;
 mod holds;
+mod incarnations;
 mod lapses;
 mod late;
 mod liars;

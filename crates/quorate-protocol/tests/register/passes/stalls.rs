@@ -104,3 +104,26 @@ fn an_override_keeps_no_top_that_is_unreadable() {
     bench.run();
     assert_eq!((bench.top().0, bench.watermark()), (rank(&put(5)), ballot(20)));
 }
+
+#[test]
+fn a_merge_that_needs_a_higher_ceiling_holds_up_no_other_namespace() {
+    let mut bench = Bench::new();
+    bench.save(&put(10));
+    bench.each(PEERS, |peer| peer.stance.bounds.endorsed = ballot(30));
+    bench.start(Some(Lost));
+    assert!(!votes_in_the_end(&mut bench));
+    assert_eq!(bench.watermark(), bench.member.bounds().minimum);
+    assert!(bench.member.passes.has_resumed(bench.now));
+}
+
+#[test]
+fn a_newer_write_that_one_member_shows_puts_off_no_offer() {
+    let mut bench = Bench::new();
+    bench.send(&put(10));
+    bench.silence(2);
+    bench.peer(3).hold(&put(1000), Accepted);
+    bench.peer(3).gives_writes = false;
+    bench.seal(PEERS, 20);
+    bench.run();
+    assert!(bench.offers.contains(&key(1)));
+}
