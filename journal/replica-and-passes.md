@@ -9,15 +9,15 @@
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Which sets of slots are there? | They follow from the map. Slots share a set if they have the same old and new group, so a settled map has one | Sets that each member joins when it is ready. Members then disagree on scopes, and a joined one can't follow a split one |
-| How is a set split or joined? | It is made anew from its ledgers on disk, as after a restart. A join takes the lowest watermark, and the highest ceiling and horizon | Splitting live acceptors. That saves writers one preemption, and needs a second path |
-| When may sets be joined? | A member says that it is adopting until its lowest watermark has reached its highest horizon, so the map does not settle before | At once. A horizon that f+1 honest watermarks don't back can stall a key for good |
+| How is a set split or joined? | It is made anew from its ledgers on disk, as after a restart. A join takes the highest ceiling, and the lowest watermark and horizon | Splitting live acceptors. That saves writers one preemption, and needs a second path |
+| When may sets be joined? | At once. Slots with a higher horizon keep it as a [head start](bugs/undecided-key-blocks-a-drain.md) | Once the lowest watermark has reached the highest horizon. One undecided key then held up a change for all |
 | How do newcomers back the old group's horizon? | After the switch, a merge may raise its watermark as far as f+1 leavers claim, or as the old group has certified | A fourth map, in which the old group stops endorsing. A newcomer that skips the copy or is swapped in would miss it, so that phase was deleted |
 | What if a disk is lost in a switch? | A newcomer merges from the old group and then from the new. A member that stays merges from the new one alone | Both groups for everyone. At most f honest voters of the new group lack a saved write, so 2f+1 others include a holder |
 | When may a namespace's merge end? | After the replica has merged its peers' facts, which name the namespaces and their eras | |
 | Who knows of an override? | `declare` also signs an *emergency*, which spreads as a fact. It ends when the declared servers leave the map, or with `undeclare` | Ending it when they return, which is just when their last copies need it. A salvage hears every member, so it needs none |
 | Are dead keys dropped? | Only with `drops_dead_keys`. Without it every endorsement's clock is zero | On by default. This is the only code that destroys records on purpose, so it first needs an independent record of faults |
 
-The price of joins and adoptions is that one namespace can hold up a change. A merge in a change therefore ignores what the owner's own charter has disowned.
+A merge first ignored what the owner's charter had disowned, so that no owner could hold up a change. That [lost a write](bugs/rival-charter-loses-a-write.md).
 
 ## The upgrade discards open proposals
 

@@ -5,6 +5,7 @@
 
 mod damage;
 mod eras;
+mod joins;
 mod offers;
 mod restores;
 mod slips;
@@ -129,6 +130,8 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("liar-has-the-map-first", liar_has_the_map_first),
     on_four("wiped-while-switching", |world| lost_while_switching(world, Wiped)),
     on_four("rolled-back-while-switching", |world| lost_while_switching(world, RolledBack)),
+    on_four("drained-into-a-stuck-group", |world| joins::drain_beside_an_undecided_key(world, 0)),
+    on_four("stuck-group-drained", |world| joins::drain_beside_an_undecided_key(world, 1)),
     on_four("swapped-twice", swapped_twice),
     on_four("swapped-and-wiped", swapped_and_wiped),
     on_four("vouched-in-secret", |world| vouched_in_secret(world, Wiped)),

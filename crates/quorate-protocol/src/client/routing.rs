@@ -6,6 +6,7 @@ use super::policy::flow::FULL_BYTES;
 use super::policy::retention::weight;
 use super::{Cipher, Client, Event, Obstacle, Output};
 use crate::formats::ballot::Ballot;
+use crate::formats::head_start::MAX_HEAD_STARTS;
 use crate::formats::messages::Tell;
 use crate::map::{GroupId, NodeId};
 use crate::offence::Offence;
@@ -60,7 +61,7 @@ impl<C: Cipher> Client<C> {
                     self.cx.caught_lying(node, Offence::ForgedRotation);
                 }
             }
-            Reply::Bounds(sets) if sets.len() > most_sets => {
+            Reply::Bounds(sets) if sets.len() > most_sets + MAX_HEAD_STARTS => {
                 session.bounds = ShownBounds::default()
             }
             Reply::Bounds(sets) => session.bounds = ShownBounds(sets),

@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::{Ballot, Era};
 use super::bounds::{Ceiling, Horizon};
+use super::head_start::{HeadStart, HeadStarts, MAX_HEAD_STARTS};
 use crate::crypto::Signed;
 use crate::incarnation::Condition;
-use crate::map::NodeId;
+use crate::map::{NodeId, SlotSet};
 use crate::time::Micros;
 
 /// The bounds that outlast a restart. It is committed with the tops that it speaks of.
@@ -28,6 +29,8 @@ pub struct Ledger {
     pub horizon: Horizon,
     /// See [`Bounds`](super::bounds::Bounds).
     pub ripe: Ballot,
+    /// The slots that have more than those bounds.
+    pub head_starts: HeadStarts,
     /// Watermarks that all members had claimed, each with the wall clock then, oldest first.
     pub claimed: Vec<(Micros, Ballot)>,
     /// The first ballot of the last restore's era. Receipts and horizons below it are void.
@@ -52,6 +55,7 @@ impl Ledger {
             endorsed: Ballot::ZERO,
             horizon: Horizon::default(),
             ripe: Ballot::ZERO,
+            head_starts: HeadStarts::default(),
             claimed: Vec::new(),
             restored: Ballot::ZERO,
             suspect_below: Ballot::ZERO,
@@ -74,15 +78,64 @@ impl Ledger {
             (self.restored, self.suspect_below) = (first, self.suspect_below.max(first));
             (self.horizon.ballot, self.endorsed) = (floor, floor);
             (self.horizon.clock, self.ripe) = (0, Ballot::ZERO);
+            self.head_starts = HeadStarts::default();
             self.claimed.clear();
             self.ceiling = self.ceiling.max(first);
         }
     }
 
-    /// The ledger of this one's slots and another's together. It vouches for no more than either does, and
-    /// takes back no promise of either.
-    #[must_use]
-    pub fn join(self, other: &Self) -> Self {
+    /// The ledger of these slots together, each of which had its own. It vouches for no more than any did, and
+    /// takes back no promise.
+    pub fn of_parts(parts: &[(SlotSet, &Self)]) -> Self {
+        let mut all = parts[1..].iter().fold(parts[0].1.clone(), |all, (_, part)| all.join(part));
+        all.set_head_starts(parts.iter().flat_map(|(slots, part)| {
+            let Self { watermark, horizon, ripe, .. } = **part;
+            let own = HeadStart { slots: slots.clone(), watermark, horizon, ripe };
+            part.head_starts.within(slots).chain((parts.len() > 1).then_some(own))
+        }));
+        let starts = all.head_starts.clone();
+        for excess in starts.iter().skip(MAX_HEAD_STARTS) {
+            (all.horizon, all.ripe) = (all.horizon.join(excess.horizon), all.ripe.max(excess.ripe));
+        }
+        all.set_head_starts(starts.iter().take(MAX_HEAD_STARTS).cloned());
+        all
+    }
+
+    /// Keeps those of `each` that the whole set has yet to catch up with.
+    pub fn set_head_starts(&mut self, each: impl Iterator<Item = HeadStart>) {
+        self.head_starts = each.filter(|it| !self.has_caught_up_with(it)).collect();
+    }
+
+    /// Whether a head start adds nothing to the set's own bounds.
+    pub fn has_caught_up_with(&self, start: &HeadStart) -> bool {
+        start.is_reached_by(self.horizon, self.ripe) && self.watermark >= start.horizon.ballot
+    }
+
+    /// Whether all the slots of a peer's head start have its horizon here.
+    pub fn has_horizon_of(&self, start: &HeadStart) -> bool {
+        let reaching =
+            self.head_starts.iter().filter(|it| start.is_reached_by(it.horizon, it.ripe));
+        start.is_reached_by(self.horizon, self.ripe)
+            || reaching.fold(start.slots.clone(), |rest, it| rest.without(&it.slots)).count() == 0
+    }
+
+    /// The highest horizon of any slot.
+    pub fn highest_horizon(&self) -> Ballot {
+        self.horizon
+            .ballot
+            .max(self.head_starts.first().map_or(Ballot::ZERO, |it| it.horizon.ballot))
+    }
+
+    /// Takes back every watermark, since the store may have lost the tops.
+    pub fn forget_watermarks(&mut self) {
+        let forget = |it: &HeadStart| HeadStart { watermark: Ballot::ZERO, ..it.clone() };
+        (self.watermark, self.head_starts) =
+            (Ballot::ZERO, self.head_starts.iter().map(forget).collect());
+    }
+
+    /// What holds for the slots of both.
+    fn join(self, other: &Self) -> Self {
+        let watermark = self.watermark.min(other.watermark);
         let both = [&self, other];
         let signed = both.iter().filter_map(|it| it.signed_ceiling.clone());
         let suspect = both.iter().filter(|it| it.is_suspect()).map(|it| it.suspect_below);
@@ -92,10 +145,16 @@ impl Ledger {
             ceiling: self.ceiling.max(other.ceiling),
             signed_ceiling: signed.max_by_key(|it| it.body.ballot()),
             signed_clock: self.signed_clock.max(other.signed_clock),
-            watermark: self.watermark.min(other.watermark),
-            endorsed: self.endorsed.max(other.endorsed),
-            horizon: self.horizon.join(other.horizon),
-            ripe: self.ripe.max(other.ripe),
+            watermark,
+            // Merges must reach this. What was endorsed for some slots alone ends in their head starts.
+            endorsed: watermark
+                .clamp(self.endorsed.min(other.endorsed), self.endorsed.max(other.endorsed)),
+            horizon: Horizon {
+                ballot: self.horizon.ballot.min(other.horizon.ballot),
+                clock: self.horizon.clock.min(other.horizon.clock),
+            },
+            ripe: self.ripe.min(other.ripe),
+            head_starts: HeadStarts::default(),
             claimed: Vec::new(),
             restored: self.restored.max(other.restored),
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),

@@ -19,6 +19,7 @@ pub mod batch;
 pub mod bounds;
 pub mod certificate;
 pub mod era;
+pub mod head_start;
 pub mod horizon;
 pub mod ledger;
 pub mod messages;

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::ballot::Ballot;
 use super::batch::{Batch, SignedWrite};
 use super::bounds::{Bounds, Ceiling};
+use super::head_start::HeadStarts;
 use super::horizon::{Certificates, Endorsement};
 use super::votes::Bitmap;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
@@ -98,7 +99,7 @@ pub struct Entries {
     pub tops: Vec<(Id, Fingerprint)>,
 }
 
-/// Signed statements, each of which a session carries once.
+/// The parts of a report that a session carries once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     /// For the member's ceiling.
@@ -107,6 +108,8 @@ pub struct Evidence {
     pub certificates: Certificates,
     /// Its latest.
     pub endorsement: Option<Signed<Endorsement>>,
+    /// Its slots that are ahead of its stance. Nobody has signed these.
+    pub head_starts: Option<HeadStarts>,
 }
 
 /// What a member says of itself in one namespace.

@@ -236,7 +236,7 @@ impl<S: Storage> Machine for Replica<S> {
 
     fn answer(&self, key: &Key) -> Option<(acceptor::Top, Bounds)> {
         let set = self.sets.voter(key).ok().filter(|_| !self.stopped)?;
-        Some((self.top(set, key), self.sets[set].bounds(&key.namespace)?))
+        Some((self.top(set, key), self.sets[set].bounds_of(key)?))
     }
 
     fn backlog(&self, namespace: &Namespace) -> Vec<(&'static str, usize)> {

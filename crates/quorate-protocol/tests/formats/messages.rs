@@ -9,6 +9,7 @@ use quorate_protocol::fact::{Fact, Topic};
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::era::{EraCertificate, EraReport, EraSummary, Holdup};
+use quorate_protocol::formats::head_start::HeadStart;
 use quorate_protocol::formats::horizon::HorizonCertificate;
 use quorate_protocol::formats::messages::{
     Ask, Body, Certified, Prepare, Recall, Round, Shown, Tell, Verdict,
@@ -59,8 +60,15 @@ fn bounds() -> Bounds {
 fn report() -> Report {
     let stance = Stance { condition: Condition::Voting, bounds: bounds(), restored: BALLOT };
     let certificates = [Some(HorizonCertificate(vec![(1, endorsement())])), None, None];
-    let evidence =
-        Evidence { ceiling: Some(ceiling()), certificates, endorsement: Some(endorsement()) };
+    let Bounds { watermark, horizon, ripe, .. } = bounds();
+    let head_starts =
+        Some([HeadStart { slots: slots(), watermark, horizon, ripe }].into_iter().collect());
+    let evidence = Evidence {
+        ceiling: Some(ceiling()),
+        certificates,
+        endorsement: Some(endorsement()),
+        head_starts,
+    };
     Report { namespace: NAMESPACE, stance, evidence }
 }
 

@@ -29,7 +29,7 @@ impl World {
     }
 
     /// A new writer with a session to every server.
-    fn newcomer(&mut self) -> usize {
+    pub(super) fn newcomer(&mut self) -> usize {
         self.add_user();
         let user = self.users.len() - 1;
         self.begin(user, Get, 0);
@@ -37,7 +37,7 @@ impl World {
         user
     }
 
-    fn doom(&mut self, user: usize, reached: &[usize]) {
+    pub(super) fn doom(&mut self, user: usize, reached: &[usize]) {
         self.abandoners.doom(user, reached.iter().map(|&server| NodeId(server as u32)).collect());
     }
 
@@ -83,7 +83,7 @@ impl World {
         }
     }
 
-    fn has_open_writes(&self, servers: &[usize]) -> bool {
+    pub(super) fn has_open_writes(&self, servers: &[usize]) -> bool {
         let machines = servers.iter().filter_map(|server| self.servers[server].machine.as_ref());
         let mut answers = machines.flat_map(|it| self.keys.iter().filter_map(|key| it.answer(key)));
         answers.any(|(top, _)| top.state != State::Final)

@@ -10,6 +10,7 @@ use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::batch::Held;
 use crate::formats::bounds::{Bounds, Ceiling, Horizon, State};
+use crate::formats::head_start::{HeadStart, MAX_HEAD_STARTS};
 use crate::formats::horizon::{Certificates, HorizonCertificate};
 use crate::formats::ledger::Ledger;
 use crate::incarnation::Condition;
@@ -213,6 +214,25 @@ impl Books {
     /// which writes an absent key can have had.
     pub(super) fn explains_drops(&self, Horizon { ballot, clock }: Horizon) -> bool {
         ballot == Ballot::ZERO || ballot <= self.latest.ripe && clock <= self.latest.horizon.clock
+    }
+
+    /// Takes in a certified horizon of some slots, or a watermark of theirs, once a ceiling covers it.
+    pub(super) fn add_head_start(&mut self, new: HeadStart) {
+        let old = self.latest.head_starts.clone();
+        let is_news = new.watermark > Ballot::ZERO || !self.latest.has_horizon_of(&new);
+        let has_room = old.len() < MAX_HEAD_STARTS || old.iter().any(|it| it.slots == new.slots);
+        if is_news && has_room && new.horizon.ballot <= self.acceptor.staged_ceiling() {
+            self.acceptor.raise_minimum(new.horizon.ballot);
+            self.edit(0).set_head_starts(old.iter().cloned().chain([new]));
+        }
+    }
+
+    /// Forgets the head starts that the whole set has caught up with.
+    pub(super) fn review_head_starts(&mut self) {
+        let old = self.latest.head_starts.clone();
+        if old.iter().any(|it| self.latest.has_caught_up_with(it)) {
+            self.edit(0).set_head_starts(old.iter().cloned());
+        }
     }
 
     /// Whether a certificate shows more than those that it has.

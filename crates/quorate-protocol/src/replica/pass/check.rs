@@ -110,7 +110,7 @@ impl Check {
 
 /// How many signatures these reports hold.
 pub(super) fn signatures_in(reports: &[Report]) -> usize {
-    let count = |Evidence { ceiling, certificates, endorsement }: &Evidence| {
+    let count = |Evidence { ceiling, certificates, endorsement, .. }: &Evidence| {
         let endorsements: usize = certificates.iter().flatten().map(|it| it.0.len()).sum();
         endorsements + ceiling.iter().count() + endorsement.iter().count()
     };
@@ -145,7 +145,7 @@ impl Unchecked {
         report: &Report,
         claims: &mut Vec<Claim>,
     ) -> Option<()> {
-        let Evidence { ceiling, certificates, endorsement } = &report.evidence;
+        let Evidence { ceiling, certificates, endorsement, .. } = &report.evidence;
         if let Some(ceiling) = ceiling {
             (ceiling.body.namespace == report.namespace).then_some(())?;
             claims.push(Claim::new(

@@ -5,6 +5,7 @@ use super::source::Source;
 use super::view::View;
 use crate::crypto::Signed;
 use crate::formats::ballot::Ballot;
+use crate::formats::head_start::HeadStart;
 use crate::formats::horizon::{Certificates, Endorsement};
 use crate::rules::endorse::{certify, endorsable, is_of_latest, ripe};
 use crate::time::{Micros, Now};
@@ -19,8 +20,6 @@ pub(super) struct Endorser {
     hurried: (Ballot, Micros),
     /// When it may next ask a writer for the time.
     ask_at: Micros,
-    /// The lowest watermark of the sets of slots that this one will be joined with.
-    pub(super) most: Option<Ballot>,
 }
 
 /// The watermark that each member has claimed in its present incarnation.
@@ -65,12 +64,20 @@ impl Endorser {
         }
         let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();
         let a_grace_ago = ripen(now.wall, view.settings.grace, books, by_all);
+        // Slots that have been joined catch up with each other's horizons, with no second grace.
+        let joined = joined_horizons(books, sources);
+        let a_grace_ago = joined.iter().map(|it| it.ripe).fold(a_grace_ago, Ballot::max);
         let ripe = ripe(books.durable().watermark, by_all, a_grace_ago);
         let (first, waits_until) = self.hurried;
         let hurried =
             if first <= by_all || waits_until <= now.steady { first } else { Ballot::ZERO };
         let watermark = endorsable(books.durable().watermark, ripe, hurried);
-        let watermark = self.most.map_or(watermark, |most| watermark.min(most));
+        let is_reached = |it: &Ballot| *it <= books.durable().watermark;
+        let watermark = joined
+            .iter()
+            .map(|it| it.horizon.ballot)
+            .filter(is_reached)
+            .fold(watermark, Ballot::max);
         books.raise_endorsed(watermark);
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;
@@ -120,6 +127,13 @@ impl Endorser {
             books.learn_certificate(certificate);
         }
     }
+}
+
+/// Its own head starts, and those of its peers whose horizons it has.
+fn joined_horizons(books: &Books, sources: &[Source]) -> Vec<HeadStart> {
+    let (own, shown) = (books.durable(), sources.iter().flat_map(|it| it.head_starts.iter()));
+    let reached = shown.filter(|it| it.is_reached_by(own.horizon, own.ripe));
+    own.head_starts.iter().chain(reached).cloned().collect()
 }
 
 /// Samples what all members claim, and returns what they claimed a grace ago.

@@ -62,8 +62,8 @@ struct Feed {
     receipts: VecDeque<Receipt>,
     /// The namespaces whose reports have changed.
     unreported: BTreeSet<Namespace>,
-    /// The digests of the ceiling, the certificates and the endorsement that it last sent of each.
-    sent: BTreeMap<Namespace, [Digest; 3]>,
+    /// The digests of the evidence that it last sent of each.
+    sent: BTreeMap<Namespace, [Digest; 4]>,
     listing: Option<Listing>,
     /// The exact ranks so far, of a lookup that waits for the disk.
     answers: Vec<Rank>,
@@ -270,11 +270,13 @@ impl Feed {
             digest(&evidence.ceiling),
             digest(&evidence.certificates),
             digest(&evidence.endorsement),
+            digest(&evidence.head_starts),
         ];
         if let Some(old) = self.sent.insert(report.namespace, new) {
             evidence.ceiling.take_if(|_| old[0] == new[0]);
             evidence.certificates.iter_mut().for_each(|it| drop(it.take_if(|_| old[1] == new[1])));
             evidence.endorsement.take_if(|_| old[2] == new[2]);
+            evidence.head_starts.take_if(|_| old[3] == new[3]);
         }
         report
     }
@@ -289,7 +291,13 @@ impl Feed {
     ) -> Served<(Vec<Report>, Body)> {
         let limit = MAX_PAGE.min(4 * cx.view.settings.page);
         let has_all_receipts = self.receipts.len() <= limit;
-        let has_more = !has_all_receipts || self.unreported.len() > MAX_REPORTS;
+        // Each head start takes the room of a report.
+        let ahead = |it| namespaces.get(it).map_or(0, |it| it.books().durable().head_starts.len());
+        let fitting = self.unreported.iter().scan(MAX_REPORTS, |room, namespace| {
+            room.checked_sub(1 + ahead(namespace)).map(|left| *room = left)
+        });
+        let fitting = fitting.count();
+        let has_more = !has_all_receipts || self.unreported.len() > fitting;
         let mut page = Page { has_more, ..Page::default() };
         if entries > 0 && !has_more {
             // Receipts go out even while the listing waits for the disk.
@@ -304,7 +312,7 @@ impl Feed {
         }
         page.receipts.extend(self.receipts.drain(..limit.min(self.receipts.len())));
         let mut reports = Vec::new();
-        while has_all_receipts && reports.len() < MAX_REPORTS {
+        while has_all_receipts && reports.len() < fitting {
             let Some(namespace) = self.unreported.pop_first() else { break };
             let report = namespaces.get(&namespace).map(|pass| pass.report(cx.view));
             reports.push(self.report(report.unwrap_or_else(|| unopened(cx, namespace))));

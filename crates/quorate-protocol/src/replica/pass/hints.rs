@@ -65,6 +65,12 @@ impl Hints {
         self.allowed.keys().next().copied().unwrap_or(Ballot::MAX)
     }
 
+    /// The same for some keys alone. It goes through them all.
+    pub(super) fn allows_among(&self, is_among: impl Fn(&Id) -> bool) -> Ballot {
+        let among = self.by_key.iter().filter(|(id, _)| is_among(id));
+        among.map(|(_, hint)| hint.allows).min().unwrap_or(Ballot::MAX)
+    }
+
     pub(super) fn block_merge(&self) -> bool {
         self.blocking > 0
     }

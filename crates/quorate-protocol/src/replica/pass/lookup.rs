@@ -10,6 +10,7 @@ use super::view::Context;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
 use crate::formats::bounds::{Bounds, Horizon, State};
+use crate::formats::head_start::HeadStarts;
 use crate::formats::pass::{RUN, Request, Stance, run_digest};
 use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
@@ -67,6 +68,7 @@ impl Question {
 pub(super) struct Heard {
     pub(super) member: usize,
     pub(super) stance: Stance,
+    pub(super) head_starts: HeadStarts,
     /// Whether it knew the latest incarnations.
     pub(super) is_fenced: bool,
     pub(super) tops: Vec<(Rank, State)>,
@@ -369,12 +371,20 @@ impl Lookup {
         preferred: Basis,
     ) -> Option<Evidence> {
         let (view, floor) = (cx.view, pass.floor());
-        let peers =
-            self.heard.iter().map(|it| (it.member, it.stance, it.is_fenced, it.tops[index]));
-        let mine = view.me().map(|me| (me, pass.stance(view), true, (own.top.rank, own.top.state)));
+        let of_key = |stance: Stance, ahead: &HeadStarts| Stance {
+            bounds: ahead.bounds_of(key.id, stance.bounds),
+            ..stance
+        };
+        let peers = self.heard.iter().filter(|it| {
+            pass.can_count(&it.stance) && pass.has_horizons(it.head_starts.of(key.id))
+        });
+        let peers = peers.map(|it| {
+            (it.member, of_key(it.stance, &it.head_starts), it.is_fenced, it.tops[index])
+        });
+        let stance = of_key(pass.stance(view), &pass.books().durable().head_starts);
+        let mine = view.me().map(|me| (me, stance, true, (own.top.rank, own.top.state)));
         let mut all = Vec::from_iter(peers.chain(mine).filter(|(member, stance, is_fenced, _)| {
             (*is_fenced || stance.condition == Condition::Voting)
-                && pass.can_count(stance)
                 && stance.bounds.minimum >= floor
                 && !view.allowances.declared.contains(member)
         }));
@@ -397,7 +407,9 @@ impl Lookup {
             if condition == Condition::Lost && view.allowances.is_salvage {
                 bounds.horizon = Horizon::default();
             } else if view.allowances.is_salvage {
-                bounds.horizon.ballot = bounds.horizon.ballot.min(bounds.watermark);
+                // So does an intact one that an era has passed.
+                bounds.horizon.ballot =
+                    bounds.horizon.ballot.min(bounds.watermark.max(bounds.ripe));
             }
             // Accepts in two groups make a quorum of neither.
             if state == State::Accepted && view.is_staying(member) {
@@ -507,7 +519,7 @@ impl Lookup {
             let fits = |(rank, _): &&(Rank, Finding)| has_room || !is_rare(*rank);
             let rumoured = || rumoured.iter().filter(fits);
             // The watermark would vouch for a copy below it.
-            let watermark = pass.books().latest().watermark;
+            let watermark = pass.watermark_of(key.id);
             let may_copy =
                 |(rank, _): &&(Rank, Finding)| !rank.is_absent() && rank.ballot >= watermark;
             // Only an undecided write needs its signer judged. A decided one's may be void by now.

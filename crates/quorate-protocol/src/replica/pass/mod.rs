@@ -55,6 +55,7 @@ use crate::certificate::Vote;
 use crate::crypto::{Claim, Cluster, SecretKey, Signed};
 use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::bounds::{Bounds, Ceiling};
+use crate::formats::head_start::HeadStarts;
 use crate::formats::horizon::Certificates;
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
@@ -162,9 +163,20 @@ impl Passes {
         Some(&mut self.namespaces.get_mut(namespace)?.books_mut().acceptor)
     }
 
-    /// What every answer about the namespace shows.
+    /// The bounds that hold for all of its slots.
     pub fn bounds(&self, namespace: &Namespace) -> Option<Bounds> {
         Some(self.namespaces.get(namespace)?.books().bounds())
+    }
+
+    /// The same, with the slots that are ahead of those bounds.
+    pub fn all_bounds(&self, namespace: &Namespace) -> Option<(Bounds, &HeadStarts)> {
+        let books = self.namespaces.get(namespace)?.books();
+        Some((books.bounds(), &books.durable().head_starts))
+    }
+
+    /// The bounds of one key.
+    pub fn bounds_of(&self, key: &Key) -> Option<Bounds> {
+        self.all_bounds(&key.namespace).map(|(bounds, ahead)| ahead.bounds_of(key.id, bounds))
     }
 
     /// The signed ceiling to show to a client whose ballots are too low.
@@ -411,13 +423,6 @@ impl Passes {
             self.namespaces.for_each(|_| ());
         }
         true
-    }
-
-    /// Lets it endorse no watermark of a namespace above `most`, since other slots will share its horizon.
-    pub fn limit_endorsements(&mut self, namespace: &Namespace, most: Ballot) {
-        if self.namespaces.get(namespace).is_some_and(|pass| pass.most_endorsable() != most) {
-            self.namespaces.get_mut(namespace).expect("it is open").limit_endorsements(most);
-        }
     }
 
     /// Forgets the overrides, once their wait is over.

@@ -3,6 +3,7 @@
 use super::hints::Hints;
 use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Rank};
+use crate::formats::head_start::HeadStarts;
 use crate::formats::horizon::Endorsement;
 use crate::formats::pass::{Evidence, Stance};
 use crate::incarnation::Condition;
@@ -47,12 +48,21 @@ pub(super) struct Source {
     pub(super) endorsement: Option<Signed<Endorsement>>,
     /// What has good signatures, but waits for its signer's credential or for a higher ceiling.
     pub(super) evidence: Evidence,
+    pub(super) head_starts: HeadStarts,
+    pub(super) has_had_head_start: bool,
 }
 
 impl Source {
     pub(super) fn new(seed: u64) -> Self {
         let (session, evidence) = (Session::new(seed), Evidence::default());
-        Self { session, claim: Ballot::ZERO, endorsement: None, evidence }
+        Self {
+            session,
+            claim: Ballot::ZERO,
+            endorsement: None,
+            evidence,
+            head_starts: HeadStarts::default(),
+            has_had_head_start: false,
+        }
     }
 }
 
@@ -189,6 +199,11 @@ impl Session {
 
     pub(super) fn take_vain_hints(&mut self) -> usize {
         std::mem::take(&mut self.vain_hints)
+    }
+
+    /// The highest watermark that it allows for some keys alone.
+    pub(super) fn allows_among(&self, is_among: impl Fn(&Id) -> bool) -> Ballot {
+        self.minimum.min(self.hints.allows_among(is_among))
     }
 
     /// How far it covers the namespace, for a follower with this ceiling.

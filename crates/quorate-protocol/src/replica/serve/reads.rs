@@ -61,10 +61,13 @@ impl<S: Storage> Replica<S> {
         let Some(open) = self.sessions.bring_up_to_date(session) else { return };
         let sets = &self.sets;
         let voting = sets.ids().filter(|set| sets[*set].votes(&namespace));
-        let bounds = voting.filter_map(|set| Some((set, sets[set].bounds(&namespace)?)));
-        if open.told.bounds.as_ref().is_none_or(|told| bounds.clone().ne(told.iter().copied())) {
-            open.told.bounds = Some(bounds.clone().collect());
-            let by_slots = bounds.map(|(set, bounds)| (sets.slots(set).clone(), bounds));
+        let all = voting
+            .filter_map(|set| sets[set].all_bounds(&namespace).map(|it| (set, it.0, it.1.clone())));
+        if open.told.bounds.as_ref().is_none_or(|told| all.clone().ne(told.iter().cloned())) {
+            open.told.bounds = Some(all.clone().collect());
+            let by_slots = all.flat_map(|(set, bounds, ahead)| {
+                ahead.by_slots(bounds).into_iter().chain([(sets.slots(set).clone(), bounds)])
+            });
             self.sessions.reply(session, Reply::Bounds(by_slots.collect()));
         }
     }

@@ -124,7 +124,7 @@ impl<S: Storage> Replica<S> {
             let unread = listed.or(top.rank.is_absent().then_some(Rank::ABSENT));
             let read = found.map(|(write, _)| (write.rank(), write.ciphertext().len()));
             let (holds, bytes) = read.or(unread.map(|rank| (rank, 0)))?;
-            let bounds = self.sets[set].bounds(&namespace)?;
+            let bounds = self.sets[set].bounds_of(&key)?;
             let recovered = self.verifier.eras(&namespace).and_then(|eras| eras.last_recovery());
             let testimony = Testimony {
                 node: own.body.node,

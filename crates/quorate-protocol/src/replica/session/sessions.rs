@@ -11,6 +11,7 @@ use crate::crypto::{PublicKey, Signed, Verified};
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::{Bounds, Ceiling};
 use crate::formats::era::EraSummary;
+use crate::formats::head_start::HeadStarts;
 use crate::incarnation::Standing;
 use crate::map::{Epoch, Map, NodeId};
 use crate::record::Namespace;
@@ -70,7 +71,7 @@ pub(crate) struct Told {
     /// The serial number of the standing.
     standing: u64,
     /// Its namespace's bounds, if it has had any under that standing.
-    pub(crate) bounds: Option<Vec<(SetId, Bounds)>>,
+    pub(crate) bounds: Option<Vec<(SetId, Bounds, HeadStarts)>>,
     /// Why its namespace can't grow.
     pub(crate) shortage: Option<Refusal>,
     /// The highest ceiling that it has carried, either way.

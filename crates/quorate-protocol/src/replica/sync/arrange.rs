@@ -145,7 +145,8 @@ impl<S: Storage> Replica<S> {
             ledger.suspect_below = ledger.suspect_below.max(Ballot::first_of(era));
         }
         if are_tops_unproven {
-            (ledger.watermark, ledger.accepted_in) = (Ballot::ZERO, Vec::new());
+            ledger.forget_watermarks();
+            ledger.accepted_in.clear();
         }
         // Only damage leaves a top above the ceiling, and then every top that is not listed is suspect.
         let is_listed = |(id, top): &&(Id, Top)| {

@@ -102,13 +102,11 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
         };
         let (layout, id) = if role == Role::Owner { (&map.layout, to) } else { (old, from) };
         let before = scope(map, old, from, SlotSet::from_fn(|slot| old.slots[slot] == from));
+        // A member that stays counts only with its horizon, which the new group may have raised since.
+        let after = (role == Role::Newcomer).then(|| scope(map, &map.layout, to, slots.clone()));
+        let other_scopes = [before].into_iter().chain(after).collect();
         let (epoch, scope) = (map.epoch(), scope(map, layout, id, slots));
-        Duty {
-            node,
-            role,
-            id,
-            group: pass::Group { epoch, scope, other_scopes: vec![before], phase },
-        }
+        Duty { node, role, id, group: pass::Group { epoch, scope, other_scopes, phase } }
     };
     let settled = |role, id, slots: &SlotSet| {
         let (epoch, scope) = (map.epoch(), scope(map, &map.layout, id, slots.clone()));

@@ -20,15 +20,12 @@ pub(super) fn derive(
     slots: &SlotSet,
     namespace: &Namespace,
 ) -> Option<(Ledger, Certificates)> {
-    let overlapping = sets.iter().filter(|set| set.slots.intersection(slots).count() > 0);
-    let mut parts = overlapping.filter_map(|set| Some((&set.slots, set.ledgers.get(namespace)?)));
-    let (covered, first) = parts.next()?;
-    let (mut covered, (mut ledger, certificates)) = (covered.clone(), first.clone());
-    for (more, (other, _)) in parts {
-        (covered, ledger) = (covered.union(more), ledger.join(other));
-    }
-    if !covered.covers(slots) {
-        ledger = ledger.join(&Ledger::new(Condition::Lost));
-    }
-    Some((ledger, certificates))
+    let part = |set: &StoredSet| Some(set.slots.intersection(slots)).filter(|it| it.count() > 0);
+    let parts = sets.iter().filter_map(|set| Some((part(set)?, set.ledgers.get(namespace)?)));
+    let (_, (_, certificates)) = parts.clone().next()?;
+    let rest = parts.clone().fold(slots.clone(), |rest, (slots, _)| rest.without(&slots));
+    let lost = Ledger::new(Condition::Lost);
+    let lost = (rest.count() > 0).then_some((rest, &lost));
+    let all = Vec::from_iter(parts.map(|(slots, (ledger, _))| (slots, ledger)).chain(lost));
+    Some((Ledger::of_parts(&all), certificates.clone()))
 }

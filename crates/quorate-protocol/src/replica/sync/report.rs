@@ -73,7 +73,7 @@ impl<S: Storage> Replica<S> {
         // An owner needs no more from the old group, so a namespace that waits for a writer holds up no change.
         let has_resumed = self.sets.in_role(Role::Owner).all(|set| set.passes.has_resumed(now));
         let is_adopting = matches!(self.state.map.phase, Phase::Switching { .. })
-            && (!self.sets.align() || self.state.is_adopting() || !has_resumed);
+            && (self.state.is_adopting() || !has_resumed);
         let is_busy = is_behind || is_adopting || !self.state.is_voting() || !self.has_copied();
         self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
 

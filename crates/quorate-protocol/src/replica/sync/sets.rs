@@ -136,26 +136,6 @@ impl Sets {
     pub(super) fn outside(&self) -> impl Iterator<Item = &Set> {
         self.each.iter().filter(|set| set.duty.role.is_outside())
     }
-
-    /// Prepares its own sets to be one, and returns whether they could be.
-    ///
-    /// A horizon that f+1 honest watermarks don't back can stall a key for good. So the lowest watermark must
-    /// first reach the highest horizon, and meanwhile no set endorses more than that watermark.
-    pub(super) fn align(&mut self) -> bool {
-        let owners =
-            Vec::from_iter(self.ids().filter(|it| self.each[*it].duty.role == Role::Owner));
-        let has_newcomers = self.in_role(Role::Newcomer).next().is_some();
-        let mut are_aligned = true;
-        for namespace in self.namespaces.iter().filter(|_| owners.len() > 1 && !has_newcomers) {
-            let bounds = || owners.iter().filter_map(|it| self.each[*it].passes.bounds(namespace));
-            let lowest = bounds().map(|it| it.watermark).min().unwrap_or_default();
-            are_aligned &= bounds().all(|it| it.horizon.ballot <= lowest);
-            owners
-                .iter()
-                .for_each(|it| self.each[*it].passes.limit_endorsements(namespace, lowest));
-        }
-        are_aligned
-    }
 }
 
 impl Index<SetId> for Sets {

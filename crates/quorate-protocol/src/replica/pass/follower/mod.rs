@@ -267,12 +267,13 @@ impl Follower {
                 let most_hints = namespaces.most_hints(view, member);
                 let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
                 pass.hear(cx, member, report, false);
+                let head_starts = pass.head_starts_of(member).clone();
                 // The listing leaves out what a lookup has shown.
                 for (id, (top, _)) in question.ids.iter().zip(&tops) {
                     pass.listed(cx, member, (*id, *top), most_hints);
                 }
                 let accepted_in = view.numbers_of_group(&accepted_in);
-                let heard = Heard { member, stance, is_fenced, tops, accepted_in };
+                let heard = Heard { member, stance, head_starts, is_fenced, tops, accepted_in };
                 self.lookups.hear(cx.now, serial, heard);
             }
             (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {

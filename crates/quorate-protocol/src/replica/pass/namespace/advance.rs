@@ -79,15 +79,15 @@ impl Pass {
 
     fn covers(&self, view: &View) -> Vec<Cover> {
         let (checked, ceiling) = (self.checked(view), self.books.acceptor.staged_ceiling());
-        let counts = |it: &Stance| self.can_count(it) && Some(it.bounds.horizon.ballot) <= checked;
+        let counts = |horizon: &Ballot| Some(*horizon) <= checked;
         let cover = |(member, Source { session, .. }): (usize, &Source)| {
             if view.allowances.declared.contains(&member) {
                 return Some(Cover::declared(member));
             }
             if view.me() != Some(member) {
-                return session
-                    .listed()
-                    .filter(|it| counts(it))
+                return self
+                    .listed_horizon(member)
+                    .filter(counts)
                     .and(session.cover(member, ceiling));
             }
             let Stance { condition, bounds, .. } = self.stance(view);
@@ -113,6 +113,7 @@ impl Pass {
         }
         self.follow_ceilings(view);
         self.follow_horizons(view);
+        self.follow_head_starts(view);
         match self.books.is_merging() {
             true => self.books.acceptor.raise_minimum(Ballot::MAX),
             // What it accepts is at or above its minimum.
@@ -121,12 +122,17 @@ impl Pass {
         let covers = self.covers(view);
         let has_everyone =
             self.may_ask_everyone(view, covers.iter().map(|it| (it.member, it.condition)));
-        let by_everyone = || target(faults, Basis::Everyone, &covers).filter(|_| has_everyone);
-        let goal = target(faults, Basis::Voters, &covers).or_else(by_everyone);
+        let goal_of = |covers: &[Cover]| {
+            let by_everyone = || target(faults, Basis::Everyone, covers).filter(|_| has_everyone);
+            target(faults, Basis::Voters, covers).or_else(by_everyone)
+        };
+        let goal = goal_of(&covers);
         let deadline = cx.now + view.settings.lateness;
         let has_risen = self
             .books
             .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
+        self.back_head_starts(view, &covers, goal_of);
+        self.books.review_head_starts();
         let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
         self.rare_copies = self.rare_copies.min(self.books.acceptor.open_writes());
         if has_risen || is_level && !self.books.is_merging() {
@@ -160,12 +166,16 @@ impl Pass {
 
     /// The highest watermark that its own state allows, whatever its peers' sessions do.
     fn own_limit(&self, view: &View) -> Ballot {
+        self.unchecked.allows().min(self.closed_below(view)).min(self.compared_below(view))
+    }
+
+    /// The part of that limit which holds for any keys.
+    pub(super) fn compared_below(&self, view: &View) -> Ballot {
         if self.has_forgotten_keys {
             return Ballot::ZERO;
         }
         let checked = self.checked(view).unwrap_or_default();
-        let limit = self.unchecked.allows().min(self.closed_below(view));
-        limit.min(if self.is_thorough(view) { checked } else { Ballot::MAX })
+        if self.is_thorough(view) { checked } else { Ballot::MAX }
     }
 
     /// Below this, only the group that it follows can choose a write.
@@ -207,9 +217,8 @@ impl Pass {
 
     fn must_compare(&self, cx: Context, goal: Ballot) -> bool {
         let Some(checked) = self.checked(cx.view) else { return !self.comparison.is_scanning() };
-        let mut listed = self.sources.iter().filter_map(|source| source.session.listed());
         let has_missed_drops =
-            listed.any(|it| self.can_count(it) && it.bounds.horizon.ballot > checked);
+            (0..cx.view.size()).any(|it| self.listed_horizon(it) > Some(checked));
         let is_overdue = self.is_thorough(cx.view)
             && (self.books.latest().watermark >= checked && goal > checked)
             && self.comparison.ended_at() + cx.view.settings.comparison_pause <= cx.now;
@@ -229,7 +238,9 @@ impl Pass {
         let may_wait = own.condition == Condition::Lost
             && !view.allowances.is_salvage
             && faults.is_quorum(covers.iter().filter(is_intact).map(|it| it.member));
-        let endorsed = if faults.is_quorum(merged_voters(covers, watermark)) {
+        let endorsed = if faults.is_quorum(merged_voters(covers, watermark))
+            && own.head_starts.iter().all(|it| it.is_backed())
+        {
             Some(Ballot::ZERO)
         } else {
             let endorsed = merged_from_everyone(faults, covers, watermark, may_wait);

@@ -28,8 +28,9 @@ impl Pass {
         report: Report,
         is_in_page: bool,
     ) {
-        let Report { stance, evidence: Evidence { ceiling, certificates, endorsement }, .. } =
-            report;
+        let Report { stance, evidence, .. } = report;
+        let Evidence { ceiling, certificates, endorsement, head_starts } = evidence;
+        head_starts.inspect(|shown| self.hear_head_starts(cx.view, member, shown));
         let shares_history = self.shares_history(&stance);
         let source = &mut self.sources[member];
         source.session.hear(stance, is_in_page);

@@ -1,6 +1,7 @@
 //! The pass of one namespace. It takes in what peers show, and raises the watermark as far as that allows.
 
 mod advance;
+mod head_starts;
 mod intake;
 mod keys;
 
@@ -16,13 +17,14 @@ use super::view::{Context, View};
 use crate::crypto::Signature;
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Horizon;
+use crate::formats::head_start::HeadStarts;
 use crate::formats::pass::{Evidence, Report, Stance};
 use crate::incarnation::Condition;
 use crate::record::Namespace;
 use crate::time::Micros;
 
 /// What tells one report from another.
-type Shown = (Stance, [Option<Signature>; 2], [Option<(Horizon, Ballot)>; 3]);
+type Shown = (Stance, [Option<Signature>; 2], [Option<(Horizon, Ballot)>; 3], HeadStarts);
 
 pub(super) struct Pass {
     books: Books,
@@ -118,7 +120,6 @@ impl Pass {
         }
         self.unchecked = Hints::new(view.seed);
         (self.has_merged, self.has_forgotten_keys) = (false, false);
-        self.endorser.most = None;
         if view.me().is_none() {
             self.books.begin_merge(Condition::Lost);
         }
@@ -158,14 +159,6 @@ impl Pass {
         self.endorser.hurry(now, view, first);
     }
 
-    pub(super) fn most_endorsable(&self) -> Ballot {
-        self.endorser.most.unwrap_or(Ballot::MAX)
-    }
-
-    pub(super) fn limit_endorsements(&mut self, most: Ballot) {
-        self.endorser.most = Some(most);
-    }
-
     pub(super) fn votes(&self, view: &View) -> bool {
         let is_merged =
             !self.books.is_merging() && self.books.durable().condition == Condition::Voting;
@@ -183,6 +176,7 @@ impl Pass {
             ceiling: self.books.latest().signed_ceiling.clone(),
             certificates: self.books.certificates().clone(),
             endorsement: self.endorser.own().cloned(),
+            head_starts: Some(self.books.durable().head_starts.clone()),
         };
         Report { namespace: self.books.namespace(), stance: self.stance(view), evidence }
     }
@@ -192,9 +186,10 @@ impl Pass {
         let ceiling = self.books.latest().signed_ceiling.as_ref().map(|it| it.signature);
         let certificates = self.books.certificates().each_ref();
         let horizons = certificates.map(|it| it.as_ref().map(|it| (it.horizon(), it.ripe())));
+        let signatures = [ceiling, self.endorser.own().map(|it| it.signature)];
         let shown =
-            (self.stance(view), [ceiling, self.endorser.own().map(|it| it.signature)], horizons);
-        self.last_shown.replace(shown) != Some(shown)
+            (self.stance(view), signatures, horizons, self.books.durable().head_starts.clone());
+        self.last_shown.replace(shown) != self.last_shown
     }
 
     /// Whether a member that says this of itself can count. One that has dropped keys does only once the
@@ -225,7 +220,7 @@ impl Pass {
     /// Whatever it stores must be current through this.
     pub(super) fn floor(&self) -> Ballot {
         let ledger = self.books.latest();
-        ledger.watermark.max(ledger.horizon.ballot).max(ledger.suspect_below)
+        ledger.watermark.max(ledger.highest_horizon()).max(ledger.suspect_below)
     }
 
     pub(super) fn listing_due(&self, view: &View, member: usize) -> Option<Micros> {
