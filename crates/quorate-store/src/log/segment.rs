@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::write::Write;
-use quorate_protocol::record::Key;
+use quorate_protocol::record::{Fingerprint, Key};
 use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
@@ -208,6 +208,24 @@ impl Segment {
             }
         };
         Ok(Poll::Ready(self.with_holes(range, entries)))
+    }
+
+    /// Compares the current records in `range` with `writes`, and gives `found` each ordinal until they differ.
+    /// It finds nothing once the entries have left memory.
+    pub fn match_recent(
+        &self,
+        range: Range<usize>,
+        writes: &[(Key, Fingerprint)],
+        mut found: impl FnMut(usize),
+    ) {
+        let (recent, live) = (self.recent.lock(), self.live.lock());
+        let Some(entries) = &*recent else { return };
+        for (ordinal, write) in range.filter(|it| !live.is_released(*it)).zip(writes) {
+            if (entries[ordinal].key, entries[ordinal].fingerprint) != *write {
+                break;
+            }
+            found(ordinal);
+        }
     }
 
     fn recent(&self, range: Range<usize>) -> Option<Vec<Entry>> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::task::Poll;
 
 use quorate_protocol::formats::ballot::{Ballot, Form, Rank};
-use quorate_protocol::formats::batch::SignedWrite;
+use quorate_protocol::formats::batch::{MAX_ITEMS, SignedWrite};
 use quorate_protocol::formats::bounds;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
@@ -13,7 +13,6 @@ use quorate_protocol::storage::{Damaged, Position};
 use super::segment::{self, Segment};
 use super::state::{State, transpose};
 use super::summary::{self, Totals};
-use super::table::OVERLAP;
 
 type OpenTop = (Key, Rank, bounds::State);
 
@@ -29,23 +28,22 @@ fn bound(totals: &Totals, entry: &summary::Entry) -> Ballot {
 }
 
 impl State {
-    /// The fingerprint and position of each key's top. It costs less than an entry for each.
-    pub fn places(&self, keys: &[Key]) -> Vec<Option<(Fingerprint, Position)>> {
-        let mut places = Vec::with_capacity(keys.len());
-        for keys in keys.chunks(OVERLAP) {
-            self.prefetch(keys);
-            let segments = self.segments.read();
-            let found = keys.iter().map(|key| self.find_in(&segments, key));
-            places.extend(
-                found.map(|it| it.map(|(name, location)| (name, segments.position(location)))),
-            );
-        }
-        for (key, place) in keys.iter().zip(&mut places) {
-            if place.is_some_and(|(fingerprint, _)| fingerprint == Fingerprint::NO_ANSWER) {
-                *place = self.entry(key).map(|it| (it.fingerprint, it.position));
+    /// The position of each of these writes that is its key's top.
+    ///
+    /// A batch's writes change their states together, and were logged together. So only the first needs the index.
+    pub fn positions(&self, writes: &[(Key, Fingerprint)]) -> Vec<Option<Position>> {
+        let mut positions = Vec::with_capacity(writes.len());
+        while let [(key, fingerprint), later @ ..] = &writes[positions.len()..] {
+            let top = self.entry(key).filter(|it| it.fingerprint == *fingerprint);
+            positions.push(top.map(|it| it.position));
+            if let Some(Ok((segment, rest))) =
+                top.map(|it| self.stretch(it.position + 1, MAX_ITEMS))
+            {
+                let found = |ordinal| positions.push(Some(segment.name.first + ordinal as u64));
+                segment.match_recent(rest, later, found);
             }
         }
-        places
+        positions
     }
 
     /// Reads the ballots of a segment's `open` tops, which are given by their ordinals, in order.
