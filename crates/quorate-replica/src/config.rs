@@ -60,6 +60,8 @@ pub struct Tuning {
     pub value_cache_bytes: usize,
     /// How fast the store checks its own files. Zero turns that off.
     pub scrub_bytes_per_second: u64,
+    /// See [`quorate_store::Options::slack_percent`].
+    pub log_slack_percent: u32,
 }
 
 impl Config {
@@ -83,6 +85,7 @@ impl Config {
         quorate_store::Options {
             scrub_bytes_per_second,
             essential_bytes,
+            slack_percent: self.tuning.log_slack_percent,
             owner,
             ..Default::default()
         }
@@ -144,6 +147,7 @@ impl Default for Tuning {
             max_staged_bytes: machine.max_staged_bytes,
             value_cache_bytes: machine.value_cache_bytes,
             scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
+            log_slack_percent: quorate_store::Options::default().slack_percent,
         }
     }
 }

@@ -55,6 +55,9 @@ struct Arguments {
     /// Rounds of overwrites. Each writes half as many random keys as there are
     #[arg(long, default_value_t = 4)]
     rounds: u64,
+    /// Garbage that the log may keep on a roomy disk, in percent
+    #[arg(long, default_value_t = Options::default().slack_percent)]
+    slack: u32,
     /// Threads that sign records
     #[arg(long, default_value_t = 4)]
     signers: u64,
@@ -269,7 +272,9 @@ fn main() -> Result<()> {
     let (dir, keys) = (&arguments.dir, arguments.keys);
     ensure!((1..=keys / 2).contains(&arguments.commit), "--commit must be 1 to half of --keys");
     fs::create_dir(dir).with_context(|| format!("can't create {dir:?}"))?;
-    let open = || quorate_store::open(dir, Options::default());
+    let open = || {
+        quorate_store::open(dir, Options { slack_percent: arguments.slack, ..Options::default() })
+    };
     let memory = |reader: &Reader| -> Result<String> {
         let process = reading("status", "RssAnon:")? * 1024.0 / keys as f64;
         let index = reader.stats().index_bytes as f64 / keys as f64;

@@ -39,6 +39,9 @@ pub struct Options {
     pub min_segment_bytes: u64,
     /// The reserve's part for essential commits grows to this size, or to an eighth of the disk if that is less.
     pub essential_bytes: u64,
+    /// How much more garbage the log may keep while the disk has three times that free, in percent of its records'
+    /// sizes. It saves compaction's work, and slows a restart: see journal/store-under-puts.md.
+    pub slack_percent: u32,
     /// Tells this server from others. A new store's identity starts with it, so that the store knows
     /// its own files when another's are mixed in. It is never a reason to refuse a store.
     pub owner: Option<u32>,
@@ -50,6 +53,7 @@ impl Default for Options {
             scrub_bytes_per_second: 4 << 20,
             min_segment_bytes: 4 << 20,
             essential_bytes: 0,
+            slack_percent: 60,
             owner: None,
         }
     }

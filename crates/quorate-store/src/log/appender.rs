@@ -48,6 +48,7 @@ pub struct Appender {
     /// How long a segment should be in a store of this size, if its checkpoint is short.
     pub segment_bytes: u64,
     min_limit: u64,
+    pub slack_percent: u32,
     /// The size that the reserve's part for essential commits grows to, however small the store is.
     with_headroom: u64,
     /// The buffers of the last commit.
@@ -140,6 +141,7 @@ impl Appender {
             allocated: active.length(),
             checkpoint_bytes: notes + marks,
             segment_bytes: 0,
+            slack_percent: options.slack_percent,
             min_limit: options.min_segment_bytes,
             with_headroom: options.essential_bytes.min(capacity / HEADROOM_SHARE),
             frame: Frame::default(),

@@ -1,7 +1,8 @@
 //! How much disk the log may take.
 //!
 //! A record is allowed its [size](quorate_protocol::storage::size), and the log half as much again.
-//! The closer it comes to that, the less compaction has to move.
+//! The closer it comes to that, the less compaction has to move. So on a disk with space to spare, it may
+//! take some *slack* besides, which it gives back as the disk fills.
 
 use quorate_protocol::formats::ballot::Form;
 
@@ -14,6 +15,8 @@ const MAX_UNUSED: f64 = 1.2;
 /// of sizes.
 const DUE: f64 = 1.40;
 const OVERDUE: f64 = 1.42;
+/// How many bytes must stay free for each byte of slack.
+const FREE_PER_SLACK: u64 = 3;
 
 /// How badly compaction is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,13 +34,16 @@ pub enum Pressure {
     Critical,
 }
 
-/// The pressure from the log's budget alone.
-pub fn pressure(state: &State) -> Pressure {
+/// The pressure from the log's budget alone, on a disk that has `free` bytes.
+pub fn pressure(state: &State, slack_percent: u32, free: u64) -> Pressure {
     let segments = state.segments.read();
     let needed =
         (segments.live_bytes() + summary::size(state.index.keys() as usize, Form::Record)) as f64;
     let allowed = segments.order.iter().map(|segment| segment.live_size()).sum::<u64>() as f64;
-    match segments.disk_bytes() as f64 / allowed.clamp(needed, needed * MAX_UNUSED) {
+    let (allowed, used) =
+        (allowed.clamp(needed, needed * MAX_UNUSED), segments.disk_bytes() as f64);
+    let slack = (allowed * f64::from(slack_percent) / 100.0).min((free / FREE_PER_SLACK) as f64);
+    match (used - slack) / allowed {
         share if share > OVERDUE => Pressure::Overdue,
         share if share > DUE => Pressure::Due,
         _ => Pressure::None,

@@ -115,7 +115,11 @@ fn next_move(appender: &Appender) -> usize {
 }
 
 fn pressure(state: &State, appender: &Appender) -> Pressure {
-    appender.room.pressure().max(budget::pressure(state))
+    appender.room.pressure().max(budget::pressure(
+        state,
+        appender.slack_percent,
+        appender.room.free,
+    ))
 }
 
 fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appender) -> bool {

@@ -104,7 +104,7 @@ fn the_log_stays_within_half_again_of_its_records() {
     const KEYS: u64 = 4096;
     const VALUE: usize = 300;
     let (dir, author) = (tempfile::tempdir().unwrap(), Author::default());
-    let small = Options { min_segment_bytes: 64 << 10, ..options() };
+    let small = Options { min_segment_bytes: 64 << 10, slack_percent: 0, ..options() };
     let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
     let size = || {
         let files =
@@ -124,6 +124,30 @@ fn the_log_stays_within_half_again_of_its_records() {
     assert!(fs::metadata(dir.path().join(RESERVE)).unwrap().len() <= 256 << 10);
     assert_eq!(store.reader.stats().keys, KEYS);
     model.check(&store.reader);
+}
+
+#[test]
+fn the_log_takes_slack_on_a_roomy_disk_and_gives_it_back() {
+    const KEYS: u64 = 4096;
+    on_a_small_disk("16m", |disk| {
+        let small = Options { min_segment_bytes: 64 << 10, ..options() };
+        let mut store = quorate_store::open(disk.join("store"), small).unwrap();
+        let (mut model, author) = (Model::default(), Author::default());
+        for start in (0..KEYS).step_by(64) {
+            model.commit(&mut store, &writes(&author, start..start + 64, 344));
+        }
+        for _ in 0..300 {
+            let keys = rand::seq::index::sample(&mut rand::rng(), KEYS as usize, 64);
+            model.commit(&mut store, &writes(&author, keys.iter().map(|n| n as u64), 344));
+        }
+        let percent = || store.reader.stats().disk_bytes * 100 / (KEYS * 600);
+        eventually(|| percent() <= 210);
+        assert!(percent() > 180, "{}", percent());
+        let free = rustix::fs::statvfs(disk).map(|it| it.f_bavail * it.f_frsize).unwrap();
+        fs::write(disk.join("another's"), vec![1; free as usize - (256 << 10)]).unwrap();
+        eventually(|| percent() <= 170);
+        model.check(&store.reader);
+    });
 }
 
 #[test]
