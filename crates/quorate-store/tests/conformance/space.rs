@@ -129,7 +129,7 @@ fn the_log_stays_within_half_again_of_its_records() {
 #[test]
 fn the_log_takes_slack_on_a_roomy_disk_and_gives_it_back() {
     const KEYS: u64 = 4096;
-    on_a_small_disk("16m", |disk| {
+    on_a_small_disk("size=16m", |disk| {
         let small = Options { min_segment_bytes: 64 << 10, ..options() };
         let mut store = quorate_store::open(disk.join("store"), small).unwrap();
         let (mut model, author) = (Model::default(), Author::default());
