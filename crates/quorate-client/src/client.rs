@@ -26,6 +26,7 @@ use crate::error::{Error, OpenError, Reason};
 use crate::health::Health;
 use crate::keys::Access;
 use crate::link::{Link, Submission};
+use crate::lists::Lists;
 use crate::multi_get::MultiGet;
 use crate::pending::{Finish, Name, Pending, Updated};
 use crate::queue::Queue;
@@ -88,6 +89,7 @@ struct Shared {
     link: Link,
     spawner: Spawner,
     combiner: Combiner,
+    lists: Lists,
 }
 
 impl Client {
@@ -124,6 +126,7 @@ impl Client {
             options,
             namer: Namer::new(&access.secrets),
             combiner: Combiner::new(link.budget(Namer::new(&access.secrets))),
+            lists: Lists::new(&Namer::new(&access.secrets)),
             link,
             spawner,
         };
@@ -141,6 +144,15 @@ impl Client {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { shared: self.shared.clone(), timeout, longest: timeout, room: self.room }
+    }
+
+    /// A clone with the timeout of its options, for work that outlasts a call.
+    pub(crate) fn with_own_timeout(&self) -> Self {
+        self.with_timeout(self.shared.options.timeout)
+    }
+
+    pub(crate) fn lists(&self) -> &Lists {
+        &self.shared.lists
     }
 
     pub(crate) fn room(&self) -> Room {

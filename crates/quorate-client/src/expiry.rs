@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_commands::List;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Operation, Times};
 use quorate_protocol::composite::{Answer, Call, Mode, Update};
@@ -10,7 +11,9 @@ use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::pending::Finish;
-use crate::{Client, Error, Pending, Updated, Version};
+use crate::{Client, Error, Pending, Reason, Updated, Version};
+
+const COPIED_HEAD: &str = "that is only the head of a long list; read it with `get_whole`";
 
 /// The end of a lifetime that begins now.
 fn deadline_after(times: Times, lifetime: Duration) -> Micros {
@@ -98,7 +101,22 @@ impl Client {
         name: impl AsRef<[u8]>,
         content: Content<impl AsRef<[u8]>>,
     ) -> Pending<Certificate> {
+        if List::slot_of(&content).is_some() {
+            return Pending::refused(Reason::Refused(COPIED_HEAD.into()));
+        }
         self.write(name.as_ref(), Some(content.borrowed()))
+    }
+
+    /// Writes a content if the key has the `required` version, and returns whether it had.
+    pub(crate) async fn put_if_version(
+        &self,
+        name: &[u8],
+        required: Option<Version>,
+        content: Content,
+    ) -> Result<bool, Error> {
+        let put = Update::new(name, Mode::Modify, move |_| Ok(Some(Some(content.clone()).into())));
+        let put = Update { required: required.map(|version| version.0), ..put };
+        Ok(self.start(name, [], || (put.into(), Finish::update_content())).await?.wrote())
     }
 
     /// Like [`update`](Self::update), but `function` changes the value and the deadline in place. If it

@@ -58,6 +58,7 @@ mod health;
 mod lanes;
 mod link;
 mod lister;
+mod lists;
 mod loader;
 mod multi_get;
 mod pending;
@@ -75,6 +76,8 @@ pub use client::{Change, Client};
 pub use config::{ClientConfig, Options, Tuning};
 pub use error::{Error, ErrorKind, OpenError, Reason};
 pub use health::Health;
+#[doc(hidden)]
+pub use lists::Pager;
 pub use loader::Loader;
 pub use multi_get::MultiGet;
 pub use pending::{Pending, Updated};

@@ -1,15 +1,16 @@
 //! Writes many entries, with a bounded number in flight.
 
 use std::collections::{HashSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use quorate_protocol::certificate::Certificate;
+use futures_util::TryFutureExt;
+use quorate_commands::List;
 use quorate_protocol::composite::Window;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use crate::lanes::Lanes;
-use crate::{Client, Content, Entry, Error, Pending, Updated};
+use crate::lists::LARGEST_PUT;
+use crate::{Client, Content, Entry, Error, Kind, Pending, Running, Updated};
 
 /// Longer than a scan's, since puts must queue in order to share fsyncs.
 const DELAY: Micros = 10 * MILLISECOND;
@@ -50,9 +51,23 @@ struct Write {
 }
 
 enum Call {
-    Plain(Pending<Certificate>),
-    /// The flag says whether the latest test of the condition refused the write.
-    Conditional(Pending<Updated>, Arc<AtomicBool>),
+    Plain(Running<()>),
+    Conditional(Pending<Updated>, Arc<Mutex<Replacement>>),
+    /// Its result is whether the key took the content.
+    Whole(Running<bool>),
+}
+
+type Condition = Box<dyn Fn(Option<&Content>) -> bool + Send>;
+
+struct Replacement {
+    content: Content,
+    may_replace: Condition,
+    /// The result of the latest test. It has none if it found only the head of a long list.
+    is_allowed: Option<bool>,
+}
+
+fn lock(replacement: &Mutex<Replacement>) -> MutexGuard<'_, Replacement> {
+    replacement.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Loader {
@@ -75,7 +90,7 @@ impl Loader {
     pub fn put(&mut self, entry: Entry) -> Result<(), Error> {
         let (name, content) = split(entry);
         self.start(name, content.bytes.len(), |client, name| {
-            Call::Plain(client.put_content(name, content))
+            Call::Plain(client.put_whole(name, content))
         })
     }
 
@@ -88,23 +103,34 @@ impl Loader {
         may_replace: impl Fn(Option<&Content>) -> bool + Send + 'static,
     ) -> Result<(), Error> {
         let (name, content) = split(entry);
-        let (bytes, is_refused) = (content.bytes.len(), Arc::new(AtomicBool::new(false)));
-        let verdict = is_refused.clone();
+        let bytes = content.bytes.len();
+        if content.kind == Kind::List && bytes > LARGEST_PUT {
+            return self.start(name, bytes, |client, name| {
+                Call::Whole(client.replace_whole(name.into(), content, Some(may_replace)))
+            });
+        }
+        let replacement =
+            Replacement { content, may_replace: Box::new(may_replace), is_allowed: None };
+        let replacement = Arc::new(Mutex::new(replacement));
+        let own = replacement.clone();
         let replace = move |held: &mut Option<Content>| {
-            let is_allowed = held.as_ref() == Some(&content) || may_replace(held.as_ref());
-            verdict.store(!is_allowed, Ordering::Release);
-            if is_allowed {
+            let Replacement { content, may_replace, is_allowed } = &mut *lock(&own);
+            let allows = || held.as_ref() == Some(content) || may_replace(held.as_ref());
+            *is_allowed = held.as_ref().and_then(List::slot_of).is_none().then(allows);
+            if *is_allowed == Some(true) {
                 *held = Some(content.clone());
             }
         };
         self.start(name, bytes, |client, name| {
-            Call::Conditional(client.update_content(name, replace), is_refused)
+            Call::Conditional(client.update_content(name, replace), replacement)
         })
     }
 
     /// Like [`put`](Self::put), for a delete.
     pub fn delete(&mut self, name: Vec<u8>) -> Result<(), Error> {
-        self.start(name, 0, |client, name| Call::Plain(client.delete(name)))
+        self.start(name, 0, |client, name| {
+            Call::Plain(Running::new(client.delete(name).map_ok(drop)))
+        })
     }
 
     /// Returns once every write has ended, or one has failed.
@@ -139,17 +165,26 @@ impl Loader {
         Ok(())
     }
 
+    fn replace_long_list(&self, name: &[u8], new: Arc<Mutex<Replacement>>) -> Result<bool, Error> {
+        let content = lock(&new).content.clone();
+        let may_replace = move |held: Option<&Content>| (lock(&new).may_replace)(held);
+        self.client.replace_whole(name.into(), content, Some(may_replace)).wait()
+    }
+
     fn finish_oldest(&mut self) -> Result<(), Error> {
         if let Some(Write { name, bytes, began, call }) = self.running.pop_front() {
             self.bytes -= bytes;
             self.names.remove(&name);
-            match call {
-                Call::Plain(pending) => _ = pending.wait()?,
-                Call::Conditional(pending, is_refused) => {
+            let is_taken = match call {
+                Call::Plain(running) => running.wait().map(|()| true)?,
+                Call::Whole(running) => running.wait()?,
+                Call::Conditional(pending, replacement) => {
                     pending.wait()?;
-                    self.refused.extend(is_refused.load(Ordering::Acquire).then_some(name));
+                    let is_allowed = lock(&replacement).is_allowed;
+                    is_allowed.map_or_else(|| self.replace_long_list(&name, replacement), Ok)?
                 }
-            }
+            };
+            self.refused.extend((!is_taken).then_some(name));
             self.window.ended(began, Now::read().steady, bytes);
         }
         Ok(())

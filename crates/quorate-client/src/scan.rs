@@ -6,19 +6,20 @@ use std::task::{Context, Poll};
 
 use futures_channel::mpsc::Receiver;
 use futures_util::{Stream, StreamExt};
-use quorate_protocol::composite::{self, Answer, Call, Listed, Lists, Purpose, Runtime};
+use quorate_commands::List;
+use quorate_protocol::composite::{self, Answer, Call, Listed, Purpose, Runtime};
 pub use quorate_protocol::composite::{Entry, ScanPosition};
 use quorate_protocol::listing::Pass;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
-use crate::Client;
 use crate::client::Direct;
 use crate::error::{Error, Reason};
 use crate::lanes::Lanes;
 use crate::lister::Lister;
 use crate::pending::Pending;
+use crate::{Client, Running};
 
 /// Just under what a table of a million places holds.
 const DEFAULT_MAX_IDS: usize = 900_000;
@@ -57,17 +58,49 @@ struct Worker {
     count: usize,
     max_ids: usize,
     temp_dir: PathBuf,
+    lists: Lists,
+}
+
+/// What a scan gives of a long list.
+#[derive(Clone, Copy)]
+enum Lists {
+    Whole,
+    Heads,
+    /// Also their hidden keys.
+    Records,
+}
+
+impl Worker {
+    fn show(&self, call: Pending<Answer>) -> Running<Answer> {
+        let (client, lists) = (self.client.clone(), self.lists);
+        Running::new(async move {
+            let answer = call.await?;
+            let Some((_, name)) = &answer.name else { return Ok(answer) };
+            Ok(match lists {
+                Lists::Records => answer,
+                _ if client.lists().record(name).is_some() => Answer { content: None, ..answer },
+                Lists::Whole if answer.content.as_ref().and_then(List::slot_of).is_some() => {
+                    let (head, whole) = Box::pin(client.complete(&name.clone(), answer)).await?;
+                    let bytes_read = whole.as_ref().map_or(head.bytes_read, |it| it.bytes.len());
+                    Answer { content: whole.or(head.content), bytes_read, ..head }
+                }
+                Lists::Whole | Lists::Heads => answer,
+            })
+        })
+    }
 }
 
 impl Runtime for Worker {
-    type Call = Pending<Answer>;
+    type Call = Running<Answer>;
 
     fn start(&mut self, id: Id, call: Call) -> Self::Call {
-        Direct(self.lanes.next(|| id)).start(id, call)
+        let call = Direct(self.lanes.next(|| id)).start(id, call);
+        self.show(call)
     }
 
     fn start_until(&mut self, id: Id, call: Call, deadline: Micros) -> Self::Call {
-        Direct(self.lanes.next(|| id)).start_until(id, call, deadline)
+        let call = Direct(self.lanes.next(|| id)).start_until(id, call, deadline);
+        self.show(call)
     }
 
     fn now(&self) -> Micros {
@@ -79,7 +112,7 @@ impl Runtime for Worker {
     }
 }
 
-impl Lists for Worker {
+impl composite::Lists for Worker {
     type Listing = Receiver<Listed>;
 
     fn list(&mut self, first: usize, wanted: &SlotSet) -> Result<Self::Listing, Reason> {
@@ -107,6 +140,7 @@ impl Scan {
             count,
             max_ids: DEFAULT_MAX_IDS,
             temp_dir: std::env::temp_dir(),
+            lists: Lists::Whole,
         };
         let room = client.room().count(0);
         Self(composite::Scan::new(&client.map(), position, (purpose, room), worker))
@@ -122,6 +156,19 @@ impl Scan {
     /// Sets where those files go. The default is [`std::env::temp_dir`].
     pub fn temp_dir(mut self, temp_dir: PathBuf) -> Self {
         self.0.runtimes().for_each(|worker| worker.temp_dir.clone_from(&temp_dir));
+        self
+    }
+
+    /// Gives only the head of a [long list](crate::collections), for a caller that needs no values.
+    pub fn heads_only(mut self) -> Self {
+        self.0.runtimes().for_each(|worker| worker.lists = Lists::Heads);
+        self
+    }
+
+    /// Also gives the hidden keys of long lists, so that a test can count them.
+    #[doc(hidden)]
+    pub fn with_hidden_keys(mut self) -> Self {
+        self.0.runtimes().for_each(|worker| worker.lists = Lists::Records);
         self
     }
 

@@ -1,18 +1,19 @@
 //! The calls that span several keys. The core has their logic, and the client's thread runs it.
 
 use std::pin::Pin;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, TryFutureExt};
-use quorate_protocol::composite::{self, Commitment, Committed, Consent, Transaction};
+use quorate_protocol::composite::{self, Commitment, Committed, Consent, Spawned, Transaction};
 use quorate_protocol::credential::Role;
 use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::transactions::id::TransactionId;
 
-use crate::{Client, Error, Id, Version};
+use crate::{Client, Error, Id, Pager, Version};
 
 /// A key that a transaction names in advance, for [`Client::transact_declared`].
 pub type Declared = composite::Declared<Version>;
@@ -20,18 +21,26 @@ pub type Declared = composite::Declared<Version>;
 /// A call on several keys that is already under way. Await it under any runtime, or call
 /// [`Running::wait`]. Dropping it discards the result and nothing else.
 #[must_use = "only the result says whether the operation took effect"]
-pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Commitment>);
+pub struct Running<T>(BoxFuture<'static, Result<T, Error>>, Option<Arc<Mutex<Commitment>>>);
 
 impl<T> Running<T> {
     pub(crate) fn new(call: impl Future<Output = Result<T, Error>> + Send + 'static) -> Self {
         Self(call.boxed(), None)
     }
 
+    /// A call that is given up through the commitment of its current step.
+    pub(crate) fn revocable(
+        call: impl Future<Output = Result<T, Error>> + Send + 'static,
+        commitment: Arc<Mutex<Commitment>>,
+    ) -> Self {
+        Self(call.boxed(), Some(commitment))
+    }
+
     /// Ends a declared transaction at once, even if the client's thread is late. The error says that
     /// it is not applied, or has the id to resolve. Any other call, and a transaction whose result
     /// is already on the way, is given back.
     pub fn give_up(self) -> Result<Error, Self> {
-        self.1.as_ref().and_then(Commitment::give_up).ok_or(self)
+        self.1.as_ref().and_then(|it| it.lock().expect("never poisoned").give_up()).ok_or(self)
     }
 
     /// Blocks this thread until the call ends.
@@ -84,7 +93,11 @@ impl Client {
         function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         let may_write = self.access().credential.grant.body.role == Role::Writer;
-        self.spawner().clone().transact((self.deadline(), may_write), function).await
+        let pager = Box::new(Pager::new(self));
+        self.spawner()
+            .clone()
+            .transact_keeping(Some(pager), (self.deadline(), may_write), function)
+            .await
     }
 
     /// Like [`transact`](Self::transact), for distinct keys that are known in advance. That saves a round.
@@ -108,16 +121,15 @@ impl Client {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
-        self.transact_annotated(bytes, keys, move |_, contents, _, _| {
-            Poll::Ready(function(contents))
-        })
+        Pager::new(self)
+            .transact((bytes, None), keys, move |_, contents, _, _| Poll::Ready(function(contents)))
     }
 
     /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
     /// change those of the keys that it may write. It sets a key's flag in its last argument to have the key
     /// count as written, although it is left as it was. It can hand slow work to another thread, and be polled
     /// again with the same contents. Other writers wait for some 100 ms of that, and otherwise it is called
-    /// anew once it is ready.
+    /// anew once it is ready. It must not move a [long list](crate::collections) to another key.
     pub fn transact_annotated<T: Send + 'static>(
         &self,
         bytes: usize,
@@ -131,12 +143,11 @@ impl Client {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
-        self.transact_with_consent((bytes, None), keys, function)
+        let (call, commitment) = self.transact_revocably((bytes, None), keys, function);
+        Running::revocable(call, Mutex::new(commitment).into())
     }
 
-    /// The same, for a gateway that runs another's command.
-    #[doc(hidden)]
-    pub fn transact_with_consent<T: Send + 'static>(
+    pub(crate) fn transact_revocably<T: Send + 'static>(
         &self,
         (bytes, consent): (usize, Option<Consent>),
         keys: Vec<Declared>,
@@ -148,14 +159,12 @@ impl Client {
         ) -> Poll<T>
         + Send
         + 'static,
-    ) -> Running<Option<Committed<T>>> {
+    ) -> (Spawned<Option<Committed<T>>>, Commitment) {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
         let spawner = self.spawner().clone().holding_at_most(bytes).needing(consent);
-        let (call, commitment) =
-            spawner.transact_revocably(self.deadline(), keys.collect(), function);
-        Running(call.boxed(), Some(commitment))
+        spawner.transact_revocably(self.deadline(), keys.collect(), function)
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.
@@ -184,8 +193,9 @@ impl Client {
 
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
     /// earlier call also found, before it returns. Gateways do so once a second.
-    /// It does nothing for a reader.
+    /// It also begins to free some unused pages of long lists. It does nothing for a reader.
     pub fn sweep(&self) -> Running<()> {
+        self.sweep_some_lists();
         Running(self.spawner().sweep(self.deadline()).boxed(), None)
     }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_protocol::envelope::Kind;
 use quorate_protocol::time::MILLISECOND;
 
+use crate::command::LIST;
 use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
 
 /// One command's work on one key. The most used commands have variants of their own, which need no
@@ -86,6 +87,11 @@ impl Action {
             Self::Invoke(invocation) => invocation.spec.returns_value(),
             _ => matches!(self, Self::Get | Self::GetIfString),
         }
+    }
+
+    /// Whether it works on a list, and so may need [`Pages`](crate::Pages) or a [spill](crate::List::spill).
+    pub fn is_for_lists(&self) -> bool {
+        matches!(self, Self::Invoke(invocation) if invocation.spec.flags & LIST != 0)
     }
 
     /// The bytes of its arguments.

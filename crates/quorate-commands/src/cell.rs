@@ -10,7 +10,7 @@ use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::Micros;
 
 use crate::collection::{Collection, TooLarge};
-use crate::{Reply, members};
+use crate::{List, Pages, Reply, members};
 
 /// What a key holds.
 pub type Value = Content<Bytes>;
@@ -30,7 +30,11 @@ pub struct Cell {
     pub has_overflowed: bool,
     /// Whether a command has failed because it needed another kind.
     is_mistaken: std::cell::Cell<bool>,
-    pub(crate) times: Option<Times>,
+    /// The instant at which the commands take effect. It must be present if one of them
+    /// [needs it](crate::Effect::needs_time).
+    pub times: Option<Times>,
+    /// Where the commands find the pages of a long list.
+    pub pages: Pages,
 }
 
 #[derive(Clone)]
@@ -39,7 +43,13 @@ struct Held {
     /// A string, or a collection that has not been opened.
     bytes: Bytes,
     /// Set once a collection has been opened, and `None` if it was damaged.
-    opened: OnceCell<Option<Box<Collection>>>,
+    opened: OnceCell<Option<Opened>>,
+}
+
+#[derive(Clone)]
+enum Opened {
+    List(List),
+    Other(Box<Collection>),
 }
 
 impl Held {
@@ -47,15 +57,25 @@ impl Held {
         Self { kind, bytes, opened: OnceCell::new() }
     }
 
-    fn of(collection: Box<Collection>) -> Option<Self> {
-        let held = Self::new(collection.kind(), Bytes::new());
-        (!collection.is_empty()).then(|| Self { opened: Some(collection).into(), ..held })
+    fn of(opened: Opened) -> Option<Self> {
+        let (kind, is_empty) = match &opened {
+            Opened::List(list) => (Kind::List, list.is_empty()),
+            Opened::Other(other) => (other.kind(), other.is_empty()),
+        };
+        (!is_empty).then(|| Self { opened: Some(opened).into(), ..Self::new(kind, Bytes::new()) })
+    }
+
+    fn open(&self) -> Result<&Opened, Reply> {
+        let open = || match self.kind {
+            Kind::List => List::open(self.bytes.clone()).map(Opened::List),
+            kind => Collection::open(kind, self.bytes.clone()).map(Box::new).map(Opened::Other),
+        };
+        self.opened.get_or_init(open).as_ref().ok_or_else(Reply::damaged)
     }
 }
 
 impl Cell {
-    /// `times` is the instant at which the commands take effect. It must be present if one of them
-    /// [needs it](crate::Effect::needs_time).
+    /// A cell with no pages.
     pub fn new(value: Option<Value>, times: Option<Times>) -> Self {
         let deadline = value.as_ref().and_then(|value| value.deadline);
         let held = value.map(|value| Held::new(value.kind, value.bytes));
@@ -66,26 +86,44 @@ impl Cell {
             has_overflowed: false,
             is_mistaken: false.into(),
             times,
+            pages: Pages::default(),
         }
+    }
+
+    /// The same, with these pages.
+    #[must_use]
+    pub fn with_pages(self, pages: &Pages) -> Self {
+        Self { pages: pages.clone(), ..self }
     }
 
     /// What the commands have left.
     pub fn into_value(self) -> Option<Value> {
         let Held { kind, bytes, opened } = self.held?;
-        let bytes = opened.into_inner().flatten().map_or(Some(bytes), |it| it.encode())?;
+        let bytes = match opened.into_inner().flatten() {
+            None => bytes,
+            Some(Opened::List(list)) => list.encode()?,
+            Some(Opened::Other(other)) => other.encode()?,
+        };
         Some(Value { kind, deadline: self.deadline, bytes })
     }
 
     /// Roughly the memory that its content takes.
     pub fn size(&self) -> usize {
-        let opened = |held: &Held| held.opened.get()?.as_deref().map(Collection::size);
-        self.held.as_ref().map_or(0, |held| opened(held).unwrap_or(held.bytes.len()))
+        self.held.as_ref().map_or(0, |held| match held.opened.get() {
+            Some(Some(Opened::List(list))) => list.size(),
+            Some(Some(Opened::Other(other))) => other.size(),
+            _ => held.bytes.len(),
+        })
     }
 
-    /// All that it holds, as `GET`, `HGETALL`, `LRANGE`, `SMEMBERS` or `ZRANGE` with scores gives it.
+    /// What it holds, as `GET`, `HGETALL`, `SMEMBERS` or `ZRANGE` with scores gives it. A list may be too long
+    /// for any reply, so it gives its length.
     pub fn show(&self) -> Reply {
         match &self.held {
             Some(Held { kind: Kind::String, bytes, .. }) => Reply::Bulk(bytes.clone()),
+            Some(Held { kind: Kind::List, .. }) => {
+                self.list().map_or_else(|error| error, |list| Reply::count(list.len()))
+            }
             Some(held) => self.collection(held.kind).map_or_else(|error| error, members::all),
             None => Reply::Null,
         }
@@ -148,9 +186,46 @@ impl Cell {
     /// Its collection of this kind, which is empty if the key is absent.
     pub(crate) fn collection(&self, kind: Kind) -> Result<&Collection, Reply> {
         static EMPTY: LazyLock<Collection> = LazyLock::new(|| Collection::new(Kind::Set));
-        let Some(held) = self.expect(kind)? else { return Ok(&EMPTY) };
-        let open = || Collection::open(kind, held.bytes.clone()).map(Box::new);
-        held.opened.get_or_init(open).as_deref().ok_or_else(Reply::damaged)
+        match self.expect(kind)?.map(Held::open).transpose()? {
+            None => Ok(&EMPTY),
+            Some(Opened::Other(other)) => Ok(other),
+            Some(Opened::List(_)) => unreachable!("lists have their own commands"),
+        }
+    }
+
+    /// Its list, which is empty if the key is absent.
+    pub(crate) fn list(&self) -> Result<&List, Reply> {
+        static EMPTY: LazyLock<List> = LazyLock::new(List::default);
+        self.expect(Kind::List)?.map(Held::open).transpose()?;
+        Ok(self.opened_list().unwrap_or(&EMPTY))
+    }
+
+    /// Its list, if a command has looked inside one.
+    pub fn opened_list(&self) -> Option<&List> {
+        let opened = self.held.as_ref()?.opened.get()?.as_ref()?;
+        if let Opened::List(list) = opened { Some(list) } else { None }
+    }
+
+    /// Like [`Self::change`], for a list.
+    pub(crate) fn change_list<T>(
+        &mut self,
+        change: impl FnOnce(&mut List, &Pages) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        self.list()?;
+        let mut list = if let Some(Opened::List(it)) = self.take() { it } else { List::default() };
+        let result = change(&mut list, &self.pages);
+        self.put_back(Opened::List(list), result)
+    }
+
+    fn take(&mut self) -> Option<Opened> {
+        self.held.take()?.opened.into_inner()?
+    }
+
+    fn put_back<T>(&mut self, opened: Opened, result: Result<T, Reply>) -> Result<T, Reply> {
+        self.is_written |= result.is_ok();
+        self.held = Held::of(opened);
+        self.deadline = self.deadline.filter(|_| self.held.is_some());
+        result
     }
 
     /// Changes its collection of this kind. An absent key has an empty one, and one that ends up
@@ -161,21 +236,21 @@ impl Cell {
         change: impl FnOnce(&mut Collection) -> Result<T, TooLarge>,
     ) -> Result<T, Reply> {
         self.collection(kind)?;
-        let opened = self.held.take().and_then(|held| held.opened.into_inner().flatten());
-        let mut collection = opened.unwrap_or_else(|| Collection::new(kind).into());
-        let result = change(&mut collection);
-        self.is_written |= result.is_ok();
+        let mut collection = match self.take() {
+            Some(Opened::Other(collection)) => collection,
+            _ => Collection::new(kind).into(),
+        };
+        let result = change(&mut collection).map_err(Reply::from);
         collection.compact();
-        self.held = Held::of(collection);
-        self.deadline = self.deadline.filter(|_| self.held.is_some());
-        result.map_err(|TooLarge| Reply::too_large())
+        self.put_back(Opened::Other(collection), result)
     }
 
     /// Stores a new collection with no deadline, whatever it holds. Replies with its length.
     pub(crate) fn replace(&mut self, new: Result<Collection, TooLarge>) -> Result<Reply, Reply> {
-        let new = new.map_err(|TooLarge| Reply::too_large())?;
+        let new = new?;
         let length = Reply::count(new.len());
-        (self.held, self.deadline, self.is_written) = (Held::of(new.into()), None, true);
+        (self.held, self.deadline, self.is_written) =
+            (Held::of(Opened::Other(new.into())), None, true);
         Ok(length)
     }
 

@@ -33,6 +33,8 @@ pub(crate) const WRITE: u8 = STORE | COPY;
 pub(crate) const VALUE: u8 = 4;
 /// It has several keys, and needs the time.
 pub(crate) const TIME: u8 = 8;
+/// It has one key, which it takes for a list.
+pub(crate) const LIST: u8 = 16;
 
 /// Which of a command's arguments are keys.
 #[derive(Clone, Copy, Debug)]

@@ -4,7 +4,7 @@ use quorate_protocol::envelope::{Content, Kind};
 use quorate_protocol::record::MAX_VALUE;
 
 use crate::collection::{Collection, Entry, TooLarge};
-use crate::sorted_sets;
+use crate::{List, sorted_sets};
 
 /// A value of any kind, decoded.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,11 +37,16 @@ pub enum Unstorable {
 
 /// Whether these bytes are a value of this kind, and not a damaged collection.
 pub fn is_sound(kind: Kind, bytes: &[u8]) -> bool {
-    kind == Kind::String || Collection::open(kind, bytes.to_vec().into()).is_some()
+    match kind {
+        Kind::String => true,
+        Kind::Hidden => false,
+        Kind::List => List::open(bytes.to_vec().into()).is_some(),
+        _ => Collection::open(kind, bytes.to_vec().into()).is_some(),
+    }
 }
 
 impl Data {
-    /// Returns `None` for a collection that is damaged.
+    /// Returns `None` for a collection that is damaged, and for the head of a long list.
     pub fn decode(kind: Kind, bytes: Vec<u8>) -> Option<Self> {
         if kind == Kind::String {
             return Some(Self::String(bytes));

@@ -1,13 +1,14 @@
 //! The commands on keys of any kind.
 
 use bytes::Bytes;
+use quorate_protocol::envelope::Kind;
 
 use crate::command::{COPY, Cells, Outcome, Spec, WRITE};
 use crate::expiry::{self, Unit};
 use crate::strings::delete;
 use crate::table::{READ, action, each, joint};
 use crate::words::number;
-use crate::{Action, Answer, Gather, Invocation, Keys, Reply, is, quote};
+use crate::{Action, Answer, Gather, Invocation, Keys, List, Reply, is, quote};
 
 #[rustfmt::skip]
 pub(crate) static SPECS: &[Spec] = &[
@@ -79,12 +80,15 @@ fn memory_key(_: &str, arguments: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
     }
 }
 
-/// The length of the stored value, which is what its limit applies to.
+/// The length of the stored value, which is what its limit applies to, and about that of a list's pages.
 fn memory_usage(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     for option in arguments[2..].chunks(2) {
         if !matches!(option, [word, samples] if is(word, "samples") && number(samples)? >= 0) {
             return Err(Reply::syntax_error());
         }
     }
-    Ok(cells[0].clone().into_value().map_or(Reply::Null, |value| Reply::count(value.bytes.len())))
+    let is_list = cells[0].kind() == Some(Kind::List);
+    let paged = if is_list { cells[0].list().map_or(0, List::paged_bytes) } else { 0 };
+    let bytes = cells[0].clone().into_value().map(|value| paged.saturating_add(value.bytes.len()));
+    Ok(bytes.map_or(Reply::Null, Reply::count))
 }

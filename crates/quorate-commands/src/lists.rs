@@ -1,14 +1,14 @@
 //! The commands on lists.
 
-use bytes::Bytes;
-use quorate_protocol::envelope::Kind::List;
+use std::ops::Range;
 
-use crate::collection::Collection;
-use crate::command::{Cells, Outcome, Spec, VALUE, WRITE};
-use crate::members::{self, is_last, name, positions};
-use crate::table::{COUNTED, READ, joint, one};
+use bytes::Bytes;
+
+use crate::command::{Cells, LIST, Outcome, Spec, VALUE, WRITE};
+use crate::members::{self, check_reply, is_last, mirror, name, positions};
+use crate::table::{COUNTED, joint, one};
 use crate::words::{at_least, count, number, symmetric};
-use crate::{Cell, Invocation, Keys, Reply, is};
+use crate::{Cell, Invocation, Keys, List, Reply, is};
 
 const ENDS: [&str; 2] = ["left", "right"];
 const LEFT: bool = false;
@@ -16,31 +16,31 @@ const RIGHT: bool = true;
 
 #[rustfmt::skip]
 pub(crate) static SPECS: &[Spec] = &[
-    one("lpush", -3, WRITE, |cell, it| push(cell, LEFT, &it[1..])),
-    one("rpush", -3, WRITE, |cell, it| push(cell, RIGHT, &it[1..])),
-    one("lpushx", -3, WRITE, |cell, it| push_if_present(cell, LEFT, it)),
-    one("rpushx", -3, WRITE, |cell, it| push_if_present(cell, RIGHT, it)),
-    one("lpop", -2, WRITE | VALUE, |cell, it| pop(cell, LEFT, it)),
-    one("rpop", -2, WRITE | VALUE, |cell, it| pop(cell, RIGHT, it)),
-    one("lset", 4, WRITE, set),
-    one("linsert", 5, WRITE, insert),
-    one("ltrim", 4, WRITE, trim),
-    one("lrem", 4, WRITE, remove),
-    one("llen", 2, READ, |cell, _| members::length(cell, List)),
-    one("lindex", 3, VALUE, index),
-    one("lrange", 4, VALUE, range),
-    one("lpos", -3, VALUE, find),
+    one("lpush", -3, LIST | WRITE, |cell, it| push(cell, LEFT, &it[1..])),
+    one("rpush", -3, LIST | WRITE, |cell, it| push(cell, RIGHT, &it[1..])),
+    one("lpushx", -3, LIST | WRITE, |cell, it| push_if_present(cell, LEFT, it)),
+    one("rpushx", -3, LIST | WRITE, |cell, it| push_if_present(cell, RIGHT, it)),
+    one("lpop", -2, LIST | WRITE | VALUE, |cell, it| pop(cell, LEFT, it)),
+    one("rpop", -2, LIST | WRITE | VALUE, |cell, it| pop(cell, RIGHT, it)),
+    one("lset", 4, LIST | WRITE, set),
+    one("linsert", 5, LIST | WRITE, insert),
+    one("ltrim", 4, LIST | WRITE, trim),
+    one("lrem", 4, LIST | WRITE, remove),
+    one("llen", 2, LIST, |cell, _| Ok(Reply::count(cell.list()?.len()))),
+    one("lindex", 3, LIST | VALUE, index),
+    one("lrange", 4, LIST | VALUE, range),
+    one("lpos", -3, LIST | VALUE, find),
     joint("lmove", 5, WRITE, Keys::Two, |cells, it| shift(cells, is_last(&it[2], ENDS)?, is_last(&it[3], ENDS)?)),
     joint("rpoplpush", 3, WRITE, Keys::Two, |cells, _| shift(cells, RIGHT, LEFT)),
-    joint("lmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, (List, ENDS), name)),
+    joint("lmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ENDS, take)),
 ];
 
 fn push(cell: &mut Cell, is_last: bool, elements: &[Bytes]) -> Outcome {
-    cell.change(List, |list| {
+    cell.change_list(|list, _| {
         let elements = elements.iter().map(Bytes::as_ref);
         match is_last {
-            RIGHT => list.splice(list.len()..list.len(), elements)?,
-            LEFT => list.splice(0..0, elements.rev())?,
+            RIGHT => list.insert(list.len(), elements)?,
+            LEFT => list.insert(0, elements.rev())?,
         }
         Ok(Reply::count(list.len()))
     })
@@ -50,79 +50,105 @@ fn push_if_present(cell: &mut Cell, is_last: bool, arguments: &[Bytes]) -> Outco
     if cell.is_present() { push(cell, is_last, &arguments[1..]) } else { Ok(Reply::Integer(0)) }
 }
 
+/// The elements at these positions.
+fn read(cell: &Cell, positions: Range<usize>) -> Result<Vec<Reply>, Reply> {
+    let (count, mut bytes, mut elements) = (positions.len(), 0, Vec::new());
+    check_reply(count, bytes)?;
+    cell.list()?.read(positions, &cell.pages, |source, offsets| {
+        bytes += source.sizes(offsets.clone()).sum::<usize>();
+        check_reply(count, bytes).map(|()| elements.extend(source.range(offsets).map(name)))
+    })?;
+    Ok(elements)
+}
+
+/// Up to `count` elements at one end, the outermost first.
+fn peek(cell: &Cell, (is_last, count): (bool, usize)) -> Result<Vec<Reply>, Reply> {
+    let length = cell.list()?.len();
+    let first = 0..count.min(length);
+    let mut elements = read(cell, if is_last { mirror(first, length) } else { first })?;
+    if is_last {
+        elements.reverse();
+    }
+    Ok(elements)
+}
+
+/// Removes what [`peek`] gives.
+fn take(cell: &mut Cell, (is_last, count): (bool, usize)) -> Result<Vec<Reply>, Reply> {
+    let taken = peek(cell, (is_last, count))?;
+    if taken.is_empty() {
+        return Ok(taken);
+    }
+    cell.change_list(|list, pages| {
+        list.pop((is_last, taken.len()), pages);
+        Ok(taken)
+    })
+}
+
 fn pop(cell: &mut Cell, is_last: bool, arguments: &Invocation) -> Outcome {
     match &arguments[1..] {
-        [] => Ok(members::pop(cell, List, (is_last, 1), name)?.pop().unwrap_or(Reply::Null)),
+        [] => Ok(take(cell, (is_last, 1))?.pop().unwrap_or(Reply::Null)),
         [word] => match count(word)? {
             _ if !cell.is_present() => Ok(Reply::NullArray),
-            count => members::pop(cell, List, (is_last, count), name).map(Reply::Array),
+            count => take(cell, (is_last, count)).map(Reply::Array),
         },
         _ => Err(Reply::wrong_arity(arguments.spec.name)),
     }
 }
 
 /// The position that an argument names, if the list has it.
-fn position(list: &Collection, word: &[u8]) -> Result<Option<usize>, Reply> {
+fn position(list: &List, word: &[u8]) -> Result<Option<usize>, Reply> {
     let index = number(word)?;
     let position = if index < 0 { index + list.len() as i64 } else { index };
     Ok(usize::try_from(position).ok().filter(|position| *position < list.len()))
 }
 
 fn index(cell: &mut Cell, arguments: &Invocation) -> Outcome {
-    let list = cell.collection(List)?;
+    let list = cell.list()?;
     if list.is_empty() {
         return Ok(Reply::Null);
     }
-    Ok(position(list, &arguments[1])?.map_or(Reply::Null, |position| name(list.at(position))))
+    let positions = position(list, &arguments[1])?.map_or(0..0, |it| it..it + 1);
+    Ok(read(cell, positions)?.pop().unwrap_or(Reply::Null))
 }
 
 fn set(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     if !cell.is_present() {
         return Err(Reply::no_such_key());
     }
-    let position = position(cell.collection(List)?, &arguments[1])?;
+    let position = position(cell.list()?, &arguments[1])?;
     let position = position.ok_or_else(|| Reply::error("index out of range"))?;
-    cell.change(List, |list| list.splice(position..position + 1, [&arguments[2][..]]))?;
+    cell.change_list(|list, pages| {
+        list.splice(position, position..position + 1, &arguments[2], pages)
+    })?;
     Ok(Reply::OK)
 }
 
 fn insert(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let is_after = is_last(&arguments[1], ["before", "after"])?;
-    let list = cell.collection(List)?;
-    let Some(pivot) = list.iter().position(|element| element.name == arguments[2]) else {
+    let list = cell.list()?;
+    let [pivot] = list.find(&arguments[2], (LEFT, usize::MAX), 1, &cell.pages)?[..] else {
         return Ok(Reply::Integer(if list.is_empty() { 0 } else { -1 }));
     };
     let position = pivot + usize::from(is_after);
-    cell.change(List, |list| {
-        list.splice(position..position, [&arguments[3][..]])?;
+    cell.change_list(|list, pages| {
+        list.splice(pivot, position..position, &arguments[3], pages)?;
         Ok(Reply::count(list.len()))
     })
 }
 
 fn range(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let (start, stop) = (number(&arguments[1])?, number(&arguments[2])?);
-    let list = cell.collection(List)?;
-    Ok(Reply::Array(list.range(positions(start, stop, list.len())).map(name).collect()))
+    read(cell, positions(start, stop, cell.list()?.len())).map(Reply::Array)
 }
 
 fn trim(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let (start, stop) = (number(&arguments[1])?, number(&arguments[2])?);
-    cell.change(List, |list| {
+    cell.change_list(|list, _| {
         let kept = positions(start, stop, list.len());
-        list.remove((0..kept.start).chain(kept.end..list.len()));
+        list.remove(kept.end..list.len());
+        list.remove(0..kept.start);
         Ok(Reply::OK)
     })
-}
-
-/// The positions of `element` among the first or last `within` entries, from that end.
-fn matches<'a>(
-    list: &'a Collection,
-    element: &'a [u8],
-    (is_last, within): (bool, usize),
-) -> impl Iterator<Item = usize> + 'a {
-    let steps = 0..list.len().min(within);
-    let positions = steps.map(move |step| if is_last { list.len() - 1 - step } else { step });
-    positions.filter(move |position| list.at(*position).name == element)
 }
 
 /// A limit for which 0 stands for none.
@@ -132,10 +158,12 @@ fn limit(limit: usize) -> usize {
 
 fn remove(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let count = symmetric(&arguments[1])?;
-    cell.change(List, |list| {
-        let found = matches(list, &arguments[2], (count < 0, usize::MAX));
-        let found = Vec::from_iter(found.take(limit(count.unsigned_abs() as usize)));
-        Ok(Reply::count(list.remove(found)))
+    let most = limit(count.unsigned_abs() as usize);
+    cell.change_list(|list, pages| {
+        let mut found = list.find(&arguments[2], (count < 0, usize::MAX), most, pages)?;
+        found.sort_unstable();
+        list.remove_each(&found, pages)?;
+        Ok(Reply::count(found.len()))
     })
 }
 
@@ -159,30 +187,23 @@ fn find(cell: &mut Cell, arguments: &Invocation) -> Outcome {
             ));
         }
     }
-    let found = matches(cell.collection(List)?, &arguments[1], (rank < 0, limit(within)));
-    let mut found = found.skip(rank.unsigned_abs() as usize - 1).map(Reply::count);
+    let skipped = rank.unsigned_abs() as usize - 1;
+    let most = skipped.saturating_add(count.map_or(1, limit));
+    let found = cell.list()?.find(&arguments[1], (rank < 0, limit(within)), most, &cell.pages)?;
+    let mut found = found.into_iter().skip(skipped).map(Reply::count);
     Ok(match count {
-        Some(count) => Reply::Array(found.take(limit(count)).collect()),
+        Some(_) => Reply::Array(found.collect()),
         None => found.next().unwrap_or(Reply::Null),
     })
 }
 
 /// Moves an element from the first key to the second.
 fn shift(cells: &mut Cells, from_last: bool, to_last: bool) -> Outcome {
-    let source = cells[0].collection(List)?;
-    let Some(last) = source.len().checked_sub(1) else { return Ok(Reply::Null) };
-    let position = if from_last { last } else { 0 };
-    let element = Bytes::copy_from_slice(source.at(position).name);
-    if cells.are_one(0, 1) {
-        // In one change, since a list that is empty in between would lose its deadline.
-        cells[0].change(List, |list| {
-            list.remove([position]);
-            let position = if to_last { last } else { 0 };
-            list.splice(position..position, [&element[..]])
-        })?;
-    } else {
-        push(&mut cells[1], to_last, std::slice::from_ref(&element))?;
-        cells[0].change(List, |list| Ok(list.remove([position])))?;
-    }
+    let Some(Reply::Bulk(element)) = peek(&cells[0], (from_last, 1))?.pop() else {
+        return Ok(Reply::Null);
+    };
+    // The push comes first, since it may fail, and a list that was empty in between would lose its deadline.
+    push(&mut cells[1], to_last, std::slice::from_ref(&element))?;
+    take(&mut cells[0], (from_last, 1))?;
     Ok(Reply::Bulk(element))
 }

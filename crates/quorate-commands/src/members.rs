@@ -12,7 +12,7 @@ use crate::command::{Cells, Outcome};
 use crate::words::{at_least, number, symmetric};
 use crate::{Cell, Invocation, Pattern, Reply, format_double, is};
 
-/// A command that can repeat entries may reply with this many bytes.
+/// A command that can repeat entries, or reads a list, may reply with this many bytes.
 const MAX_REPLY: usize = 16 << 20;
 /// A command may combine collections with this many entries together.
 const MAX_COMBINED: usize = 1 << 22;
@@ -53,19 +53,27 @@ pub(crate) fn remove(cell: &mut Cell, kind: Kind, arguments: &[Bytes]) -> Outcom
     cell.change(kind, |collection| Ok(Reply::count(collection.remove_names(&arguments[1..]))))
 }
 
+/// Fails if a reply of `count` entries, which have `bytes` together, would be too large.
+pub(crate) fn check_reply(count: usize, bytes: usize) -> Result<(), Reply> {
+    match count.saturating_mul(size_of::<Reply>()).saturating_add(bytes) {
+        ..=MAX_REPLY => Ok(()),
+        _ => {
+            Err(Reply::past_limit(format_args!("the reply would be longer than {MAX_REPLY} bytes")))
+        }
+    }
+}
+
 /// Gathers entries for a reply, unless that would be too large.
 pub(crate) fn bounded<T>(
     items: impl Iterator<Item = T>,
     size: impl Fn(&T) -> usize,
 ) -> Result<Vec<T>, Reply> {
-    let mut room = MAX_REPLY;
-    let admit = |item| {
-        room = room.checked_sub(size_of::<Reply>() + size(&item))?;
-        Some(item)
+    let mut bytes = 0;
+    let admit = |(item, count)| {
+        bytes += size(&item);
+        check_reply(count, bytes).map(|()| item)
     };
-    let too_large =
-        || Reply::past_limit(format_args!("the reply would be longer than {MAX_REPLY} bytes"));
-    items.map(admit).collect::<Option<_>>().ok_or_else(too_large)
+    items.zip(1..).map(admit).collect()
 }
 
 /// The positions from `start` to `stop`, both included. Negative ones count from the end.
@@ -239,8 +247,8 @@ pub(crate) fn is_last(word: &[u8], ends: [&str; 2]) -> Result<bool, Reply> {
 pub(crate) fn pop_first_present(
     cells: &mut Cells,
     arguments: &[Bytes],
-    (kind, ends): (Kind, [&str; 2]),
-    show: fn(Entry) -> Reply,
+    ends: [&str; 2],
+    pop: impl FnOnce(&mut Cell, (bool, usize)) -> Result<Vec<Reply>, Reply>,
 ) -> Outcome {
     let (keys, options) = arguments[1..].split_at(cells.len());
     let is_last = is_last(options.first().ok_or_else(Reply::syntax_error)?, ends)?;
@@ -255,6 +263,6 @@ pub(crate) fn pop_first_present(
     let Some(position) = (0..keys.len()).find(|position| cells[*position].is_present()) else {
         return Ok(Reply::NullArray);
     };
-    let popped = pop(&mut cells[position], kind, (is_last, count), show)?;
+    let popped = pop(&mut cells[position], (is_last, count))?;
     Ok(Reply::Array(vec![bulk(&keys[position]), Reply::Array(popped)]))
 }

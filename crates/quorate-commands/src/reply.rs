@@ -9,6 +9,7 @@ use quorate_protocol::record::MAX_VALUE;
 
 /// phpredis reads no more of an error to `EXEC`, and takes the rest for the next reply.
 const MAX_ERROR: usize = 250;
+const LACKS_PAGES: &str = "NOTAPPLIED the pages of the list have not been read";
 const PAST_LIMIT: &str = "NOTAPPLIED ";
 
 /// The version of RESP that a connection has chosen.
@@ -96,6 +97,15 @@ impl Reply {
         Self::past_limit(format_args!(
             "the collection would be longer than {MAX_VALUE} bytes; use several keys"
         ))
+    }
+
+    pub(crate) fn lacks_pages() -> Self {
+        Self::Error(LACKS_PAGES.into())
+    }
+
+    /// Whether its command must run again, once some [`Pages`](crate::Pages) have been fetched.
+    pub fn is_lack_of_pages(&self) -> bool {
+        matches!(self, Self::Error(text) if text == LACKS_PAGES)
     }
 
     pub(crate) fn no_such_key() -> Self {

@@ -76,6 +76,10 @@ impl Action {
         self.is(KeyAction::may_renew)
     }
 
+    pub(crate) fn is_for_lists(&self) -> bool {
+        self.is(KeyAction::is_for_lists)
+    }
+
     pub(crate) fn returns_value(&self) -> bool {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
     }

@@ -4,6 +4,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Annotated, Times};
+use quorate_commands::Pages;
 use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, KeyAction, convert};
@@ -12,6 +13,9 @@ use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::steps::Outcome;
 use crate::store::Failure;
+
+/// A batch ends with the action that makes it write or read more of a list than this.
+const LIST_BYTES: usize = 1 << 20;
 
 /// A step's part in a batch.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -40,6 +44,8 @@ pub(crate) struct Batch {
 struct Applied {
     replies: Replies,
     room: Reservation,
+    /// How many actions it still serves.
+    most: usize,
 }
 
 impl Batch {
@@ -50,13 +56,8 @@ impl Batch {
         reading: Option<Reading>,
         room: Reservation,
     ) -> Self {
-        Self {
-            items,
-            judge,
-            must_write,
-            reading,
-            applied: Mutex::new(Applied { replies: Replies::new(), room }),
-        }
+        let applied = Mutex::new(Applied { replies: Replies::new(), room, most: items.len() });
+        Self { items, judge, must_write, reading, applied }
     }
 
     /// The length of the largest value that an action stores.
@@ -68,6 +69,11 @@ impl Batch {
     /// Its steps then need neither the time nor the value that it found.
     pub(crate) fn can_share(&self) -> bool {
         self.items.iter().all(|item| matches!(item.action, Action::Apply(KeyAction::Invoke(_))))
+    }
+
+    /// Whether it may need the pages of a long list.
+    pub(crate) fn is_for_lists(&self) -> bool {
+        self.items.iter().any(|item| item.action.is_for_lists())
     }
 
     /// The memory that its actions hold.
@@ -82,16 +88,25 @@ impl Batch {
 
     /// Applies the actions that fit, and returns whether to write the result. Only the last call counts.
     pub(crate) fn apply(&self, key: &mut Annotated, times: Option<Times>) -> bool {
-        let times = self.reading.as_ref().map(Reading::now).or(times);
-        let mut cell = Cell::new(key.content.take().map(convert), times);
+        self.apply_with(key, times, &Pages::default())
+    }
+
+    pub(crate) fn apply_with(
+        &self,
+        key: &mut Annotated,
+        times: Option<Times>,
+        pages: &Pages,
+    ) -> bool {
+        let mut cell = Cell::new(key.content.take().map(convert), times).with_pages(pages);
         let is_written = self.apply_to(&mut cell, &mut key.annotation);
         key.content = cell.into_value().map(convert);
         is_written
     }
 
     pub(crate) fn apply_to(&self, cell: &mut Cell, annotation: &mut Vec<u8>) -> bool {
-        let Applied { replies, room } = &mut *self.applied();
-        let (mut items, before) = (&self.items[..], Cutoffs::decode(annotation));
+        cell.times = self.reading.as_ref().map(Reading::now).or(cell.times);
+        let Applied { replies, room, most } = &mut *self.applied();
+        let (mut items, before) = (&self.items[..*most], Cutoffs::decode(annotation));
         let found = items.iter().any(|item| item.action.returns_value()).then(|| cell.clone());
         let is_blind = items[0].action.is_blind();
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
@@ -116,10 +131,17 @@ impl Batch {
                     *cell = found.clone().expect("only a value needs room");
                     continue 'run;
                 }
+                let is_enough = action.is_for_lists()
+                    && (cell.size() > LIST_BYTES
+                        || reply.is_lack_of_pages() && cell.pages.bytes() > LIST_BYTES);
                 replies.push(Ok(reply));
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {
                     is_written = true;
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
+                }
+                if is_enough {
+                    *most = replies.len();
+                    break;
                 }
             }
             *annotation = cutoffs.encode();
@@ -139,7 +161,7 @@ impl Batch {
 
     /// Takes the replies that it got at its key's home.
     pub(crate) fn adopt(&self, replies: Replies, room: Reservation) {
-        *self.applied() = Applied { replies, room };
+        *self.applied() = Applied { most: replies.len(), replies, room };
     }
 
     /// Gives the reserved room to `account`, and returns the replies of the actions that were applied.

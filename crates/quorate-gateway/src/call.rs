@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
-use quorate_client::{Client, Content, Declared, Reason, TransactionId};
+use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
+use quorate_commands::Pages;
 use quorate_protocol::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -133,14 +134,16 @@ pub(crate) async fn run_transaction(
     let reply = if transaction.scripts().next().is_some() {
         return scripts::run((transaction, keys), client, deadlines, fits).await;
     } else if keys.is_empty() {
-        transaction.run(&mut [], &mut [], &mut [], fits)
+        transaction.run(&mut [], &mut [], (&mut [], &Pages::default()), fits)
     } else {
         let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
+        let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+        let pages = pager.pages().clone();
         let run =
             move |_: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
-                Poll::Ready(transaction.run(contents, annotations, written, &mut fits))
+                Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
             };
-        let ended = transact(client, (&judge, must_resolve), keys, deadlines, run);
+        let ended = transact((client, pager), (&judge, must_resolve), keys, deadlines.1, run);
         ended.await?.unwrap_or(Some(Reply::NullArray))
     };
     reply.map(Done::Reply).ok_or_else(|| Failure::not_applied(NO_ROOM))
@@ -160,10 +163,10 @@ impl Proposed for Option<Reply> {
 /// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
 /// Returns the result of the run of `function` that counts, or `None` if a watched key has changed.
 pub(crate) async fn transact<T: Proposed + Send + 'static>(
-    client: &Client,
+    (client, pager): (&Client, Pager),
     (judge, must_resolve): (&Judge, bool),
     keys: Vec<Declared>,
-    (deadline, latest): (Instant, Instant),
+    latest: Instant,
     mut function: impl FnMut(
         &mut Context,
         &mut [Option<Content>],
@@ -185,9 +188,8 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
             *own.lock().expect("never poisoned") = Some(result);
         })
     };
-    let timed = client.with_timeout(deadline - Instant::now());
     let consent = judge.guest().map(Guest::consent);
-    let mut running = timed.transact_with_consent((MAX_HELD, consent), keys, run);
+    let mut running = pager.transact((MAX_HELD, consent), keys, run);
     let left = async {
         match judge.caller() {
             Some(caller) => caller.has_left().await,

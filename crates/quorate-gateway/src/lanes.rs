@@ -408,7 +408,10 @@ impl<S: Store> Lanes<S> {
             let needed =
                 if is_timed && step.action.is_read() { Method::Get } else { step.method() };
             let can_ride = step.key == first.key && shares_reading && needed.can_ride_on(method);
+            // Only an update serves commands on lists together with others.
+            let is_alike = step.action.is_for_lists() == first.action.is_for_lists();
             if !can_ride
+                || !is_alike && !matches!(method, Method::Update | Method::Clock)
                 || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
                 || is_patient && step.may_write && !step.is_patient
@@ -443,6 +446,7 @@ impl<S: Store> Lanes<S> {
             batch.insert(Arc::new(new)).clone()
         };
         let operation = match method {
+            Method::Get if first.action.is_for_lists() => Operation::Read(make_batch()),
             Method::Get => Operation::Get,
             Method::Clock => Operation::Clock,
             Method::Settle => Operation::Settle(make_batch()),

@@ -4,8 +4,8 @@
 
 mod cursors;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryFutureExt};
 use quorate_client::{Client, Entry, Scan, ScanPosition};
 use quorate_commands::{Cell, Pattern};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::cursors::Cursors;
 use crate::call::Fits;
@@ -34,6 +34,7 @@ const DELETES_AT_ONCE: usize = 1024;
 const KINDS: [&str; 6] = ["string", "hash", "list", "set", "zset", "stream"];
 
 const BUSY: &str = "other listings took the whole timeout";
+const LEFT: &str = "the connection is closing";
 const TOO_MANY: &str = "the namespace can't be read within the timeout; use SCAN";
 const UNKNOWN_CURSOR: &str =
     "invalid cursor: it is from another gateway or an earlier run, or is too old; begin again at 0";
@@ -43,6 +44,8 @@ pub(crate) struct Listings {
     may_flush: bool,
     running: Semaphore,
     cursors: Arc<Cursors>,
+    /// How far the last flush came, if it did not finish.
+    flushed: Mutex<Option<ScanPosition>>,
 }
 
 pub(crate) struct Listing {
@@ -75,7 +78,8 @@ impl Filter {
 
 impl Listings {
     pub(crate) fn new(may_flush: bool) -> Self {
-        Self { may_flush, running: Semaphore::new(MOST_RUNNING), cursors: Arc::default() }
+        let (cursors, flushed) = Default::default();
+        Self { may_flush, running: Semaphore::new(MOST_RUNNING), cursors, flushed }
     }
 
     /// `name` is that of one of this module's commands. Returns `None` if the gateway does not allow it.
@@ -123,7 +127,7 @@ fn page(cursor: &[u8], options: &[Bytes]) -> Result<Purpose, Reply> {
 }
 
 fn open(client: &Client, position: ScanPosition) -> Scan {
-    client.scan_from(position).max_ids(MAX_IDS)
+    client.scan_from(position).max_ids(MAX_IDS).heads_only()
 }
 
 /// The scan's next entry. It fails if that has not come by `stop`.
@@ -174,7 +178,7 @@ impl Listing {
             }
             Purpose::Flush => {
                 let order = self.order.expect("it has started");
-                flush(client, whole(), &order, (stop, deadline)).await
+                flush(client, &self.shared.flushed, &order, stop).await
             }
         }
     }
@@ -208,12 +212,12 @@ async fn scan(
     Ok(Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(names)]))
 }
 
-/// Deletes a key, unless a command that came later has ended the flush for it.
+/// Deletes a key, unless a command that came later has ended the flush for it. Returns whether it did.
 fn delete(
     client: &Client,
     name: &[u8],
     (judge, received): (Judge, Received),
-) -> impl Future<Output = Result<(), Failure>> + use<> {
+) -> impl Future<Output = Result<bool, Failure>> + use<> {
     let is_refused = Arc::new(AtomicBool::new(false));
     let verdict = is_refused.clone();
     let update = client.update_cell(name, 0, move |cell, annotation| {
@@ -226,48 +230,57 @@ fn delete(
         verdict.store(!is_admitted, Ordering::Release);
         is_admitted
     });
-    update.err_into().and_then(move |_| async move {
-        match is_refused.load(Ordering::Acquire) {
-            true => Err(Failure::not_applied(SUPERSEDED)),
-            false => Ok(()),
-        }
-    })
+    update.err_into().map_ok(move |_| !is_refused.load(Ordering::Acquire))
 }
 
-/// Deletes the keys that have come by `stop`, and waits for those deletes until `deadline`.
+/// Deletes every key. It goes on past `stop` for as long as its caller waits, since deleted keys must be read
+/// too, and so no number of tries would get through a large namespace.
 async fn flush(
     client: &Client,
-    mut scan: Scan,
+    flushed: &Mutex<Option<ScanPosition>>,
     order: &(Judge, Received),
-    (stop, deadline): (Instant, Instant),
+    stop: Instant,
 ) -> Outcome {
-    let (mut deletes, mut has_begun) = (FuturesUnordered::new(), false);
+    let (mut deletes, mut has_begun, mut has_all) = (FuturesUnordered::new(), false, true);
+    // It begins where the last stopped, so that callers who never wait get on too. Keys may have been written
+    // behind that place, so only a whole pass ends it.
+    let mut resumed = flushed.lock().expect("never poisoned").take();
+    let mut scan = open(client, resumed.clone().unwrap_or_default());
     let begin_all = async {
-        while let Some(Entry { name, .. }) = next(&mut scan, stop).await? {
+        loop {
+            tokio::task::consume_budget().await;
             if deletes.len() == DELETES_AT_ONCE {
-                deletes.next().await.transpose()?;
+                has_all &= deletes.next().await.expect("there are some")?;
             }
-            deletes.push(delete(
-                &client.with_timeout(deadline - Instant::now()),
-                &name,
-                order.clone(),
-            ));
-            has_begun = true;
+            match scan.next().await.transpose()? {
+                Some(Entry { name, .. }) => {
+                    deletes.push(delete(client, &name, order.clone()));
+                    has_begun = true;
+                }
+                None if resumed.take().is_some() => scan = open(client, ScanPosition::default()),
+                None => return Ok(()),
+            }
         }
-        Ok::<_, Failure>(())
     };
-    let mut result = begin_all.await;
+    let left = async {
+        sleep_until(stop).await;
+        order.0.caller().expect("no flush is forwarded").sender.leaving.cancelled().await;
+    };
+    let mut result = tokio::select! {
+        biased;
+        () = left => Err(Failure::not_applied(LEFT)),
+        result = begin_all => result,
+    };
+    *flushed.lock().expect("never poisoned") = result.is_err().then(|| scan.position());
     while let Some(delete) = deletes.next().await {
-        result = result.and(delete);
+        result = result.and(delete.map(|is_deleted| has_all &= is_deleted));
     }
+    let result = result.and(has_all.then_some(()).ok_or_else(|| Failure::not_applied(SUPERSEDED)));
     match result {
         Ok(()) => Ok(Reply::OK),
         Err(failure) if !has_begun => Err(failure),
-        Err(Failure { cause, .. }) => {
-            let cause = cause.trim_end_matches("; use SCAN");
-            Ok(Reply::Error(format!(
-                "UNKNOWN only some keys may have been deleted, so send it again: {cause}"
-            )))
-        }
+        Err(Failure { cause, .. }) => Ok(Reply::Error(format!(
+            "UNKNOWN only some keys may have been deleted, so send it again: {cause}"
+        ))),
     }
 }

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
-use quorate_client::{Client, Error, ErrorKind, Provenance, Reason, Rewrite, TransactionId};
+use quorate_client::{Client, Error, ErrorKind, Pager, Provenance, Reason, Rewrite, TransactionId};
 use tokio::time::Instant;
 
 use crate::action::{Value, convert};
@@ -38,6 +38,8 @@ pub(crate) enum Done {
 
 pub(crate) enum Operation {
     Get,
+    /// A get for a batch of reads of a list, which may need its pages too.
+    Read(Arc<Batch>),
     /// Like an update, for a batch that changes no value. A full disk does not refuse it.
     Settle(Arc<Batch>),
     /// Like an update, for a batch that begins with a blind write. It is no put, since it must check
@@ -146,6 +148,7 @@ impl Queue for ClientQueues {
         let queue = &mut self.queues[place];
         // All calls go to one client, which merges the transactions that wait for a hot key.
         let client = || self.current.borrow().all[0].clone();
+        let own = || self.current.borrow().all[place].with_timeout(deadline - Instant::now());
         let mut write = |kind, batch: Arc<Batch>| match batch.needs_time() {
             true => queue.rewrite_timed(tag, deadline.into(), key, kind, move |found, times| {
                 batch.apply(found, Some(times))
@@ -158,12 +161,20 @@ impl Queue for ClientQueues {
             Operation::Get => return queue.get(tag, deadline.into(), key),
             Operation::Settle(batch) => return write(Rewrite::Settle, batch),
             Operation::Overwrite(batch) => return write(Rewrite::Overwrite(batch.size()), batch),
-            Operation::Update(batch) if batch.can_share() => {
-                let client =
-                    self.current.borrow().all[place].with_timeout(deadline - Instant::now());
-                let bytes = batch.bytes();
-                let update =
-                    client.update_cell(key, bytes, move |cell, it| batch.apply_to(cell, it));
+            Operation::Read(batch) => {
+                let read =
+                    Pager::new(&own()).read(key, move |it| batch.apply_to(it, &mut Vec::new()));
+                read.map_ok(|(_, found)| Done::Value(found, None)).err_into().boxed()
+            }
+            Operation::Update(batch) if batch.can_share() || batch.is_for_lists() => {
+                let (needs, is_for_lists) =
+                    ((batch.bytes(), batch.needs_time()), batch.is_for_lists());
+                let apply =
+                    move |cell: &mut _, annotation: &mut _| batch.apply_to(cell, annotation);
+                let update = match is_for_lists {
+                    true => Pager::new(&own()).update(key, needs, apply),
+                    false => own().update_cell(key, needs.0, apply),
+                };
                 update.map_ok(|found| Done::Value(found, None)).err_into().boxed()
             }
             Operation::Update(batch) => return write(Rewrite::Update, batch),

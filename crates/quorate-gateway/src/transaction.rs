@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
-use quorate_commands::Effect;
+use quorate_commands::{Effect, Pages};
 
 pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
@@ -233,7 +233,7 @@ impl Transaction {
         &self,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
-        written: &mut [bool],
+        (written, pages): (&mut [bool], &Pages),
         mut fits: impl FnMut(usize) -> bool,
     ) -> Option<Reply> {
         let writable = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
@@ -242,7 +242,9 @@ impl Transaction {
         }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
-        let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
+        let mut cells = Vec::from_iter(
+            values.iter().map(|value| Cell::new(value.clone(), times).with_pages(pages)),
+        );
         let (mut replies, mut effects) = (Vec::new(), Vec::new());
         for (place, action, reach) in &self.carried {
             replies.push(action.apply(&mut cells[*place]));

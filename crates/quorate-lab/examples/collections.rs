@@ -17,6 +17,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PHASE: Duration = Duration::from_millis(500);
 const WRITERS: usize = 50;
 const BURST: usize = 500;
+/// The length of the list that it only appends to.
+const HISTORY: usize = 1_000_000;
 const ENTRY: &str = "0123456789";
 
 /// A command's words, and its reply as text. Rivals make some replies unpredictable.
@@ -52,7 +54,7 @@ fn text(value: Value) -> String {
 fn library_text(reply: Reply) -> String {
     match reply {
         Reply::Array(items) => items.into_iter().map(library_text).collect(),
-        Reply::Bulk(bytes) => String::from_utf8_lossy(&bytes).into(),
+        Reply::Bulk(bytes) | Reply::Status(bytes) => String::from_utf8_lossy(&bytes).into(),
         Reply::Integer(number) => number.to_string(),
         Reply::Double(number) => number.to_string(),
         other => format!("{other:?}"),
@@ -100,6 +102,8 @@ impl Key<'_> {
         let (command, entry): (_, fn(usize) -> String) = match self.kind {
             "hash" => ("HSET", |n| format!(" {n:010} {ENTRY}")),
             "list" => ("RPUSH", |_| format!(" {ENTRY}{ENTRY}")),
+            "history" => ("RPUSH", |n| format!(" {n:020}")),
+            "string" => ("SET", |_| format!(" {ENTRY}{ENTRY}")),
             "set" => ("SADD", |n| format!(" {n:020}")),
             _ => ("ZADD", |n| format!(" -{} {n:016}", n + 1)),
         };
@@ -108,11 +112,18 @@ impl Key<'_> {
         ["DEL bench".into()].into_iter().chain(parts).map(|line| (line, None)).collect()
     }
 
-    fn read(self) -> Step {
+    /// A reader's `n`th read.
+    fn read(self, n: usize) -> Step {
         let middle = self.size / 2;
         let (line, reply) = match self.kind {
             "hash" => (format!("HGET bench {middle:010}"), ENTRY.into()),
             "list" => ("LRANGE bench 0 9".into(), ENTRY.repeat(20)),
+            "history" => {
+                let first = n * 7919 % (self.size - 20);
+                let lines = (first..first + 20).map(|n| format!("{n:020}"));
+                (format!("LRANGE bench {first} {}", first + 19), lines.collect())
+            }
+            "string" => ("GET bench".into(), ENTRY.repeat(2)),
             "set" => (format!("SISMEMBER bench {middle:020}"), "1".into()),
             _ => {
                 ("ZRANGE bench -10 -1".into(), (0..10).rev().map(|n| format!("{n:016}")).collect())
@@ -121,13 +132,15 @@ impl Key<'_> {
         (line, Some(reply))
     }
 
-    /// A writer's `n`th write. They keep the key at its size.
+    /// A writer's `n`th write. They keep the key at its size, unless it is a history.
     fn write(self, writer: usize, n: usize) -> Step {
         let count = Some((n + 1).to_string());
         match (self.kind, n % 2) {
             ("hash", _) => (format!("HINCRBY bench w{writer} 1"), count),
             ("list", 0) => (format!("RPUSH bench {ENTRY}{ENTRY}"), None),
             ("list", _) => ("LPOP bench".into(), Some(ENTRY.repeat(2))),
+            ("history", _) => (format!("RPUSH bench {ENTRY}{ENTRY}"), None),
+            ("string", _) => (format!("SET bench {ENTRY}{ENTRY}"), Some("OK".into())),
             ("set", 0) => (format!("SADD bench w{writer}"), Some("1".into())),
             ("set", _) => (format!("SREM bench w{writer}"), Some("1".into())),
             _ => (format!("ZINCRBY bench 1 w{writer}"), count),
@@ -137,11 +150,10 @@ impl Key<'_> {
 
 /// The commands a second of `callers`, each of which sends `depth` at a time.
 fn rate(
-    (target, key): (&Target, Key),
+    target: &Target,
     (callers, depth): (usize, usize),
     step: impl Fn(usize, usize) -> Step + Sync,
 ) -> Result<f64> {
-    key.fill().chunks(1).try_for_each(|step| target.connect()?.run(step))?;
     let ready = Barrier::new(callers);
     let call = |index, mut caller: Caller| -> Result<f64> {
         ready.wait();
@@ -170,15 +182,23 @@ fn main() -> Result<()> {
         true => Target::Redis(redis::Client::open(address.as_str())?),
         false => Target::Library(Client::open(address)?),
     };
+    let mut keys = vec![Key { kind: "string", size: 1 }];
     for size in sizes {
-        for kind in ["hash", "list", "set", "zset"] {
-            let key = Key { kind, size: size.parse()? };
-            let (read, write) = (|_, _| key.read(), |writer, n| key.write(writer, n));
-            let on = (&target, key);
-            let (read, alone) = (1e3 / rate(on, (1, 1), read)?, 1e3 / rate(on, (1, 1), write)?);
-            let (crowd, burst) = (rate(on, (WRITERS, 1), write)?, rate(on, (1, BURST), write)?);
-            println!("{kind} of {size}, {name}\t{read:.2}\t{alone:.2}\t{crowd:.0}\t{burst:.0}");
-        }
+        let size = size.parse()?;
+        keys.extend(["hash", "list", "set", "zset"].map(|kind| Key { kind, size }));
+    }
+    for key @ Key { kind, size } in keys.into_iter().chain([Key { kind: "history", size: HISTORY }])
+    {
+        let (read, write) = (|_, n| key.read(n), |writer, n| key.write(writer, n));
+        let fill = || key.fill().chunks(1).try_for_each(|step| target.connect()?.run(step));
+        let writes = |shape| {
+            (kind != "history").then(fill).transpose()?;
+            rate(&target, shape, write)
+        };
+        fill()?;
+        let (read, alone) = (1e3 / rate(&target, (1, 1), read)?, 1e3 / writes((1, 1))?);
+        let (crowd, burst) = (writes((WRITERS, 1))?, writes((1, BURST))?);
+        println!("{kind} of {size}, {name}\t{read:.2}\t{alone:.2}\t{crowd:.0}\t{burst:.0}");
     }
     Ok(())
 }

@@ -55,6 +55,9 @@ pub enum Kind {
     Set = 4,
     /// Members with scores.
     SortedSet = 5,
+    /// A record that a long list keeps beside its key, and that no call shows.
+    #[doc(hidden)]
+    Hidden = 128,
 }
 
 impl Kind {
@@ -66,6 +69,7 @@ impl Kind {
             Self::List => "list",
             Self::Set => "set",
             Self::SortedSet => "zset",
+            Self::Hidden => "hidden",
         }
     }
 }

@@ -61,7 +61,8 @@ impl Error {
     }
 
     /// The error of a step whose own effect, if any, is none of the caller's.
-    pub(crate) fn into_not_applied(self) -> Self {
+    #[doc(hidden)]
+    pub fn into_not_applied(self) -> Self {
         Self::NotApplied(self.reason().clone())
     }
 

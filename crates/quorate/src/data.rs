@@ -155,16 +155,22 @@ impl Command {
         let client = Client::open(global.config()?)?;
         let (target, certificate) = match self {
             Self::Get { key, raw } => {
-                let content = client.get_content(names::parse(&key)).wait()?;
+                let key = names::parse(&key);
+                let content = client.get_content(&key).wait()?;
                 let kind = content.as_ref().map_or(Kind::String, |content| content.kind);
                 ensure!(
                     kind == Kind::String || global.json,
                     "the key holds a {kind}, which --json shows"
                 );
-                return show(content, raw, global);
+                return show(whole(&client, &key, content)?, raw, global);
             }
             Self::Settle { key, raw } => {
-                return show(client.settle_content(names::parse(&key)).wait()?, raw, global);
+                let key = names::parse(&key);
+                return show(
+                    whole(&client, &key, client.settle_content(&key).wait()?)?,
+                    raw,
+                    global,
+                );
             }
             Self::Expire { key, time, never: _ } => {
                 let found = block_on(client.expire(names::parse(&key), time))?;
@@ -209,6 +215,12 @@ fn after_saving(report: anyhow::Result<()>) -> Exit {
     let Err(error) = report else { return Exit::Success };
     note(format_args!("error: the write is saved, but: {error:#}"));
     Exit::OutcomeUnknown
+}
+
+/// Reads the key again if it was found to hold a long list.
+fn whole(client: &Client, key: &[u8], found: Option<Content>) -> anyhow::Result<Option<Content>> {
+    let is_head = found.as_ref().and_then(quorate_commands::List::slot_of).is_some();
+    Ok(if is_head { client.get_whole(key).wait()?.0 } else { found })
 }
 
 /// A collection is shown as it is in an export.

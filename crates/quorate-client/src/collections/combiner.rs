@@ -16,7 +16,7 @@ use quorate_commands::{Cell, Value, convert};
 use quorate_protocol::client::Cause;
 use quorate_protocol::composite::{Budget, Mode, Update};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::transactions::version::Change;
+use quorate_protocol::transactions::version::{Change, Version};
 
 use crate::client::check_limits;
 use crate::pending::{Finish, Name};
@@ -50,6 +50,7 @@ struct Group {
     /// Those of its first member.
     deadlines: Deadlines,
     timeout: Micros,
+    needs_times: bool,
 }
 
 /// A group that has been submitted. It is its own waker, so that the next one starts even if no
@@ -116,19 +117,24 @@ impl Group {
     /// Whether `new` can join, and lose no more than an eighth of its time.
     fn suits(&self, new: &Self) -> bool {
         self.functions.len() < MOST_MEMBERS
+            && self.needs_times == new.needs_times
             && outlasts(new.deadlines, self.deadlines)
             && outlasts(self.deadlines.map(|it| it + new.timeout / 8), new.deadlines)
     }
 
     fn submit(self, client: Client, name: Name, is_leading: bool) {
-        let Self { mut functions, callers, deadlines: [first, last], .. } = self;
-        let update = Update::new(&name, Mode::Modify, move |found| {
-            let mut cell = Cell::new(found.content.clone(), None);
+        let Self { mut functions, callers, deadlines: [first, last], needs_times, .. } = self;
+        let mut run = move |found: &Version, times| {
+            let mut cell = Cell::new(found.content.clone(), times);
             let mut annotation = found.annotation.to_vec();
             let writes = functions.iter_mut().map(|function| function(&mut cell, &mut annotation));
             let writes = writes.fold(false, std::ops::BitOr::bitor);
             Ok(writes.then(|| Change { content: cell.into_value(), annotation: annotation.into() }))
-        });
+        };
+        let update = match needs_times {
+            true => Update::timed(&name, Mode::Modify, move |found, times| run(found, Some(times))),
+            false => Update::new(&name, Mode::Modify, move |found| run(found, None)),
+        };
         let (update, finish) = (update.into(), Finish::previous());
         let pending = client.submit_until(client.id(&name), (update, 0), first..=last, finish);
         Arc::new(Flight { client, name, is_leading, running: Some((pending, callers)).into() })
@@ -171,6 +177,16 @@ impl Client {
         bytes: usize,
         function: impl FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static,
     ) -> Running<Option<Value>> {
+        self.combine(name, (bytes, false), function)
+    }
+
+    /// The same, for a cell that may need the times.
+    pub(crate) fn combine(
+        &self,
+        name: &[u8],
+        (bytes, needs_times): (usize, bool),
+        function: impl FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static,
+    ) -> Running<Option<Value>> {
         let (combiner, overloaded) = (self.combiner(), Reason::Protocol(Cause::Overloaded));
         let charge = |own| (combiner.budget)(name, own + bytes).ok_or(overloaded);
         let loan = match check_limits(name, []).and_then(charge) {
@@ -184,6 +200,7 @@ impl Client {
             callers: vec![(sender, loan)],
             deadlines: timeouts.map(|timeout| now + timeout),
             timeout: timeouts[0],
+            needs_times,
         };
         if let Some((group, is_leading)) = combiner.add(name, alone) {
             group.submit(self.clone(), Name::from_slice(name), is_leading);

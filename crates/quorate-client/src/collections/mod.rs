@@ -28,6 +28,10 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! A list of over 8 KiB becomes *long*: its key holds only a *head*, and most elements are in hidden records. The
+//! calls whose names end in `content` give that head, which is valid only under its own key. Copy a long list with
+//! `COPY`, or with [`Client::get_whole`] and [`Client::put_whole`].
 
 mod combiner;
 mod kinds;
@@ -37,13 +41,14 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, TryFutureExt, future};
-use quorate_commands::{Cell, Effect, convert};
+use quorate_commands::{Cell, Effect, Pages, convert};
 pub use quorate_commands::{Data, Reply, Unstorable};
 
 pub(crate) use self::combiner::Combiner;
 pub use self::kinds::{Hash, List, Set, SortedSet};
 use self::replies::FromReply;
-use crate::{Client, Content, Declared, Error, Reason, Running, Transaction};
+pub(crate) use self::replies::reason_of;
+use crate::{Client, Content, Declared, Error, Pager, Reason, Running, Transaction};
 
 /// A command on one key or several, whose result is a `T`.
 #[must_use = "a command does nothing until it is executed"]
@@ -103,10 +108,21 @@ impl Plan {
         Ok(Self { keys, places, effect: command.effect })
     }
 
+    /// Runs it on its one key.
+    fn run_on(&self, cell: &mut Cell) -> Result<Reply, Reason> {
+        let cells = std::slice::from_mut(cell);
+        replies::check(self.effect.run(cells, &self.places), cells)
+    }
+
     /// Runs it on its keys' contents. Also says which of them must be written.
-    fn run(&self, contents: &mut [Option<Content>]) -> (Result<Reply, Reason>, Vec<bool>) {
-        let mut cells =
-            Vec::from_iter(contents.iter_mut().map(|it| Cell::new(it.take().map(convert), None)));
+    fn run(
+        &self,
+        contents: &mut [Option<Content>],
+        pages: &Pages,
+    ) -> (Result<Reply, Reason>, Vec<bool>) {
+        let mut cells = Vec::from_iter(
+            contents.iter_mut().map(|it| Cell::new(it.take().map(convert), None).with_pages(pages)),
+        );
         let reply = self.effect.run(&mut cells, &self.places);
         let (result, written) =
             (replies::check(reply, &cells), cells.iter().map(|it| it.is_written).collect());
@@ -125,13 +141,20 @@ impl Client {
             Err(reason) => future::ok(Err(reason)).boxed(),
             Ok(plan) => match &plan.keys[..] {
                 [Declared { name, may_write: false, .. }] => {
-                    self.get_content(name).map_ok(move |found| plan.run(&mut [found]).0).boxed()
+                    let (pager, name) = (Pager::new(self), name.clone());
+                    pager.read(&name, move |cell| plan.run_on(cell)).map_ok(|it| it.0).boxed()
                 }
                 [_] => self.execute_update(plan).boxed(),
-                keys => self
-                    .transact_declared(keys.to_vec(), move |contents| plan.run(contents).0)
-                    .map_ok(|committed| committed.expect("no version is required").value)
-                    .boxed(),
+                keys => {
+                    let (pager, keys) = (Pager::new(self), keys.to_vec());
+                    let pages = pager.pages().clone();
+                    pager
+                        .transact((usize::MAX, None), keys, move |_, it, _, _| {
+                            plan.run(it, &pages).0.into()
+                        })
+                        .map_ok(|committed| committed.expect("no version is required").value)
+                        .boxed()
+                }
             },
         };
         Running::new(reply.map(move |reply| reply?.map(output).map_err(Error::NotApplied)))
@@ -141,17 +164,23 @@ impl Client {
 impl Client {
     fn execute_update(
         &self,
-        Plan { keys, places, effect }: Plan,
+        plan: Plan,
     ) -> impl Future<Output = Result<Result<Reply, Reason>, Error>> + use<> {
         // Only the last run counts.
         let last = Arc::new(Mutex::new(None));
         let own = last.clone();
-        let update = self.update_cell(&keys[0].name, effect.size(), move |cell, _| {
-            let cells = std::slice::from_mut(cell);
-            let result = replies::check(effect.run(cells, &places), cells);
-            *own.lock().expect("never poisoned") = Some(result);
-            std::mem::take(&mut cells[0].is_written)
-        });
+        let (name, bytes) = (plan.keys[0].name.clone(), plan.effect.size());
+        let is_for_lists = matches!(&plan.effect, Effect::Each(it, _) if it.is_for_lists());
+        // `LMOVE` and `LMPOP` may name only one key.
+        let is_for_lists = is_for_lists || matches!(plan.effect, Effect::Joint(_));
+        let run = move |cell: &mut Cell, _: &mut Vec<u8>| {
+            *own.lock().expect("never poisoned") = Some(plan.run_on(cell));
+            std::mem::take(&mut cell.is_written)
+        };
+        let update = match is_for_lists {
+            true => Pager::new(self).update(&name, (bytes, false), run),
+            false => self.update_cell(&name, bytes, run),
+        };
         update.map_ok(move |_| last.lock().expect("never poisoned").take().expect("it has run"))
     }
 }
@@ -165,14 +194,10 @@ pub trait Execute {
 impl Execute for Transaction {
     async fn execute<T>(&mut self, Command { plan, output }: Command<T>) -> Result<T, Error> {
         let plan = plan.map_err(Error::NotApplied)?;
-        let mut contents =
-            self.get_contents(plan.keys.iter().map(|key| key.name.clone()).collect()).await?;
-        let (reply, written) = plan.run(&mut contents);
-        for ((key, content), is_written) in plan.keys.iter().zip(contents).zip(written) {
-            if is_written {
-                self.set_content(&key.name, content);
-            }
-        }
+        let kept = self.kept.as_ref().and_then(|kept| kept.downcast_ref::<Pager>());
+        let pager = kept.expect("`Client::transact` gives it one").clone();
+        let names = plan.keys.iter().map(|key| key.name.clone()).collect();
+        let reply = pager.step(self, names, |contents| plan.run(contents, pager.pages())).await?;
         reply.map(output).map_err(Error::NotApplied)
     }
 }

@@ -19,14 +19,20 @@ pub(super) fn message(error: Reply) -> String {
     text.split_once(' ').map_or("", |(_, message)| message).into()
 }
 
+pub(crate) fn reason_of(error: Reply) -> Reason {
+    match error {
+        _ if error == Reply::damaged() => Reason::Malformed,
+        _ if error == Reply::too_large() => Reason::WouldOverflow,
+        _ => Reason::Refused(message(error)),
+    }
+}
+
 /// Tells an error from a result. `cells` are those that the command ran on.
 pub(super) fn check(reply: Reply, cells: &[Cell]) -> Result<Reply, Reason> {
     match (reply, cells) {
         (error @ Reply::Error(_), _) => Err(match cells.iter().find_map(Cell::wrong_kind) {
             Some(kind) if error == Reply::wrong_type() => Reason::WrongKind(kind),
-            _ if error == Reply::damaged() => Reason::Malformed,
-            _ if error == Reply::too_large() => Reason::WouldOverflow,
-            _ => Reason::Refused(message(error)),
+            _ => reason_of(error),
         }),
         (reply, _) => Ok(reply),
     }

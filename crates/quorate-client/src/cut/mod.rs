@@ -10,6 +10,7 @@
 
 mod feeds;
 mod gets;
+mod lists;
 mod rounds;
 mod spool;
 mod table;
@@ -24,6 +25,7 @@ use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Id;
 
 use self::gets::Gets;
+use self::lists::LongLists;
 use self::rounds::{Rounds, Stop};
 use self::views::{Copy, Row};
 use crate::Client;
@@ -92,6 +94,8 @@ pub struct Cut {
     client: Client,
     rows: Merge<Row>,
     gets: Gets,
+    /// They come after the other keys.
+    lists: LongLists,
     /// Keys with no deadline don't need the clocks.
     clock_error: Option<Error>,
     last: Id,
@@ -116,7 +120,8 @@ impl Cut {
             Ok(Rounds { table, gets, times, .. }) => {
                 let rows = table.into_rows().map_err(failed)?;
                 let (client, last) = (client.clone(), Id([0; _]));
-                Ok(Ok(Self { client, rows, gets, clock_error: times.err(), last }))
+                let lists = LongLists::new(settings).map_err(failed)?;
+                Ok(Ok(Self { client, rows, gets, lists, clock_error: times.err(), last }))
             }
             Err(Stop::Moved(_)) => unreachable!("the rounds go on under a new map"),
             Err(Stop::Unavailable(why)) => Ok(Err(why)),
@@ -145,10 +150,15 @@ impl Cut {
             match (entry.deadline, &self.clock_error) {
                 (Some(_), Some(error)) => return Err(error.clone()),
                 (Some(deadline), None) if self.gets.decisions.has_passed(deadline) => {}
-                _ => return Ok(Some(entry)),
+                _ => {
+                    let record = self.client.lists().record(&entry.name);
+                    if let Some(entry) = self.lists.sift(entry, record).map_err(failed)? {
+                        return Ok(Some(entry));
+                    }
+                }
             }
         }
-        Ok(None)
+        self.lists.next()
     }
 }
 

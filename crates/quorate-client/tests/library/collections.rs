@@ -189,12 +189,12 @@ fn waiting_commands_share_one_cell_but_join_no_update_that_has_begun() {
     let first = client.execute(List::new("k").push_back(["a"]));
     drop(client.execute(List::new("k").push_back(["b"])));
     let third = client.update_cell(b"k", 0, |cell, _| {
-        assert_eq!(cell.show(), Reply::Array(["a", "b"].map(Reply::text).into()));
+        assert_eq!(cell.show(), Reply::Integer(2));
         false
     });
     // A command with less time waits for none of them.
     let hurried = client.with_timeout(Duration::from_secs(600)).update_cell(b"k", 0, |cell, _| {
-        assert_eq!(cell.show(), Reply::Array(vec![Reply::text("a")]));
+        assert_eq!(cell.show(), Reply::Integer(1));
         false
     });
     drop(release);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use pollster::block_on;
+use quorate_client::collections::{Data, List};
 use quorate_client::{Change, Client, Error};
 use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::replica::{Event, Machine, Output};
@@ -11,6 +12,7 @@ use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
 
+use crate::long_lists::lines;
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// Counts the requests whose answers a client waits for.
@@ -36,14 +38,40 @@ impl Meddler for Counter {
     }
 }
 
-#[test]
-fn a_get_takes_one_round_and_a_write_two_even_with_a_deadline() {
+/// A cluster, and the number of rounds that its clients have taken.
+fn counting() -> (TestCluster, Arc<AtomicUsize>) {
     let (mut cluster, count) = (TestCluster::start(1), Arc::<AtomicUsize>::default());
     let own = count.clone();
     cluster.servers[0].start(move |replica| Meddled(replica, Counter(own.clone())));
     cluster.wait_until_voting();
     // Every round now needs the first server.
     cluster.servers[3].stop();
+    (cluster, count)
+}
+
+#[test]
+fn any_twenty_elements_of_a_long_list_take_two_rounds_and_so_does_an_append() {
+    let ((cluster, count), list) = (counting(), List::new("k"));
+    let client = cluster.client();
+    client.put_whole("k", Data::List(lines(0..20_000)).encode().unwrap()).wait().unwrap();
+    let fewest = |call: &dyn Fn()| {
+        let measure = |_| {
+            count.store(0, SeqCst);
+            call();
+            count.load(SeqCst)
+        };
+        (0..10).map(measure).min().unwrap()
+    };
+    for first in (0..19_980).step_by(499) {
+        let read = || client.execute(list.range(first as i64, first as i64 + 19)).wait().unwrap();
+        assert!(fewest(&|| assert_eq!(read(), lines(first..first + 20))) <= 2);
+    }
+    assert!(fewest(&|| _ = client.execute(list.push_back(["new"])).wait().unwrap()) <= 2);
+}
+
+#[test]
+fn a_get_takes_one_round_and_a_write_two_even_with_a_deadline() {
+    let (cluster, count) = counting();
     let client = cluster.client();
     type Call = fn(&Client) -> Result<(), Error>;
     let calls: [(&str, usize, Call); 9] = [

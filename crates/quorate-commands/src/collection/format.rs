@@ -10,7 +10,7 @@
 //! Counts and lengths are unsigned LEB128 in the fewest bytes. A score is a big-endian double
 //! without its trailing zero bytes, and is neither NaN nor -0. Fields and a set's members ascend by
 //! length and then by bytes. A sorted set ascends by score and then by bytes, and has no member twice.
-//! The kind is in the record's envelope. Other layouts are left for collections of several records.
+//! The kind is in the record's envelope. The head of a long list has [another layout](crate::list).
 
 use std::cmp::Ordering;
 
@@ -55,7 +55,7 @@ fn read_number(bytes: &mut &[u8]) -> Option<usize> {
     let number;
     (number, *bytes) = match bytes {
         [small @ ..0x80, rest @ ..] => (u32::from(*small), rest),
-        // No count or length needs more, and longer ones could overflow.
+        // No length needs more, and longer ones could overflow.
         _ => decode::u32(bytes).ok().filter(|(_, rest)| bytes.len() - rest.len() <= 3)?,
     };
     Some(number as usize)
@@ -78,7 +78,9 @@ fn number_size(number: usize) -> usize {
 /// Takes the header off, and returns the number of entries.
 pub(super) fn read_header(bytes: &mut &[u8]) -> Option<usize> {
     (*bytes.split_off_first()? == INLINE).then_some(())?;
-    read_number(bytes).filter(|count| (1..=bytes.len()).contains(count))
+    let count;
+    (count, *bytes) = decode::u64(bytes).ok().filter(|(_, rest)| bytes.len() - rest.len() <= 5)?;
+    Some(count as usize).filter(|count| (1..=bytes.len()).contains(count))
 }
 
 pub(super) fn write_header(count: usize, out: &mut Vec<u8>) {

@@ -17,10 +17,22 @@ use quorate_protocol::envelope::Kind;
 use quorate_protocol::record::MAX_VALUE;
 
 pub(crate) use self::format::{Entry, Score, by_name};
+use crate::Reply;
 
 /// A change was not made, because the collection would not have fitted its record.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct TooLarge;
+
+impl From<TooLarge> for Reply {
+    fn from(TooLarge: TooLarge) -> Self {
+        Self::too_large()
+    }
+}
+
+/// The longest stored form of a kind. A list is cut into pages before it is saved, so only spans limit it.
+fn largest(kind: Kind) -> usize {
+    if kind == Kind::List { u32::MAX as usize - 1 } else { MAX_VALUE }
+}
 
 #[derive(Clone)]
 pub(crate) struct Collection {
@@ -97,7 +109,7 @@ impl Collection {
     /// Returns `None` unless `stored` is what [`Self::encode`] gives for some collection of this kind.
     pub(crate) fn open(kind: Kind, stored: Bytes) -> Option<Self> {
         let mut rest = &stored[..];
-        let count = format::read_header(&mut rest).filter(|_| stored.len() <= MAX_VALUE)?;
+        let count = format::read_header(&mut rest).filter(|_| stored.len() <= largest(kind))?;
         let mut opened = Self { bytes: rest.len(), ..Self::new(kind) };
         opened.arena.stored = stored.clone();
         opened.spans.reserve_exact(count + 1);
@@ -141,6 +153,16 @@ impl Collection {
 
     pub(crate) fn len(&self) -> usize {
         self.spans.len()
+    }
+
+    /// The stored size of its entries.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The stored sizes of the entries at these positions.
+    pub(crate) fn sizes(&self, positions: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
+        self.spans[positions].iter().map(|span| span.len())
     }
 
     /// Roughly the memory that it takes.
@@ -270,7 +292,9 @@ impl Collection {
         let more: usize = added.iter().map(|entry| entry.size(self.kind())).sum();
         let less: usize = removed.iter().map(|position| self.spans[*position].len()).sum();
         let header = format::header_size(self.len() + added.len() - removed.len());
-        if header + self.bytes + more - less > MAX_VALUE { Err(TooLarge) } else { Ok(()) }
+        let fits_alone = |it: &Entry| format::header_size(1) + it.size(self.kind()) <= MAX_VALUE;
+        let fits = header + self.bytes + more - less <= largest(self.kind());
+        if fits && added.iter().all(fits_alone) { Ok(()) } else { Err(TooLarge) }
     }
 
     fn overwrite(&mut self, position: usize, entry: Entry) {

@@ -70,14 +70,21 @@ fn what_no_client_would_store_is_refused() {
 
 #[test]
 fn a_collection_fills_its_record_to_the_byte() {
-    let mut list = Collection::new(Kind::List);
-    let element = vec![0; MAX_VALUE];
+    let mut set = Collection::new(Kind::Set);
+    let member = vec![0; MAX_VALUE];
     // The header takes 2 bytes, and the length 3.
+    assert_eq!(set.put([(&member[4..], [])]), Err(TooLarge));
+    assert_eq!(set.put([(&member[5..], [])]), Ok(1));
+    assert_eq!(set.put([(&[][..], [])]), Err(TooLarge));
+    assert_eq!(set.put([(&member[5..], [])]), Ok(0));
+    assert_eq!(set.encode().unwrap().len(), MAX_VALUE);
+}
+
+#[test]
+fn each_element_of_a_list_must_fit_a_page() {
+    let (mut list, element) = (Collection::new(Kind::List), vec![0; MAX_VALUE]);
     assert_eq!(list.splice(0..0, [&element[4..]]), Err(TooLarge));
-    assert_eq!(list.splice(0..0, [&element[5..]]), Ok(()));
-    assert_eq!(list.splice(0..0, [&[][..]]), Err(TooLarge));
-    assert_eq!(list.splice(0..1, [&element[5..]]), Ok(()));
-    assert_eq!(list.encode().unwrap().len(), MAX_VALUE);
+    assert_eq!(list.splice(0..0, [&element[5..]; 2]), Ok(()));
 }
 
 #[test]

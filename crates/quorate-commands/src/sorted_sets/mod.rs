@@ -43,7 +43,7 @@ pub(crate) static SPECS: &[Spec] = &[
     one("zrandmember", -2, VALUE, |cell, it| members::random(cell, SortedSet, it)),
     one("zscan", -3, VALUE, |cell, it| members::scan(cell, SortedSet, it)),
     joint("zrangestore", -5, STORE, Keys::Two, ranges::store),
-    joint("zmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, (SortedSet, ["min", "max"]), nested)),
+    joint("zmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ["min", "max"], |cell, end| members::pop(cell, SortedSet, end, nested))),
     joint("zunion", -3, READ, SOURCES, |cells, it| combine::show(cells, it, Operation::Union)),
     joint("zinter", -3, READ, SOURCES, |cells, it| combine::show(cells, it, Operation::Intersection)),
     joint("zdiff", -3, READ, SOURCES, |cells, it| combine::show(cells, it, Operation::Difference)),

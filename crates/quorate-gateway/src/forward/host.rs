@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Cause, Client, Content, Declared, Error};
+use quorate_client::{Annotated, Cause, Client, Content, Declared, Error, Kind, Pager};
 use tokio::time::Instant;
 
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
@@ -19,6 +19,7 @@ use crate::steps::{Outcome, size};
 use crate::store::{Done, Failure};
 
 /// A transaction copies and decodes its key for each update in it, so those of larger values are declined.
+/// A list that is larger soon spills.
 const MAX_UPDATED: usize = 16 << 10;
 /// Roughly the memory that a job takes beyond its request.
 const OVERHEAD: usize = 1 << 10;
@@ -108,16 +109,22 @@ async fn update(
     }
     let (keys, judge) =
         (vec![Declared { name: key.into(), may_write: true, required: None }], batch.judge.clone());
+    let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+    let pages = pager.pages().clone();
     let run = move |_: &mut Context,
                     contents: &mut [Option<Content>],
                     annotations: &mut [Vec<u8>],
                     written: &mut [bool]| {
-        if contents[0].as_ref().is_some_and(|content| content.bytes.len() > MAX_UPDATED) {
+        if contents[0]
+            .as_ref()
+            .is_some_and(|it| it.bytes.len() > MAX_UPDATED && it.kind != Kind::List)
+        {
             return Poll::Ready(Vec::new());
         }
         let mut new =
             Annotated { content: contents[0].clone(), annotation: annotations[0].clone() };
-        let (is_written, replies) = (batch.apply(&mut new, None), batch.take_replies());
+        let (is_written, replies) =
+            (batch.apply_with(&mut new, None, &pages), batch.take_replies());
         if replies.len() < batch.items.len()
             || replies.iter().map(size).sum::<usize>() > MAX_FORWARDED
         {
@@ -127,7 +134,6 @@ async fn update(
         }
         Poll::Ready(replies.into_vec())
     };
-    let replies =
-        transact(client, (&judge, false), keys, (deadline, latest(deadline)), run).await?;
+    let replies = transact((client, pager), (&judge, false), keys, latest(deadline), run).await?;
     Ok(replies.expect("it watches no key"))
 }

@@ -106,8 +106,9 @@ impl<S: Store> Lanes<S> {
         for id in gets.start..end {
             let (step, is_get) = (&self.steps[id], gets.contains(&id));
             let is_front = fronts.remove(&id);
-            // The mend does not read the time.
+            // The mend reads neither the time nor pages.
             let is_served = step.action.is_read()
+                && !step.action.is_for_lists()
                 && !matches!(step.action, Action::Apply(KeyAction::Deadline { .. }));
             let is_ready = is_front || matches!(step.state, State::Ended(Ok(_)));
             if is_get && !(is_served && is_ready) || self.obstacle(id, hurried).is_some() {

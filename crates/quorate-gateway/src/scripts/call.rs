@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Client, Content, Declared, Rewrite};
+use quorate_client::{Annotated, Client, Content, Declared, Pager, Rewrite};
 use quorate_commands::{Value, convert};
 use quorate_scripts::Stop;
 use tokio::time::{Instant, timeout_at};
@@ -34,6 +34,7 @@ pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 /// What the client's thread needs for the runs on one set of keys.
 struct Function {
     runner: Runner,
+    pager: Pager,
     transaction: Arc<Transaction>,
     keys: Vec<Declared>,
     fits: Fits,
@@ -51,8 +52,10 @@ pub(crate) async fn run(
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
+    let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
     let runner = |keys: &[Declared], clock| {
-        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared };
+        let pages = pager.pages().clone();
+        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
         Runner::new(scope.into(), clock, deadline.into())
     };
     let read_clock = async |keys: &[Declared]| {
@@ -65,6 +68,7 @@ pub(crate) async fn run(
     let mut clock = if needs_time { read_clock(&keys).await? } else { Clock::Unread };
     let function = Arc::new(Mutex::new(Function {
         runner: runner(&keys, clock),
+        pager: pager.clone(),
         transaction: transaction.clone(),
         keys: Vec::new(),
         fits,
@@ -131,6 +135,7 @@ async fn commit(
 ) -> Result<Option<Ran>, Failure> {
     let transaction = lock(function).transaction.clone();
     let keys = lock(function).keys.clone();
+    let pager = lock(function).pager.clone();
     let too_slow = || Failure::not_applied(TOO_SLOW);
     match &keys[..] {
         [] => {
@@ -146,7 +151,9 @@ async fn commit(
             _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_slow(cx))).await;
             if lock(function).runner.is_too_slow() {
                 return Err(too_slow());
-            } else if let Some(ran) = update().await? {
+            } else if !pager.has_put_off()
+                && let Some(ran) = update().await?
+            {
                 return Ok(Some(ran));
             }
         }
@@ -158,10 +165,10 @@ async fn commit(
             lock(&own).poll(context, contents, annotations, marks)
         };
     match transact(
-        client,
+        (client, pager),
         (transaction.judge(), transaction.must_resolve),
         keys,
-        (deadline, latest),
+        latest,
         poll,
     )
     .await
@@ -217,7 +224,8 @@ fn values(contents: &[Option<Content>]) -> Vec<Option<Value>> {
     contents.iter().map(|content| content.clone().map(convert)).collect()
 }
 
-/// Runs the function in an update of its one key. `None` says that it was too slow, and changed nothing.
+/// Runs the function in an update of its one key. `None` says that it changed nothing, since it was too
+/// slow or needs the pages of a list.
 async fn update(
     client: &Client,
     name: &[u8],
@@ -231,6 +239,10 @@ async fn update(
             (std::slice::from_mut(&mut key.content), std::slice::from_mut(&mut key.annotation));
         let mut function = lock(&function);
         let ran = function.runner.try_now(&values(contents));
+        let ran = ran.filter(|ran| {
+            let written = if let Ran::Done(_, written) = ran { written.get(&0) } else { None };
+            function.pager.admits(&function.keys[0].name, written.and_then(|it| it.0.as_ref()))
+        });
         let mut writes = [false];
         let ran = ran.map(|ran| function.apply(ran, contents, annotations, &mut writes));
         *lock(&own) = ran;

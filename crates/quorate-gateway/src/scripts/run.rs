@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::Declared;
-use quorate_commands::{Cell, Spec, Value, check_keys, find, is, quote, too_distant};
+use quorate_commands::{Cell, Pages, Spec, Value, check_keys, find, is, quote, too_distant};
 use quorate_protocol::client::Times;
 use quorate_protocol::time::SECOND;
 use quorate_scripts::{Host, Limits, Stop};
@@ -29,6 +29,7 @@ pub(super) struct Scope {
     pub(super) keys: Vec<Declared>,
     /// How many are its own.
     pub(super) declared: usize,
+    pub(super) pages: Pages,
 }
 
 #[derive(Clone)]
@@ -65,11 +66,14 @@ impl Scope {
             is_merged: self.transaction.is_merged,
             times,
             has_told_time: false,
+            lacks_pages: false,
             guesses: 0,
             room: limits.memory,
             ending: None,
         };
-        let mut cells = Vec::from_iter(values.iter().map(|value| Cell::new(value.clone(), times)));
+        let mut cells = Vec::from_iter(
+            values.iter().map(|value| Cell::new(value.clone(), times).with_pages(&self.pages)),
+        );
         let fits = |bytes| bytes <= limits.memory;
         let reply = self.transaction.evaluate(&mut cells, fits, |eval, cells| {
             let limits = Limits { cpu: limits.cpu.saturating_sub(began.elapsed()), ..limits };
@@ -125,6 +129,8 @@ struct Run {
     is_merged: bool,
     times: Option<Times>,
     has_told_time: bool,
+    /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
+    lacks_pages: bool,
     guesses: usize,
     /// By how many bytes its cells may still grow.
     room: usize,
@@ -167,7 +173,7 @@ struct Commands<'a> {
 
 impl Host for Commands<'_> {
     fn call(&mut self, words: &[Bytes]) -> Option<Reply> {
-        self.run.guesses += usize::from(self.cells.len() > self.run.given);
+        self.run.guesses += usize::from(self.cells.len() > self.run.given || self.run.lacks_pages);
         if self.run.guesses > MAX_GUESSES {
             return None;
         }
@@ -230,7 +236,12 @@ impl Commands<'_> {
         }
         let replaced = places.iter().enumerate().filter(|(at, _)| command.effect.replaces(*at));
         self.run.replaced.extend(replaced.map(|(_, place)| place));
-        Some(reply)
+        self.run.lacks_pages |= reply.is_lack_of_pages();
+        Some(match spec.name {
+            _ if !reply.is_lack_of_pages() => reply,
+            "lrange" => Reply::Array(Vec::new()),
+            _ => Reply::text(""),
+        })
     }
 
     fn refuse(&mut self, cause: String) -> Reply {
@@ -244,7 +255,10 @@ impl Commands<'_> {
 
     fn place(&mut self, key: &Bytes) -> Option<usize> {
         let run = &mut *self.run;
-        if run.is_merged && !self.eval.keys().contains(key) {
+        if run.lacks_pages && !run.places.contains_key(key) {
+            // Its name may come from a guess.
+            return None;
+        } else if run.is_merged && !self.eval.keys().contains(key) {
             self.eval.habits.strays.set(true);
             return run.end(Ran::Refused("a merged script must run alone".into()));
         }

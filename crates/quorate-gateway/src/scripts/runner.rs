@@ -43,8 +43,11 @@ pub(super) struct Runner {
     deadline: Instant,
     runtime: Handle,
     /// The last run that was too slow, after what it was given.
-    slow: Option<(Vec<Option<Value>>, SlowRun)>,
+    slow: Option<(Given, SlowRun)>,
 }
+
+/// What the keys held, and the version of the pages.
+type Given = (Vec<Option<Value>>, usize);
 
 /// It begins when it is first polled.
 type SlowRun = MaybeDone<BoxFuture<'static, Ran>>;
@@ -56,7 +59,10 @@ impl Runner {
 
     /// The result for `values`, if it is quick or known. Otherwise [`Self::poll_slow`] makes it known.
     pub(super) fn try_now(&mut self, values: &[Option<Value>]) -> Option<Ran> {
-        if let Some((_, run)) = self.slow.as_mut().filter(|(given, _)| given == values) {
+        let version = self.scope.pages.version();
+        if let Some((_, run)) =
+            self.slow.as_mut().filter(|(it, _)| (&*it.0, it.1) == (values, version))
+        {
             return std::pin::Pin::new(run).output_mut().cloned();
         }
         let (scope, deadline) = (self.scope.clone(), self.deadline);
@@ -73,7 +79,7 @@ impl Runner {
             }
         }
         let run = on_worker(scope, values.into(), (self.clock, deadline), self.runtime.clone());
-        self.slow = Some((values.into(), maybe_done(run.boxed())));
+        self.slow = Some(((values.into(), version), maybe_done(run.boxed())));
         None
     }
 
@@ -148,7 +154,7 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let form = super::Form { by_digest: false, is_read_only: false };
         let eval = scripts.parse(form, &[source.into(), "0".into()]).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
-        let scope = Scope { transaction, keys: Vec::new(), declared: 0 };
+        let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
         let mut runner = Runner::new(scope.into(), Clock::Unread, Instant::now() + hour);
         assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
         let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;

@@ -33,12 +33,12 @@ async fn a_pop_whose_reply_does_not_fit_takes_nothing() {
 async fn a_transaction_in_which_a_collection_overflows_applies_nothing() {
     let gateway = Gateway::new();
     let (mut peer, half) = (gateway.connect(), "x".repeat(MAX_VALUE / 2));
-    let push = request(&["RPUSH", "history", &half]);
-    peer.send([&push[..], b"MULTI\nINCR balance\n", &push, b"EXEC\n", &push].concat()).await;
+    let [first, next] = ["a", "b"].map(|field| request(&["HSET", "cards", field, &half]));
+    peer.send([&first[..], b"MULTI\nINCR balance\n", &next, b"EXEC\n", &next].concat()).await;
     let replies = peer.first_lines(6).await;
     assert!(replies[4].starts_with("-NOTAPPLIED the transaction would make a value longer"));
     assert!(replies[5].starts_with("-NOTAPPLIED the collection would be longer"));
-    assert_eq!(peer.ask("GET balance|LLEN history").await, "$-1|:1|");
+    assert_eq!(peer.ask("GET balance|HLEN cards").await, "$-1|:1|");
 }
 
 #[tokio::test(start_paused = true)]

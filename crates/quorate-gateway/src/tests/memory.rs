@@ -47,10 +47,15 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     let received = sender.receive(Default::default());
     transaction.order =
         Some((Judge::Own(Caller { sender, due: tokio::time::Instant::now() }), received));
-    let reply = transaction.run(&mut contents, &mut [Vec::new()], &mut [false], |bytes| {
-        most = bytes;
-        bytes < 1_000_000
-    });
+    let reply = transaction.run(
+        &mut contents,
+        &mut [Vec::new()],
+        (&mut [false], &Default::default()),
+        |bytes| {
+            most = bytes;
+            bytes < 1_000_000
+        },
+    );
     assert!(reply.is_none() && contents == before && most < 1_200_000, "{most}");
 }
 

@@ -191,7 +191,7 @@ struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
 impl Queue for Calls {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
         let kind = match operation {
-            Operation::Get => "get",
+            Operation::Get | Operation::Read(_) => "get",
             Operation::Settle(_) => "settle",
             Operation::Overwrite(_) => "overwrite",
             Operation::Update(ref batch) if batch.must_write => "rewrite",
@@ -210,7 +210,9 @@ impl Queue for Calls {
             Operation::Call(Call::Transact(transaction), _) => {
                 transaction.keys().cloned().collect()
             }
-            Operation::Get | Operation::Clock | Operation::Call(..) => Vec::new(),
+            Operation::Get | Operation::Read(_) | Operation::Clock | Operation::Call(..) => {
+                Vec::new()
+            }
             _ => vec![key.clone()],
         };
         let (key, began) = (key.clone(), reading());
@@ -220,6 +222,9 @@ impl Queue for Calls {
                 let annotation_of = |key: &Bytes| annotations.get(key).cloned().unwrap_or_default();
                 match operation {
                     Operation::Get => {}
+                    Operation::Read(batch) => {
+                        _ = batch.apply(&mut found.clone().map(convert).into(), None)
+                    }
                     Operation::Settle(batch)
                     | Operation::Overwrite(batch)
                     | Operation::Update(batch) => {
@@ -236,8 +241,9 @@ impl Queue for Calls {
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
                         let written = &mut vec![false; new.len()];
-                        let reply =
-                            transaction.run(&mut contents, &mut new, written, |_| true).unwrap();
+                        let reply = transaction
+                            .run(&mut contents, &mut new, (written, &Default::default()), |_| true)
+                            .unwrap();
                         annotations.extend(transaction.keys().cloned().zip(new));
                         values.extend(
                             transaction

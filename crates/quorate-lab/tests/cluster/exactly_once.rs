@@ -2,6 +2,7 @@
 //! lies, and gateways and replicas are killed or stalled.
 //!
 //! No call is idempotent or sent twice. Each appends a name of its own to a list, and is told its place.
+//! The names are so long that the lists keep spilling into pages.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -10,8 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use quorate_client::Kind;
 use quorate_lab::cluster::Rig;
-use redis::{Cmd, Connection, Value, cmd, pipe};
+use redis::{Cmd, Connection, RedisResult, Value, cmd, pipe};
 
 use crate::fixture::{Fixture, PATIENCE, names};
 use crate::scripts::{connect, eval};
@@ -21,7 +23,7 @@ const PUSH: &str = "return redis.call('RPUSH', KEYS[1], ARGV[1])";
 const PAY: &str = "redis.call('HINCRBY', KEYS[2], 'balance', -1) \
                    redis.call('ZINCRBY', KEYS[3], 1, 'balance')";
 /// Each is the name of a list, and a way to append to it.
-const KINDS: [&str; 5] = ["plain", "one-key", "payment", "undeclared", "slow"];
+const KINDS: [&str; 6] = ["plain", "one-key", "payment", "undeclared", "slow", "multi"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Outcome {
@@ -47,16 +49,24 @@ impl Drop for Stop<'_> {
     }
 }
 
-fn command(kind: &str, name: &str) -> Cmd {
+fn append(kind: &str, name: &str, connection: &mut Connection) -> RedisResult<usize> {
     let mut command = match kind {
         "plain" => cmd("RPUSH").arg(kind).clone(),
+        "multi" => {
+            let mut all = pipe();
+            all.atomic()
+                .rpush(kind, name)
+                .rename(kind, "away")
+                .rename("away", kind)
+                .ignore_errors();
+            return all.query(connection).map(|(length, (), ())| length);
+        }
         "one-key" => eval(PUSH, &[kind]),
         "payment" => eval(&format!("{PAY} {PUSH}"), &[kind, "payer", "merchant"]),
         "undeclared" => eval("return redis.call('RPUSH', 'undeclared', ARGV[1])", &[]),
         _ => eval(&format!("for i = 1, 3e4 do end {PUSH}"), &[kind]),
     };
-    command.arg(name);
-    command
+    command.arg(name).query(connection)
 }
 
 fn call(history: &History, caller: usize, address: SocketAddr) {
@@ -64,8 +74,8 @@ fn call(history: &History, caller: usize, address: SocketAddr) {
     for number in (0..).take_while(|_| !history.is_over.load(Ordering::Relaxed)) {
         thread::sleep(Duration::from_millis(10));
         let Some(mut open) = connection.take().or_else(|| connect(address).ok()) else { continue };
-        let (kind, name) = ((caller / 2 + number) % KINDS.len(), format!("{caller}.{number}"));
-        let reply = command(KINDS[kind], &name).query(&mut open);
+        let (kind, name) = ((caller / 2 + number) % KINDS.len(), format!("{caller}.{number:<500}"));
+        let reply = append(KINDS[kind], &name, &mut open);
         let outcome = match reply.as_ref().map_err(|error| (error.code(), error)) {
             Ok(&length) => Outcome::At(length),
             Err((Some("NOTAPPLIED"), _)) => Outcome::NotApplied,
@@ -146,14 +156,14 @@ fn scripts_and_collections_take_effect_exactly_once() {
     let mut read = pipe();
     read.atomic().hget("payer", "balance").zscore("merchant", "balance");
     KINDS.iter().for_each(|kind| _ = read.lrange(kind, 0, -1));
-    let mut found = None::<(i64, i64, Vec<String>, _, _, _, _)>;
+    let mut found = None::<(i64, i64, Vec<String>, _, _, _, _, _)>;
     cluster.eventually("the result is read", |_| {
         found = connect(addresses[0]).and_then(|mut it| read.query(&mut it)).ok();
         found.is_some()
     });
-    let (payer, merchant, plain, one_key, payments, undeclared, slow) = found.unwrap();
+    let (payer, merchant, plain, one_key, payments, undeclared, slow, multi) = found.unwrap();
     let (lists, calls) =
-        ([plain, one_key, payments, undeclared, slow], history.calls.lock().unwrap());
+        ([plain, one_key, payments, undeclared, slow, multi], history.calls.lock().unwrap());
     assert_eq!([-payer, merchant], [lists[2].len() as i64; 2]);
     for (at, list) in lists.iter().enumerate() {
         let own = calls.iter().filter(|(kind, ..)| *kind == at);
@@ -162,6 +172,18 @@ fn scripts_and_collections_take_effect_exactly_once() {
     let unknown = calls.iter().filter(|(.., outcome)| *outcome == Outcome::Unknown).count();
     println!("{} calls, of which {unknown} had an unknown outcome", calls.len());
     assert!(unknown > 0 && cluster.lies().values().any(|lies| *lies > 0));
+
+    let hidden_keys = |cluster: &Fixture| {
+        let mut scan = cluster.client().scan().with_hidden_keys();
+        let entries = std::iter::from_fn(|| scan.wait_next()).flatten();
+        entries.filter(|entry| entry.kind == Kind::Hidden).count()
+    };
+    assert!(hidden_keys(&cluster) > 5 * KINDS.len());
+    let ask = |command: &Cmd| connect(addresses[1]).and_then(|mut it| command.query(&mut it));
+    cluster
+        .eventually("only the users' keys count", |_| ask(&cmd("DBSIZE")) == Ok(KINDS.len() + 2));
+    cluster.eventually("the lists are deleted", |_| ask(cmd("DEL").arg(&KINDS)).is_ok());
+    cluster.eventually("the gateways free every page and anchor", |it| hidden_keys(it) == 1);
 }
 
 /// Sends a command for each of many new keys, and stalls the replicas meanwhile. Gives each key with the

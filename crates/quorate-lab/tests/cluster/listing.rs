@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use redis::{Connection, InfoDict, cmd, pipe};
 
-use crate::fixture::PATIENCE;
+use crate::fixture::Fixture;
 use crate::scripts::{connect, error, patient};
 
 const KEYS: usize = 3500;
@@ -87,17 +87,15 @@ fn a_flush_deletes_no_key_that_was_settled_after_it_began() {
     assert_eq!(cmd("EXISTS").arg(&names).query(&mut other), Ok(KEYS));
 }
 
-/// Once that alone takes a timeout, sending it again gets no further.
 #[test]
-#[should_panic(expected = "it reads the deleted keys again")]
-fn known_issue_a_repeated_flush_starts_from_the_beginning() {
-    let (mut cluster, address) = patient();
-    let mut connection = connect(address).unwrap();
-    fill(&mut connection);
-    let mut lookups_after_a_flush = || {
-        cmd("FLUSHDB").exec(&mut connection).unwrap();
-        cluster.statuses(PATIENCE).values().map(|(_, status)| status.counters.lookups).sum::<u64>()
-    };
-    let (first, second) = (lookups_after_a_flush(), lookups_after_a_flush());
-    assert!(second - first < KEYS as u64, "it reads the deleted keys again");
+fn a_flush_ends_although_reading_the_deleted_keys_outlasts_the_timeout() {
+    let mut cluster =
+        Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(200), Some(1)));
+    let client = cluster.client();
+    let puts = Vec::from_iter((0..KEYS).map(|number| client.put(number.to_string(), "1")));
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
+    cluster.eventually("a flush ends", |_| cmd("FLUSHDB").exec(&mut connection).is_ok());
+    assert!(error(&mut connection, &cmd("DBSIZE")).starts_with("NOTAPPLIED"));
+    assert!(client.scan().wait_next().is_none());
 }

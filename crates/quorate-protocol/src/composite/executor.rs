@@ -115,6 +115,14 @@ impl Spawner {
         })
     }
 
+    /// Runs a future that makes calls of its own, whether or not its result is awaited.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Spawned<T> {
+        self.run((Micros::MAX, Error::OutcomeUnknown), |_| task)
+    }
+
     /// Starts a task at once, with a deadline on the steady clock. Dropping the future cancels nothing.
     /// If the executor is dropped first, the task fails with `stopped`.
     pub(super) fn run<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
@@ -369,14 +377,15 @@ impl Executor {
         }
         let waker = Waker::from(self.signal.clone());
         let context = &mut Context::from_waker(&waker);
-        while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
-            job(&self.handle);
-        }
         while let Poll::Ready(Some(writer)) = self.blocked.poll_next_unpin(context) {
             self.handle.spawn(writer.unblock(self.handle.clone()));
         }
         // The set stops after any two tasks that wake themselves, as each wait for several calls does once.
         for polls in 0.. {
+            // A task may have sent one.
+            while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
+                job(&self.handle);
+            }
             self.tasks.extend(shared.spawned.take());
             while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(context) {}
             let is_woken = polls < self.tasks.len() && self.signal.is_woken.swap(false, SeqCst);

@@ -14,7 +14,7 @@ use quorate_client::collections::Data;
 use quorate_client::{Content, Entry, MAX_NAME, MAX_VALUE, Reason};
 use serde::{Deserialize, Serialize};
 
-/// Room for the longest name and value, with every byte escaped.
+/// Room for the longest name and value, with every byte escaped. A list's line may be longer.
 pub(super) const MAX_LINE: usize = 8 << 20;
 
 const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
@@ -285,7 +285,7 @@ impl Decoder {
 }
 
 fn parse(line: &[u8]) -> Result<Option<Line>> {
-    ensure!(line.len() <= MAX_LINE, "the line is longer than {} MiB", MAX_LINE >> 20);
+    ensure!(!is_too_long(line), "the line is longer than {} MiB", MAX_LINE >> 20);
     let line = str::from_utf8(line).map_err(|_| anyhow!("the line is not UTF-8 text"))?;
     let line = line.trim_start_matches('\u{feff}').trim_ascii_end();
     match line.trim_ascii_start().chars().next() {
@@ -320,5 +320,15 @@ fn parse(line: &[u8]) -> Result<Option<Line>> {
 /// false at the end.
 pub(super) fn read(input: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<bool> {
     line.clear();
-    Ok(input.take(MAX_LINE as u64 + 1).read_until(b'\n', line)? > 0)
+    input.take(MAX_LINE as u64 + 1).read_until(b'\n', line)?;
+    if line.len() > MAX_LINE && !line.ends_with(b"\n") && !is_too_long(line) {
+        input.read_until(b'\n', line)?;
+    }
+    Ok(!line.is_empty())
+}
+
+/// Whether a line, or the start of one, has passed the limit without beginning a list.
+pub(super) fn is_too_long(line: &[u8]) -> bool {
+    let has = |field: &str| line[..MAX_LINE].windows(field.len()).any(|it| it == field.as_bytes());
+    line.len() > MAX_LINE && !has("\"list\"") && !has("\"list_base64\"")
 }

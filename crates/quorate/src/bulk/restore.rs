@@ -89,7 +89,7 @@ impl Restore {
 /// Deletes the keys whose ids are not in `kept`, which is sorted. Returns how many there were, and
 /// whether it met an unreadable record.
 fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(usize, bool)> {
-    let (mut scan, mut deleted) = (client.scan().skip_unreadable(), 0);
+    let (mut scan, mut deleted) = (client.scan().heads_only().skip_unreadable(), 0);
     while let Some(Entry { name, .. }) = scan.wait_next().transpose()? {
         if kept.binary_search(&client.id(&name)).is_err() {
             loader.delete(name).context(WRITE_FAILED)?;
@@ -97,6 +97,7 @@ fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(u
         }
     }
     loader.drain().context(WRITE_FAILED)?;
+    client.sweep_lists().wait().context(WRITE_FAILED)?;
     Ok((deleted, scan.skipped() > 0))
 }
 

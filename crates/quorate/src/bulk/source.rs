@@ -28,9 +28,9 @@ fn temp_dir(scratch: &Path) -> Result<PathBuf> {
 }
 
 impl Reading {
-    /// Reads each key at its own moment.
+    /// Reads each key at its own moment, and only the head of a long list.
     pub(super) fn scan(&self, client: &Client, scratch: &Path) -> Result<Source> {
-        let scan = client.scan().temp_dir(temp_dir(scratch)?);
+        let scan = client.scan().heads_only().temp_dir(temp_dir(scratch)?);
         Ok(self.source(Reader::Scan(if self.skip_unreadable {
             scan.skip_unreadable()
         } else {

@@ -58,7 +58,7 @@ impl Drop for Valkey {
 }
 
 fn held(cluster: &TestCluster, name: impl AsRef<[u8]>) -> Option<(Data, Option<u64>)> {
-    let content = cluster.client().get_content(name).wait().unwrap()?;
+    let content = cluster.client().get_whole(name).wait().unwrap().0?;
     Some((Data::decode(content.kind, content.bytes).unwrap(), content.deadline))
 }
 
@@ -96,6 +96,16 @@ fn it_copies_every_kind_with_its_deadline_and_can_be_run_again() {
     fails(source.import(&cluster, ""), "other values for 1 key; pass --overwrite");
     succeeds(source.import(&cluster, " --overwrite"));
     assert_eq!(held(&cluster, "7"), Some((Data::String("newer".into()), None)));
+}
+
+#[test]
+fn it_copies_a_list_that_fits_no_record() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    let elements = Vec::from_iter((0..100_000).map(|number| format!("{number:020}").into_bytes()));
+    cmd("RPUSH").arg("long").arg(&elements).exec(&mut source.connection).unwrap();
+    succeeds(source.import(&cluster, ""));
+    assert!(held(&cluster, "long") == Some((Data::List(elements), None)));
 }
 
 #[test]

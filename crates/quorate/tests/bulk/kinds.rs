@@ -1,6 +1,6 @@
 //! Collections in exports, backups and rotations, and what the commands on one key make of them.
 
-use quorate_client::collections::{Data, Hash};
+use quorate_client::collections::{self, Data, Hash, List};
 use quorate_client::{Content, Entry, Kind};
 
 use super::*;
@@ -23,6 +23,14 @@ fn entries(cluster: &TestCluster) -> Vec<Entry> {
     entries
 }
 
+fn rotate(cluster: &TestCluster) {
+    let here = cluster.dir.path();
+    cluster.owner.save(&here.join("owner")).unwrap();
+    let own = quorate_client::keys::Access::load(&credential_file(cluster)).unwrap().key.public();
+    let line = format!("namespace rotate --owner owner --keep {own} --unlisted");
+    succeeds(quorate(cluster, here, &line));
+}
+
 #[test]
 fn every_way_of_copying_a_namespace_keeps_kinds() {
     let (old, new) = (TestCluster::start(1), TestCluster::start(1));
@@ -40,13 +48,7 @@ fn every_way_of_copying_a_namespace_keeps_kinds() {
     let scores = Vec::from_iter(members.into_iter().map(|(_, score)| score));
     assert_eq!(scores, [f64::NEG_INFINITY, 2.225_073_858_507_201e-308, 3.0, f64::INFINITY]);
 
-    old.owner.save(&here.join("owner")).unwrap();
-    let own = quorate_client::keys::Access::load(&credential_file(&old)).unwrap().key.public();
-    succeeds(quorate(
-        &old,
-        here,
-        &format!("namespace rotate --owner owner --keep {own} --unlisted"),
-    ));
+    rotate(&old);
     assert_eq!(entries(&old), expected);
 
     succeeds(quorate(&old, here, "export exported"));
@@ -67,10 +69,51 @@ fn every_way_of_copying_a_namespace_keeps_kinds() {
 }
 
 #[test]
+fn every_way_of_copying_a_namespace_keeps_long_lists_whole() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (here, client) = (old.dir.path(), old.client());
+    // Escapes take this line past the limit of the others.
+    let elements = |count| Vec::from_iter((0..count).map(|number| format!("{number:\u{1}>100}")));
+    let line =
+        serde_json::json!({"key": "a", "list": elements(16_000), "expires_at_us": 9u64 << 50});
+    fs::write(here.join("written"), line.to_string()).unwrap();
+    succeeds(quorate(&old, here, "import written"));
+    client.execute(List::new("b").push_front(elements(500))).wait().unwrap();
+    client.execute(collections::Command::raw(["COPY", "b", "c"])).wait().unwrap();
+    client.execute(List::new("c").trim(100, -1)).wait().unwrap();
+    let expected = entries(&old);
+    let count = |it: &Entry| match Data::decode(it.kind, it.value.clone()) {
+        Some(Data::List(elements)) => elements.len(),
+        _ => 0,
+    };
+    assert_eq!(Vec::from_iter(expected.iter().map(count)), [16_000, 500, 400]);
+    assert_eq!(succeeds(quorate(&old, here, "list")).lines().count(), 3);
+    assert_eq!(succeeds(quorate(&old, here, "get c --json")).matches(',').count(), 400);
+
+    rotate(&old);
+    assert!(entries(&old) == expected);
+    succeeds(quorate(&old, here, "export exported"));
+    for _ in 0..2 {
+        succeeds(quorate(&new, here, "import exported"));
+    }
+    assert!(entries(&new) == expected);
+    new.client().execute(List::new("a").set(8000, "changed")).wait().unwrap();
+    fails(quorate(&new, here, "import exported"), "other values for 1 key");
+
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(quorate(&old, here, "backup b --recipient key.pub"));
+    let restore = format!("restore b --identity key{}", signer(&old));
+    fails(quorate(&new, here, &restore), "not this backup's");
+    succeeds(quorate(&new, here, &format!("{restore} --overwrite")));
+    new.client().sweep_lists().wait().unwrap();
+    assert!(entries(&new) == expected);
+}
+
+#[test]
 fn a_collection_that_cannot_be_stored_or_read_is_named() {
     let cluster = TestCluster::start(1);
     let here = cluster.dir.path();
-    let large = format!(r#""list":["{0}","{0}"]"#, "x".repeat(MAX_VALUE / 2));
+    let large = format!(r#""set":["{0}","{0}y"]"#, "x".repeat(MAX_VALUE / 2));
     for (fields, complaint) in [
         (r#""list":[]"#, "at least one entry"),
         (r#""list":["a"],"value":"a""#, "exactly one"),

@@ -78,7 +78,7 @@ impl Commitment {
     }
 
     /// Notes that no attempt so far can commit it.
-    pub(super) fn reopen(&self) {
+    pub fn reopen(&self) {
         self.advance(Stage::Open);
     }
 

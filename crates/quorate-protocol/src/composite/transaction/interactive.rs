@@ -3,6 +3,7 @@
 //! The first run shows which keys the function needs. If those hold other contents once they are
 //! prepared, the attempt asks the caller for another run.
 
+use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_channel::{mpsc, oneshot};
@@ -37,9 +38,18 @@ pub struct Transaction {
     failure: Option<Error>,
     /// The keys that the last check read, and those of them that had changed, while `known` is its result.
     checked: Option<(Vec<Name>, BTreeSet<Name>)>,
+    /// What the library keeps from one run to the next.
+    #[doc(hidden)]
+    pub kept: Option<Box<dyn Any + Send + Sync>>,
 }
 
 impl Transaction {
+    /// Keeps this run from committing, since a step of it has failed.
+    #[doc(hidden)]
+    pub fn fail(&mut self, error: &Error) {
+        self.failure = Some(error.clone());
+    }
+
     /// Reads a key. It sees this run's own writes.
     pub async fn get(&mut self, name: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>, Error> {
         self.get_many([name]).await.map(|[value]| value)
@@ -214,12 +224,31 @@ impl Spawner {
     /// Runs `function` until a run commits. A run that fails or writes nothing is checked as a snapshot.
     pub async fn transact<T, E: From<Error>>(
         self,
+        terms: (Micros, bool),
+        function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<Committed<T>, E> {
+        self.transact_keeping(None, terms, function).await
+    }
+
+    /// The same, with something for its runs to [keep](Transaction::kept).
+    pub async fn transact_keeping<T, E: From<Error>>(
+        self,
+        kept: Option<Box<dyn Any + Send + Sync>>,
         (deadline, may_write): (Micros, bool),
         mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {
         let (known, reads, writes, reply, failure, checked) = Default::default();
-        let mut run =
-            Transaction { spawner: self, deadline, known, reads, writes, reply, failure, checked };
+        let mut run = Transaction {
+            spawner: self,
+            deadline,
+            known,
+            reads,
+            writes,
+            reply,
+            failure,
+            checked,
+            kept,
+        };
         let (mut seniority, mut passes) = (Seniority::default(), 0);
         let mut result = run.run(&mut function).await?;
         let certificates = 'commit: loop {

@@ -151,6 +151,13 @@ pub struct Committed<T> {
     pub certificates: Vec<Certificate>,
 }
 
+impl<T> Committed<Option<T>> {
+    /// The same with the value itself, if there is one.
+    pub fn transpose(self) -> Option<Committed<T>> {
+        Some(Committed { value: self.value?, certificates: self.certificates })
+    }
+}
+
 fn check_names<'a>(names: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Result<(), Error> {
     let (count, longest) = (names.len(), names.map(Vec::len).max().unwrap_or(0));
     match (count, longest) {

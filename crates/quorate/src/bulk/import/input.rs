@@ -92,7 +92,7 @@ impl Input {
 
     /// Refuses a failed export before any of it is imported. It leaves other mistakes for later.
     pub(super) fn ensure_whole(mut self) -> Result<()> {
-        while self.read()? && self.line.len() <= lines::MAX_LINE {
+        while self.read()? && !lines::is_too_long(&self.line) {
             self.decoder.skim(&self.line).with_context(|| self.place())?;
             self.lines += 1;
         }

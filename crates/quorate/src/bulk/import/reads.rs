@@ -3,7 +3,7 @@
 use std::iter;
 
 use anyhow::{Context, Result};
-use quorate_client::{Client, Content, Entry, Error, Pending, Version};
+use quorate_client::{Client, Content, Entry, Error, Running, Version};
 use quorate_protocol::composite::MAX_BYTES;
 
 use crate::bulk::digest::{self, Digest};
@@ -49,9 +49,8 @@ pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Hel
     let mut size = FIRST_ROUND;
     let rounds = iter::from_fn(move || {
         let round = entries.split_off(..size.min(entries.len())).filter(|r| !r.is_empty())?;
-        let reads =
-            Vec::from_iter(round.iter().map(|entry| client.get_versioned_content(&entry.name)));
-        let reads = Vec::from_iter(reads.into_iter().map(Pending::wait));
+        let reads = Vec::from_iter(round.iter().map(|entry| client.get_whole(&entry.name)));
+        let reads = Vec::from_iter(reads.into_iter().map(Running::wait));
         let values = reads.iter().flatten().filter_map(|(content, _)| content.as_ref());
         let largest = values.map(|content| content.bytes.len()).max().unwrap_or(0);
         let served = reads.iter().filter(|read| !is_refused(read)).count();
@@ -61,10 +60,7 @@ pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Hel
     });
     let describe = |(Entry { name, .. }, read): (&Entry, _)| {
         // The round may have been too large. Nothing else is in flight now.
-        Held::of(
-            name,
-            if is_refused(&read) { client.get_versioned_content(name).wait() } else { read },
-        )
+        Held::of(name, if is_refused(&read) { client.get_whole(name).wait() } else { read })
     };
     rounds.flatten().map(describe).collect()
 }

@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const PAGE_KEYS: usize = 1000;
 /// How much of the source's memory is read in one of its transactions, besides one key.
 const READ_BYTES: usize = 8 << 20;
-/// A key that takes more of the source's memory can't fit a record, and is not read.
+/// A key that takes more of the source's memory can't fit a record, and is not read unless it is a list.
 const LARGEST_USAGE: usize = 128 << 20;
 /// The most that the source's clock may differ, for its deadlines to be taken as they are.
 const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
@@ -196,9 +196,9 @@ impl Listed {
             "zset" => ("ZRANGE", &["0", "-1", "WITHSCORES"]),
             other => Err(format!("Quorate has no kind {other:?}"))?,
         };
-        match self.usage {
-            ..=LARGEST_USAGE => Ok(cmd(name).arg(&self.name).arg(rest).clone()),
-            _ => Err(Unstorable::TooLarge.to_string()),
+        match self.usage <= LARGEST_USAGE || self.kind == "list" {
+            true => Ok(cmd(name).arg(&self.name).arg(rest).clone()),
+            false => Err(Unstorable::TooLarge.to_string()),
         }
     }
 }

@@ -8,10 +8,11 @@ use futures_util::future::{Either, select};
 use super::{Key, Owner, Part};
 use crate::client::Operation;
 use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
-use crate::envelope::Content;
+use crate::envelope::{Content, Kind};
 use crate::error::{Error, Reason};
 use crate::formats::ballot::Ballot;
 use crate::map::GroupId;
+use crate::record::MAX_VALUE;
 use crate::time::Micros;
 use crate::transactions::seen::public;
 use crate::transactions::version::{Change, Premise, Stamp, Version};
@@ -20,8 +21,10 @@ use crate::transactions::writes;
 /// For each group that is full, why no value may grow there.
 pub(super) type Shortages = BTreeMap<GroupId, Error>;
 
+/// What a value counts towards the bytes that a member may write. The pages of lists have their own limit.
 fn size(content: &Option<Content<Bytes>>) -> usize {
-    content.as_ref().map_or(0, |content| content.bytes.len())
+    let counts = |it: &&Content<Bytes>| it.kind != Kind::Hidden || it.bytes.len() > MAX_VALUE;
+    content.as_ref().filter(counts).map_or(0, |content| content.bytes.len())
 }
 
 /// Whether a change gives a key its first value, or takes it into a larger size class.

@@ -1,0 +1,100 @@
+//! Puts a copy's long lists together, whose heads and pages come in the order of their ids.
+
+use std::collections::HashMap;
+use std::io;
+
+use quorate_commands::{List, PageId, Pages};
+use quorate_protocol::composite::Entry;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::record::Id;
+
+use super::spool::{Place, Spool};
+use super::{Settings, failed};
+use crate::lists::{LARGEST, Record, join};
+use crate::roll::{Facts, Merge, Roll};
+use crate::{Content, Error};
+
+/// Where a page is in the spool, or with no page a head.
+type Kept = Option<(Option<PageId>, Place)>;
+
+impl Facts for Kept {
+    fn absorb(&mut self, later: Self) {
+        *self = later;
+    }
+}
+
+pub(super) struct LongLists {
+    spool: Spool,
+    /// Sorts by slot, with the heads after the pages. It is taken once all have come.
+    roll: Option<Roll<Kept>>,
+    count: u64,
+    sorted: Option<Merge<Kept>>,
+    /// Those of the slot that it has come to.
+    pages: HashMap<PageId, Place>,
+}
+
+impl LongLists {
+    pub(super) fn new(settings: &Settings) -> io::Result<Self> {
+        Ok(Self {
+            spool: Spool::new(&settings.temp_dir)?,
+            roll: Some(Roll::new(settings.max_ids, settings.temp_dir.clone())),
+            count: 0,
+            sorted: None,
+            pages: HashMap::new(),
+        })
+    }
+
+    /// Gives an entry back, unless it is a head or this hidden `record`.
+    pub(super) fn sift(
+        &mut self,
+        entry: Entry,
+        record: Option<Record>,
+    ) -> io::Result<Option<Entry>> {
+        let content = Content { kind: entry.kind, deadline: entry.deadline, bytes: &entry.value };
+        let (slot, page, bytes) = match (record, List::slot_of(&content)) {
+            (Some(Record::Page(page)), _) => (page.slot, Some(page), entry.value),
+            (Some(_), _) => return Ok(None),
+            (None, Some(slot)) => (slot, None, encode(&(&entry.name, content))),
+            (None, None) => return Ok(Some(entry)),
+        };
+        self.count += 1;
+        let order =
+            u128::from(slot) << 65 | u128::from(page.is_none()) << 64 | u128::from(self.count);
+        let kept = (Id(order.to_be_bytes()), Some((page, self.spool.push(bytes)?)));
+        self.roll.as_mut().expect("no list has been asked for").add([kept]).map(|()| None)
+    }
+
+    /// The next list, once every entry has been sifted.
+    pub(super) fn next(&mut self) -> Result<Option<Entry>, Error> {
+        let Some((name, head)) = self.next_head().map_err(failed)? else { return Ok(None) };
+        let pages = Pages::new(LARGEST);
+        loop {
+            if let Some(Content { kind, deadline, bytes }) = join(&head, &pages)? {
+                return Ok(Some(Entry { name, kind, value: bytes, deadline }));
+            }
+            for (page, _) in pages.wanted() {
+                let stored = self.pages.get(&page).map(|place| self.spool.read(*place));
+                pages.supply(page, stored.transpose().map_err(failed)?.map(Into::into));
+            }
+        }
+    }
+
+    fn next_head(&mut self) -> io::Result<Option<(Vec<u8>, Content)>> {
+        if let Some(roll) = self.roll.take() {
+            self.spool.flush()?;
+            self.sorted = Some(roll.finish()?);
+        }
+        for kept in self.sorted.iter_mut().flatten() {
+            match kept?.1.expect("each was added") {
+                (None, place) => return borsh::from_slice(&self.spool.read(place)?).map(Some),
+                (Some(page), place) => {
+                    if self.pages.keys().next().is_some_and(|other| other.slot != page.slot) {
+                        self.pages = HashMap::new();
+                    }
+                    self.pages.insert(page, place);
+                }
+            }
+        }
+        Ok(None)
+    }
+}

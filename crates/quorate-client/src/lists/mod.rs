@@ -1,0 +1,80 @@
+//! Stores the pages of long lists, which [`List`](quorate_commands::List) describes.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `pager` | Repeats a call's function until it has had all the pages and records that it needs |
+//! | `plan` | Spills the lists that a function has changed, and keeps their anchors true |
+//! | `turns` | Chooses which call spills a hot key, and when |
+//! | `slots` | Finds a place for a new anchor |
+//! | `sweep` | Deletes the pages that no list uses |
+//! | `whole` | Reads and writes all of a list |
+
+mod pager;
+mod plan;
+mod slots;
+mod sweep;
+mod turns;
+mod whole;
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_commands::PageId;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::envelope::{Content, Kind, Space};
+use quorate_protocol::record::Id;
+
+pub use self::pager::Pager;
+pub(crate) use self::whole::{LARGEST, LARGEST_PUT, join};
+use crate::seal::Namer;
+
+/// A key that only this module uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// How many slots there are for anchors.
+    Slots,
+    Anchor(u32),
+    Page(PageId),
+    /// Holds a list while that is written a part at a time. It expires if its writer dies.
+    Draft(u128),
+}
+
+/// What the calls of one client share.
+pub(crate) struct Lists {
+    /// Begins the name of each [`Record`]. Only the namespace's keys give it, so no user of a gateway can
+    /// name one.
+    prefix: Id,
+    turns: Mutex<turns::Turns>,
+    /// The bytes of pages that calls hold.
+    held: AtomicUsize,
+    /// Taken to fetch much of a whole list.
+    bulk: futures_util::lock::Mutex<()>,
+    sweeps: Mutex<sweep::Pace>,
+}
+
+impl Lists {
+    pub(crate) fn new(namer: &Namer) -> Self {
+        let (turns, held, bulk, sweeps) = Default::default();
+        // No status record has this name, so servers never see its id.
+        Self { prefix: namer.id(Space::Status, b"long lists"), turns, held, bulk, sweeps }
+    }
+
+    pub(crate) fn name(&self, record: Record) -> Vec<u8> {
+        encode(&(self.prefix.0, record))
+    }
+
+    pub(crate) fn record(&self, name: &[u8]) -> Option<Record> {
+        borsh::from_slice(name.strip_prefix(&self.prefix.0)?).ok()
+    }
+}
+
+/// The content of an anchor or a page.
+fn hidden(bytes: impl Into<Vec<u8>>) -> Option<Content> {
+    Some(Content { kind: Kind::Hidden, deadline: None, bytes: bytes.into() })
+}
+
+/// The client turns a panic of a caller's function into an error, which ends the call.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,384 @@
+//! Repeats a call's function until it has had all the pages and records that it needs.
+//!
+//! Only a read, an update or a transaction that has changed nothing is followed by another. An unknown
+//! outcome ends the call, so no write is made twice.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use quorate_commands::{Cell, List, Pages, Value, convert};
+use quorate_protocol::client::Cause;
+use quorate_protocol::composite::{Commitment, Committed, Consent, Spawned};
+use quorate_protocol::time::{Micros, Now};
+
+use super::plan::{Changed, Plan, Records};
+use super::{Record, lock, slots};
+use crate::{
+    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, Reason, Running, Times,
+    Transaction,
+};
+
+/// The most bytes of pages that one call reads.
+const MAX_READ: usize = 64 << 20;
+/// The same for all the calls of a client, of which each may hold a few in any case.
+const MAX_HELD: usize = 256 << 20;
+const FEW: usize = 256 << 10;
+/// How many pages a call gets at once, and how many bytes.
+const AT_ONCE: (usize, usize) = (512, 4 << 20);
+
+type Contents<'a> = &'a mut [Option<Content>];
+
+/// Serves one call whose commands may meet long lists.
+#[derive(Clone)]
+pub struct Pager(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    deadline: Micros,
+    /// Until then it makes spills that could wait.
+    slack_until: AtomicU64,
+    pages: Pages,
+    /// Its part of what the client's calls hold.
+    held: AtomicUsize,
+    plan: Mutex<Plan>,
+    /// Why the last run can't be finished.
+    refusal: Mutex<Option<Reason>>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.client.lists().held.fetch_sub(*self.held.get_mut(), Relaxed);
+    }
+}
+
+/// Gets the pages that are wanted. Returns whether all were there.
+pub(super) async fn fetch(client: impl Fn() -> Client, pages: &Pages) -> Result<bool, Error> {
+    let wanted = pages.wanted();
+    let largest = wanted.iter().map(|(_, bytes)| *bytes).max().unwrap_or(1);
+    let gets = stream::iter(wanted).map(|(page, _)| {
+        let client = client();
+        client.get_content(client.lists().name(Record::Page(page))).map_ok(move |it| (page, it))
+    });
+    let mut gets = gets.buffer_unordered((AT_ONCE.1 / largest).clamp(1, AT_ONCE.0));
+    let mut has_all = true;
+    while let Some((page, found)) = gets.try_next().await? {
+        has_all &= found.is_some();
+        pages.supply(page, found.map(|content| content.bytes.into()));
+    }
+    Ok(has_all)
+}
+
+impl Pager {
+    /// A call that ends by the client's timeout.
+    pub fn new(client: &Client) -> Self {
+        let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
+        let (pages, (held, plan, refusal)) = (Pages::new(MAX_READ), Default::default());
+        let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
+        Self(Arc::new(Shared { client, deadline, slack_until, pages, held, plan, refusal }))
+    }
+
+    /// What the call's cells must be given.
+    pub fn pages(&self) -> &Pages {
+        &self.0.pages
+    }
+
+    /// The client for a later step.
+    fn client(&self) -> Client {
+        let left = self.0.deadline.saturating_sub(Now::read().steady);
+        self.0.client.with_timeout(Duration::from_micros(left.min(self.0.client.timeout_micros())))
+    }
+
+    /// Gets what the last run lacked. Returns whether all its pages were there.
+    async fn prepare(&self) -> Result<bool, Error> {
+        let Shared { client, deadline, pages, held, plan, refusal, .. } = &*self.0;
+        let bytes = pages.bytes();
+        let more = bytes.saturating_sub(held.fetch_max(bytes, Relaxed));
+        let is_too_much = client.lists().held.fetch_add(more, Relaxed) + more > MAX_HELD;
+        if let Some(reason) = lock(refusal).take() {
+            return Err(Error::NotApplied(reason));
+        } else if is_too_much && bytes > FEW {
+            return Err(Cause::Overloaded.into());
+        } else if *deadline <= Now::read().steady {
+            return Err(Cause::Locked.into());
+        }
+        let (client, missing) = (self.client(), lock(plan).missing_slots());
+        let free = try_join_all((0..missing).map(|_| slots::find_free(&client))).await;
+        match free.map_err(Error::into_not_applied) {
+            Err(error) if self.does_without(&error) => {}
+            free => lock(plan).take_slots(free?),
+        }
+        if !lock(plan).is_empty() {
+            // So a program that only uses lists frees their pages too.
+            self.0.client.sweep_some_lists();
+        }
+        fetch(|| self.client(), pages).await
+    }
+
+    /// Whether an error has only ended its spills. A full namespace must let a list be trimmed.
+    fn does_without(&self, error: &Error) -> bool {
+        let is_full = error.kind() == ErrorKind::NoRoom && !error.is_outcome_unknown();
+        is_full
+            && !std::mem::take(&mut *lock(&self.0.plan)).is_empty()
+            && self.0.slack_until.swap(0, Relaxed) > 0
+    }
+
+    /// Finishes a run that has turned `before` into `after`. Returns false if it must be undone.
+    fn finish<'a>(
+        &self,
+        names: impl Iterator<Item = &'a [u8]>,
+        (before, after): (&[Option<Content>], Contents<'a>),
+        records: &mut Records,
+    ) -> bool {
+        let changed = names.zip(before).zip(after).filter(|((_, old), new)| old != new);
+        let changed = changed.map(|((name, old), content)| Changed {
+            name,
+            old_slot: old.as_ref().and_then(List::slot_of),
+            content,
+        });
+        self.finish_changes((changed.collect(), before.len()), records)
+    }
+
+    fn finish_changes(
+        &self,
+        (changed, keys): (Vec<Changed>, usize),
+        records: &mut Records,
+    ) -> bool {
+        let Shared { client, pages, plan, refusal, .. } = &*self.0;
+        if pages.are_lacking() {
+            return false;
+        }
+        let has_slack = keys < MAX_TRANSACTION_KEYS / 2
+            && Now::read().steady < self.0.slack_until.load(Relaxed);
+        let finished = lock(plan).finish((client, pages), (changed, has_slack), records);
+        *lock(refusal) = finished.clone().err();
+        finished == Ok(true)
+    }
+
+    /// Whether an update's run counts, given what it would write. Otherwise its function must change nothing,
+    /// and run again in a [transaction](Self::transact).
+    pub fn admits(&self, name: &[u8], written: Option<&Value>) -> bool {
+        let mut content = written.filter(|it| it.kind == crate::Kind::List).map(Content::owned);
+        let old_slot = content.as_ref().and_then(List::slot_of);
+        let changed = vec![Changed { name, old_slot, content: &mut content }];
+        self.finish_changes((changed, 1), &mut Records::new())
+    }
+
+    /// Whether a run has lacked something that it has yet to be given.
+    pub fn has_put_off(&self) -> bool {
+        self.pages().are_lacking() || !lock(&self.0.plan).is_empty()
+    }
+
+    /// Gets a key, and runs `function` on it until that lacks no page. Gives the last result, and what it found.
+    pub fn read<T: Send + 'static>(
+        self,
+        name: &[u8],
+        mut function: impl FnMut(&mut Cell) -> T + Send + 'static,
+    ) -> Running<(T, Option<Value>)> {
+        let (get, name) = (self.0.client.get_content(name), name.to_vec());
+        Running::new(async move {
+            let mut found = get.await?.map(convert);
+            loop {
+                let result = function(&mut Cell::new(found.clone(), None).with_pages(self.pages()));
+                if !self.pages().are_lacking() {
+                    return Ok((result, found));
+                }
+                // A page is deleted only once the key has changed.
+                if !self.prepare().await? {
+                    found = self.client().get_content(&name).await?.map(convert);
+                }
+            }
+        })
+    }
+
+    /// Like [`Client::update_cell`], for a function that may use lists. It becomes a transaction if it spills.
+    pub fn update(
+        self,
+        name: &[u8],
+        (bytes, needs_times): (usize, bool),
+        function: impl FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static,
+    ) -> Running<Option<Value>> {
+        let state = Mutex::new(UpdateState { function, times: None, is_put_off: false });
+        let update = Arc::new(Update { pager: self.clone(), name: name.into(), state });
+        let mut running = update.start(&self.0.client, (bytes, needs_times));
+        Running::new(self.0.client.spawner().clone().spawn(async move {
+            loop {
+                let found = running.await?;
+                if !lock(&update.state).is_put_off {
+                    return Ok(found);
+                }
+                self.prepare().await?;
+                if !lock(&self.0.plan).is_empty() {
+                    return update.transact().await;
+                }
+                running = update.start(&self.client(), (bytes, needs_times));
+            }
+        }))
+    }
+
+    /// Like [`Client::transact_annotated`], for a function that may use lists, or move them between keys.
+    /// A gateway that runs another's command needs its `consent`.
+    pub fn transact<T: Send + 'static>(
+        self,
+        (bytes, consent): (usize, Option<Consent>),
+        keys: Vec<Declared>,
+        function: impl FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool]) -> Poll<T>
+        + Send
+        + 'static,
+    ) -> Running<Option<Committed<T>>> {
+        let call = Arc::new((keys, Mutex::new(function)));
+        let (mut running, commitment) = (!self.has_put_off())
+            .then(|| self.start((bytes, consent.clone()), call.clone()))
+            .unzip();
+        let commitment = Arc::new(Mutex::new(commitment.unwrap_or_default()));
+        let current = commitment.clone();
+        let task = self.0.client.spawner().clone().spawn(async move {
+            loop {
+                if let Some(running) = running {
+                    match running.await.map(|ended| ended.map(Committed::transpose)) {
+                        Err(error) if self.does_without(&error) => {}
+                        Ok(Some(None)) => {}
+                        ended => return ended.map(Option::flatten),
+                    }
+                    lock(&current).reopen();
+                }
+                self.prepare().await?;
+                let mut current = lock(&current);
+                // Only one of it and its caller can give up the last commitment.
+                current.give_up().ok_or(Cause::Locked)?;
+                let (next, commitment) = self.start((bytes, consent.clone()), call.clone());
+                (running, *current) = (Some(next), commitment);
+            }
+        });
+        Running::revocable(task, commitment)
+    }
+
+    /// Starts a transaction of the call's keys and the plan's records. Its value is `None` if it was put off.
+    fn start<T: Send + 'static, F>(
+        &self,
+        terms: (usize, Option<Consent>),
+        call: Arc<(Vec<Declared>, Mutex<F>)>,
+    ) -> (Spawned<Option<Committed<Option<T>>>>, Commitment)
+    where
+        F: FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool]) -> Poll<T> + Send + 'static,
+    {
+        let (pager, client, records) =
+            (self.clone(), self.client(), lock(&self.0.plan).records(|_| true));
+        let declare =
+            |&it| Declared { name: client.lists().name(it), may_write: true, required: None };
+        let keys = call.0.iter().cloned().chain(records.iter().map(declare)).collect();
+        client.transact_revocably(terms, keys, move |context, contents, annotations, marks| {
+            let ((keys, function), count) = (&*call, call.0.len());
+            let (own, hidden) = contents.split_at_mut(count);
+            let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
+            let before = (own.to_vec(), annotations.to_vec());
+            let value = ready!(lock(function)(context, own, annotations, marks));
+            let mut records = Records::from_iter(records.iter().copied().zip(hidden.to_vec()));
+            if pager.finish(keys.iter().map(|key| &*key.name), (&before.0, own), &mut records) {
+                hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
+                return Poll::Ready(Some(value));
+            }
+            own.clone_from_slice(&before.0);
+            annotations.clone_from_slice(&before.1);
+            marks.fill(false);
+            Poll::Ready(None)
+        })
+    }
+
+    /// Runs `function` on some keys of an interactive transaction. It returns its result, and which keys
+    /// must be written.
+    pub(crate) async fn step<T>(
+        &self,
+        transaction: &mut Transaction,
+        names: Vec<Vec<u8>>,
+        mut function: impl FnMut(Contents) -> (T, Vec<bool>),
+    ) -> Result<T, Error> {
+        loop {
+            let wanted = lock(&self.0.plan).records(|name| names.contains(name));
+            let name = |record: &Record| self.0.client.lists().name(*record);
+            let all = names.iter().cloned().chain(wanted.iter().map(name)).collect();
+            let mut before = transaction.get_contents(all).await?;
+            let found = Records::from_iter(wanted.into_iter().zip(before.split_off(names.len())));
+            let (mut after, mut records) = (before.clone(), found.clone());
+            let (result, written) = function(&mut after);
+            if self.finish(names.iter().map(Vec::as_slice), (&before, &mut after), &mut records) {
+                for ((name, content), _) in names.iter().zip(after).zip(written).filter(|it| it.1) {
+                    transaction.set_content(name, content);
+                }
+                for (record, content) in records.into_iter().filter(|it| found[&it.0] != it.1) {
+                    transaction.set_content(name(&record), content);
+                }
+                return Ok(result);
+            }
+            drop(result);
+            self.prepare().await.inspect_err(|error| transaction.fail(error))?;
+        }
+    }
+}
+
+/// An update that may be put off.
+struct Update<F> {
+    pager: Pager,
+    name: Vec<u8>,
+    state: Mutex<UpdateState<F>>,
+}
+
+struct UpdateState<F> {
+    function: F,
+    /// Those of the last run, and when that was.
+    times: Option<(Times, Micros)>,
+    is_put_off: bool,
+}
+
+impl<F: FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static> Update<F> {
+    fn start(self: &Arc<Self>, client: &Client, needs: (usize, bool)) -> Running<Option<Value>> {
+        let own = self.clone();
+        client.combine(&self.name, needs, move |cell, annotation| own.run(cell, annotation))
+    }
+
+    /// Other calls share the cell, so a run that is put off leaves it as it was.
+    fn run(&self, cell: &mut Cell, annotation: &mut Vec<u8>) -> bool {
+        let (Shared { client, pages, plan, .. }, state) = (&*self.pager.0, &mut *lock(&self.state));
+        let before = (cell.clone(), annotation.clone());
+        cell.pages = pages.clone();
+        let writes = (state.function)(cell, annotation);
+        cell.pages = Pages::default();
+        let may_spill = |list: &List| {
+            list.is_due() && lock(plan).is_its_turn(client, &self.name, list.inline_bytes())
+        };
+        state.times = cell.times.map(|times| (times, Now::read().steady));
+        state.is_put_off = pages.are_lacking()
+            || writes
+                && cell.opened_list().is_some_and(may_spill)
+                && !self.pager.admits(&self.name, cell.clone().into_value().as_ref());
+        if state.is_put_off {
+            (*cell, *annotation) = before;
+        }
+        writes && !state.is_put_off
+    }
+
+    async fn transact(self: Arc<Self>) -> Result<Option<Value>, Error> {
+        let key = Declared { name: self.name.clone(), may_write: true, required: None };
+        let running = self.pager.clone().transact(
+            (usize::MAX, None),
+            vec![key],
+            move |_, own, notes, marks| {
+                let (state, found) = (&mut *lock(&self.state), own[0].take().map(convert));
+                // Only the later time moves on, since this machine's clock alone must not expire a key.
+                let now = |(it, at): (Times, _)| Times {
+                    later: it.later + Now::read().steady - at,
+                    ..it
+                };
+                let mut cell =
+                    Cell::new(found.clone(), state.times.map(now)).with_pages(self.pager.pages());
+                marks[0] = (state.function)(&mut cell, &mut notes[0]);
+                own[0] = cell.into_value().map(convert);
+                Poll::Ready(found)
+            },
+        );
+        Ok(running.await?.expect("no version is required").value)
+    }
+}

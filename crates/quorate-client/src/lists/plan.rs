@@ -1,0 +1,195 @@
+//! Spills the lists that a run of a function has changed, and keeps their anchors true.
+//!
+//! Both take a transaction that has the anchors and the new pages among its keys. A run that lacks them is
+//! *put off*: it is undone, and the plan notes which records the next must have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use quorate_commands::{Anchor, List, PageId, Pages};
+
+use super::turns::Turn;
+use super::{Record, hidden, lock};
+use crate::collections::reason_of;
+use crate::{Client, Content, Kind, MAX_TRANSACTION_BYTES, Reason};
+
+/// A run that writes more than this can't leave its spills to another call.
+const URGENT: usize = MAX_TRANSACTION_BYTES / 2;
+/// The most bytes of pages that one transaction writes.
+const MAX_SPILLED: usize = 32 << 20;
+/// How many keys may share pages. A further copy gets its own.
+const MAX_OWNERS: usize = 256;
+/// How often a call is put off for a spill that could wait.
+const TRIES: usize = 2;
+
+/// The hidden keys that a run has, and what they hold.
+pub(super) type Records = BTreeMap<Record, Option<Content>>;
+
+/// A key that a run has changed.
+pub(super) struct Changed<'a> {
+    pub(super) name: &'a [u8],
+    /// That of the list that it held before.
+    pub(super) old_slot: Option<u32>,
+    pub(super) content: &'a mut Option<Content>,
+}
+
+/// What one call means to do with each list.
+#[derive(Default)]
+pub(super) struct Plan(BTreeMap<Vec<u8>, Intention>);
+
+#[derive(Default)]
+struct Intention {
+    /// Absent until a free one has been found.
+    slot: Option<u32>,
+    /// The pages to write, whatever slot they name.
+    pages: Vec<PageId>,
+    bytes: usize,
+    seed: u64,
+    tries: usize,
+    /// Whether it is a copy that can't share its pages.
+    is_detached: bool,
+    _turn: Option<Turn>,
+}
+
+/// `None` if the run does not have it. One that is damaged has lost track of its pages, which then stay.
+fn anchor(records: &Records, slot: u32) -> Option<Anchor> {
+    let content = records.get(&Record::Anchor(slot))?.as_ref();
+    Some(content.and_then(|it| Anchor::decode(&it.bytes)).unwrap_or_default())
+}
+
+impl Plan {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The hidden keys that the next run must have, for the lists that it `uses`.
+    pub(super) fn records(&self, uses: impl Fn(&Vec<u8>) -> bool) -> BTreeSet<Record> {
+        let used = self.0.iter().filter(|(name, _)| uses(name));
+        let placed = used.filter_map(|(_, it)| Some((it.slot?, &it.pages)));
+        let records = placed.flat_map(|(slot, pages)| {
+            pages.iter().map(move |it| Record::Page(it.at(slot))).chain([Record::Anchor(slot)])
+        });
+        records.collect()
+    }
+
+    /// How many free slots it needs.
+    pub(super) fn missing_slots(&self) -> usize {
+        self.0.values().filter(|it| it.slot.is_none()).count()
+    }
+
+    pub(super) fn take_slots(&mut self, slots: Vec<u32>) {
+        let missing = self.0.values_mut().filter(|it| it.slot.is_none());
+        missing.zip(slots).for_each(|(it, slot)| it.slot = Some(slot));
+    }
+
+    /// Whether a run that writes `bytes` should spill this key, if that is due.
+    pub(super) fn is_its_turn(&self, client: &Client, name: &[u8], bytes: usize) -> bool {
+        bytes > URGENT
+            || self.0.contains_key(name)
+            || lock(&client.lists().turns).is_free(name, bytes)
+    }
+
+    /// Finishes a run, or returns false if it is put off. Unless the call `has_slack`, it spills only if it must.
+    pub(super) fn finish(
+        &mut self,
+        (client, pages): (&Client, &Pages),
+        (mut changed, has_slack): (Vec<Changed>, bool),
+        records: &mut Records,
+    ) -> Result<bool, Reason> {
+        let bytes = changed.iter().flat_map(|key| &*key.content).map(|it| it.bytes.len()).sum();
+        let slot_of = |key: &Changed| key.content.as_ref().and_then(List::slot_of);
+        for key in changed.iter().filter(|key| slot_of(key) != key.old_slot) {
+            if let Some(slot) = key.old_slot
+                && let Some(mut anchor) = anchor(records, slot)
+                && anchor.owners.remove(key.name)
+            {
+                records.insert(Record::Anchor(slot), hidden(anchor.encode()));
+            }
+        }
+        let (is_urgent, mut is_finished) = (bytes > URGENT, true);
+        for key in &mut changed {
+            let is_new_owner = slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot);
+            let Some(content) = key.content.as_mut().filter(|it| it.kind == Kind::List) else {
+                continue;
+            };
+            let may_spill = (content.bytes.len() > List::SHORT || List::slot_of(content).is_some())
+                && (is_urgent || has_slack || self.0.contains_key(key.name))
+                && self.is_its_turn(client, key.name, bytes);
+            let open = || List::open(Bytes::copy_from_slice(&content.bytes));
+            let list = (is_new_owner || may_spill).then(open).flatten();
+            let Some(list) = list.filter(|list| is_new_owner || list.is_due()) else { continue };
+            let intention = self.0.entry(key.name.into()).or_insert_with(|| {
+                let (seed, _turn) = (rand::random(), Turn::take(client, key.name));
+                Intention { seed, _turn, ..Intention::default() }
+            });
+            if !has_slack {
+                intention.tries = TRIES;
+            }
+            match intention.carry_out(
+                (key.name, list),
+                (is_new_owner, is_urgent),
+                pages,
+                records,
+            )? {
+                Some(list) => content.bytes = list.encode().expect("it is not empty").into(),
+                None => is_finished = false,
+            }
+        }
+        if self.0.values().map(|it| it.bytes).sum::<usize>() > MAX_SPILLED {
+            let limit = MAX_SPILLED >> 20;
+            return Err(Reason::Refused(format!("a transaction may rewrite {limit} MiB of lists")));
+        }
+        Ok(is_finished)
+    }
+}
+
+impl Intention {
+    /// The list as it is to be saved, or `None` if the run is put off.
+    fn carry_out(
+        &mut self,
+        (name, mut list): (&[u8], List),
+        (is_new_owner, is_urgent): (bool, bool),
+        pages: &Pages,
+        records: &mut Records,
+    ) -> Result<Option<List>, Reason> {
+        let is_full = |it: Anchor| it.owners.len() >= MAX_OWNERS && !it.owners.contains(name);
+        self.is_detached |= list.slot().and_then(|slot| anchor(records, slot)).is_some_and(is_full);
+        if is_new_owner && self.is_detached {
+            match list.detach(pages) {
+                Err(error) if error.is_lack_of_pages() => return Ok(None),
+                detached => detached.map_err(reason_of)?,
+            }
+        }
+        self.slot = list.slot().or(self.slot);
+        let mut found = self.slot.and_then(|slot| Some((slot, anchor(records, slot)?)));
+        let is_taken = |it: &Anchor| !it.is_empty() && !it.owners.contains(name);
+        if found.take_if(|(_, anchor)| list.slot().is_none() && is_taken(anchor)).is_some() {
+            self.slot = None;
+        }
+        let must_spill = is_urgent || self.is_detached;
+        if let Some((slot, mut anchor)) = found.clone() {
+            let (mut spilled, mut is_short_of_keys) = (list.clone(), false);
+            let new = spilled.spill((slot, &mut anchor), self.seed, |page| {
+                let has_key = records.contains_key(&Record::Page(page));
+                is_short_of_keys |= !has_key;
+                has_key
+            });
+            let is_too_little = must_spill && spilled.inline_bytes() > List::MOST_LEFT
+                || new.is_empty() && (must_spill || self.tries < TRIES);
+            if !(is_short_of_keys && is_too_little) {
+                anchor.owners.insert(name.into());
+                records.insert(Record::Anchor(slot), hidden(anchor.encode()));
+                records.extend(new.into_iter().map(|(page, it)| (Record::Page(page), hidden(it))));
+                return Ok(Some(spilled));
+            }
+        } else if !is_new_owner && !must_spill && self.tries >= TRIES {
+            return Ok(Some(list));
+        }
+        let (slot, mut anchor) = found.unwrap_or_else(|| (0, Anchor::presumed(&list)));
+        let new = list.spill((slot, &mut anchor), self.seed, |_| true);
+        self.bytes = new.iter().map(|(_, stored)| stored.len()).sum();
+        self.pages = new.into_iter().map(|(page, _)| page).collect();
+        self.tries += 1;
+        Ok(None)
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads and writes all of a list, in the stored form of a short one.
+
+use bytes::Bytes;
+use quorate_commands::{List, Pages};
+use quorate_protocol::composite::{Answer, Call, Runtime};
+use quorate_protocol::time::SECOND;
+
+use super::Record;
+use super::pager::fetch;
+use crate::client::Direct;
+use crate::collections::reason_of;
+use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Reason, Running, Version};
+
+/// A list of up to this size is put as one record, and spills when it is next written.
+pub(crate) const LARGEST_PUT: usize = 64 << 10;
+/// The longest stored form that a list can have in memory.
+pub(crate) const LARGEST: usize = u32::MAX as usize;
+/// More pages than this are fetched for one list at a time.
+const FEW_PAGES: usize = 16;
+
+fn writable(name: &[u8]) -> Declared {
+    Declared { name: name.into(), may_write: true, required: None }
+}
+
+impl Client {
+    /// Like [`get_versioned_content`](Self::get_versioned_content), but it gives all of a
+    /// [long list](crate::collections), and not its head. Each of its gets has the client's timeout.
+    pub fn get_whole(&self, name: impl AsRef<[u8]>) -> Running<(Option<Content>, Version)> {
+        let (client, name) = (self.clone(), name.as_ref().to_vec());
+        let found = self.get_versioned_content(&name);
+        Running::new(async move {
+            let (content, version) = found.await?;
+            let found = Answer { content, version: Some(version.0), ..Answer::default() };
+            let (head, whole) = client.complete(&name, found).await?;
+            let version = Version::of(&head);
+            Ok((whole.or(head.content), version))
+        })
+    }
+
+    /// If a get has found a head, gives that or a newer answer, with all of any long list that it has.
+    pub(crate) async fn complete(
+        &self,
+        name: &[u8],
+        mut found: Answer,
+    ) -> Result<(Answer, Option<Content>), Error> {
+        let mut held = None;
+        while let Some(head) = found.content.as_ref().filter(|it| List::slot_of(it).is_some()) {
+            let pages: &Pages = held.get_or_insert_with(|| Pages::new(LARGEST));
+            if let Some(whole) = join(head, pages)? {
+                return Ok((found, Some(whole)));
+            }
+            let (client, pages) = (self.clone(), pages.clone());
+            let has_all = self.spawner().spawn(async move {
+                let is_large = pages.wanted().len() > FEW_PAGES;
+                let _turn = if is_large { Some(client.lists().bulk.lock().await) } else { None };
+                fetch(|| client.clone(), &pages).await
+            });
+            if !has_all.await.map_err(Error::into_not_applied)? {
+                found = Direct(self).start(self.id(name), Call::Get).await?;
+                found.check_name(name).map_err(Error::NotApplied)?;
+            }
+        }
+        Ok((found, None))
+    }
+
+    /// Like [`put_content`](Self::put_content), for all of a list of any length. The key takes it at one instant.
+    pub fn put_whole(&self, name: impl AsRef<[u8]>, content: Content) -> Running<()> {
+        if content.kind != Kind::List || content.bytes.len() <= LARGEST_PUT {
+            let put = self.put_content(name, content);
+            return Running::new(async { put.await.map(drop) });
+        }
+        let put =
+            self.replace_whole(name.as_ref().into(), content, None::<fn(Option<&Content>) -> bool>);
+        Running::new(async { put.await.map(drop) })
+    }
+
+    /// Gives the key this content, unless it holds something that `may_replace` refuses. Both are whole.
+    pub(crate) fn replace_whole(
+        &self,
+        name: Vec<u8>,
+        content: Content,
+        may_replace: Option<impl FnOnce(Option<&Content>) -> bool + Send + 'static>,
+    ) -> Running<bool> {
+        let client = self.clone();
+        Running::new(self.spawner().spawn(async move {
+            let mut key = writable(&name);
+            if let Some(may_replace) = may_replace {
+                let (held, version) = client.get_whole(&name).await?;
+                if held.as_ref() == Some(&content) || !may_replace(held.as_ref()) {
+                    return Ok(held.as_ref() == Some(&content));
+                }
+                key.required = Some(version);
+            }
+            if content.kind != Kind::List {
+                return client.put_if_version(&name, key.required, content).await;
+            } else if content.bytes.len() <= MAX_VALUE && List::slot_of(&content).is_none() {
+                let set = move |own: &mut [_]| own[0] = Some(content.clone());
+                return Ok(client.transact_declared(vec![key], set).await?.is_some());
+            }
+            let (draft, deadline) =
+                (client.lists().name(Record::Draft(rand::random())), content.deadline);
+            let publish = async {
+                let drafted = client.write_draft(&draft, content.bytes.into()).await;
+                drafted.map_err(Error::into_not_applied)?;
+                let take = move |own: &mut [Option<Content>]| {
+                    own[1].take().map(|it| own[0] = Some(Content { deadline, ..it }))
+                };
+                let taken = client.transact_declared(vec![key, writable(&draft)], take).await?;
+                taken.map_or(Ok(false), |it| it.value.map(|()| true).ok_or_else(expired))
+            };
+            let published = publish.await;
+            if published != Ok(true) {
+                drop(client.delete(&draft));
+            }
+            published
+        }))
+    }
+
+    /// Writes a list to a new key, a transaction at a time. Each of those gives it a lifetime.
+    async fn write_draft(&self, draft: &[u8], whole: Bytes) -> Result<(), Error> {
+        let list = List::open(whole).filter(|list| list.slot().is_none());
+        let list = list.ok_or(Error::NotApplied(Reason::Malformed))?;
+        let mut written = 0;
+        while let portion = list.portion(written, MAX_VALUE)
+            && !portion.is_empty()
+        {
+            let lifetime = 30 * SECOND + 4 * self.timeout_micros();
+            let deadline = Some(self.times(draft).await?.later + lifetime);
+            let is_first = written == 0;
+            written += portion.len();
+            let append = move |own: &mut [Option<Content>]| {
+                let mut list = match &own[0] {
+                    Some(content) => List::open(content.bytes.clone().into())?,
+                    None => is_first.then(List::default)?,
+                };
+                list.append(&portion);
+                own[0] = Some(Content { kind: Kind::List, deadline, bytes: list.encode()?.into() });
+                Some(())
+            };
+            let appended = self.transact_declared(vec![writable(draft)], append).await?;
+            appended.and_then(|it| it.value).ok_or_else(expired)?;
+        }
+        Ok(())
+    }
+}
+
+fn expired() -> Error {
+    Error::NotApplied(Reason::Refused(
+        "the client paused for too long while it wrote a list".into(),
+    ))
+}
+
+/// All of a long list, unless it lacks some pages.
+pub(crate) fn join(head: &Content, pages: &Pages) -> Result<Option<Content>, Error> {
+    let list = List::open(head.bytes.clone().into());
+    let mut list = list.ok_or(Error::NotApplied(Reason::Malformed))?;
+    match list.detach(pages) {
+        Ok(()) => Ok(list.encode().map(|bytes| head.borrowed().map(|_| bytes.into()))),
+        Err(error) if error.is_lack_of_pages() => Ok(None),
+        Err(error) => Err(Error::NotApplied(reason_of(error))),
+    }
+}

@@ -1,0 +1,193 @@
+//! Lists that have pages, on a real cluster.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pollster::block_on;
+use quorate_client::collections::{Command, Data, Execute, List, Reply};
+use quorate_client::{
+    Client, Content, Declared, Entry, Kind, Loader, MAX_VALUE, Reason, Transaction,
+};
+
+use crate::support::{PATIENCE, TestCluster};
+
+pub fn lines(numbers: Range<usize>) -> Vec<Vec<u8>> {
+    numbers.map(|number| format!("{number:099}").into()).collect()
+}
+
+fn run<T: Send + 'static>(client: &Client, command: Command<T>) -> T {
+    client.execute(command).wait().unwrap()
+}
+
+fn say(client: &Client, command: &str) -> Reply {
+    run(client, Command::raw(command.split(' ')))
+}
+
+fn whole(client: &Client, name: &str) -> Vec<Vec<u8>> {
+    let content = client.get_whole(name).wait().unwrap().0.unwrap();
+    let Some(Data::List(elements)) = Data::decode(content.kind, content.bytes) else { panic!() };
+    elements
+}
+
+/// How many anchors and pages are left after a sweep.
+fn swept(client: &Client) -> usize {
+    // The first may meet one that the client has begun by itself.
+    (0..2).for_each(|_| client.sweep_lists().wait().unwrap());
+    let mut scan = client.scan().with_hidden_keys();
+    let entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    // One says how many slots there are.
+    entries.filter(|entry| entry.kind == Kind::Hidden).count() - 1
+}
+
+#[test]
+fn no_page_outlives_its_list_however_that_ends() {
+    let cluster = TestCluster::start(2);
+    let client = &cluster.client();
+    let endings: [fn(&Client); 7] = [
+        |it| _ = it.delete("k").wait().unwrap(),
+        |it| _ = it.put("k", "a blind put").wait().unwrap(),
+        |it| {
+            assert!(block_on(it.expire("k", Some(Duration::from_millis(300)))).unwrap());
+            while it.get_content("k").wait().unwrap().is_some() {}
+        },
+        |it| _ = say(it, "LTRIM k 1 0"),
+        |it| _ = say(it, "RPOP k 1000"),
+        |it| _ = [say(it, "SET j 1"), say(it, "RENAME j k")],
+        |it| _ = [say(it, "RENAME k j"), say(it, "COPY j i"), say(it, "DEL i j")],
+    ];
+    for end in endings {
+        run(client, List::new("k").push_back(lines(0..1000)));
+        assert!(swept(client) > 40);
+        assert_eq!(whole(client, "k"), lines(0..1000));
+        end(client);
+        assert_eq!(swept(client), 0);
+        client.delete("k").wait().unwrap();
+    }
+}
+
+#[test]
+fn a_copy_and_its_source_go_their_own_ways() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    run(client, List::new("a").push_back(lines(0..1000)));
+    let before = swept(client);
+    _ = [say(client, "COPY a b"), say(client, "RENAME a c")];
+    let keys = ["c", "d"].map(|it| Declared { name: it.into(), may_write: true, required: None });
+    client.transact_declared(keys.into(), |contents| contents.swap(0, 1)).wait().unwrap();
+    assert_eq!(swept(client), before, "they share their pages");
+    run(client, List::new("b").push_back(lines(1000..1500)));
+    run(client, List::new("d").push_back(lines(2000..2500)));
+    run(client, List::new("b").trim(900, -1));
+    assert!(swept(client) > before);
+    assert_eq!(whole(client, "d"), [lines(0..1000), lines(2000..2500)].concat());
+    client.delete("d").wait().unwrap();
+    assert!(swept(client) < before * 2 / 3);
+    assert_eq!(whole(client, "b"), lines(900..1500));
+
+    // An anchor has room for 256 owners.
+    let copy = |n| client.execute(Command::raw(["COPY", "b", &format!("{n:0999}")]));
+    assert!(block_on(join_all((0..300).map(copy))).iter().all(|it| *it == Ok(Reply::Integer(1))));
+    client.delete("b").wait().unwrap();
+    swept(client);
+    assert!((0..300).all(|n| whole(client, &format!("{n:0999}")) == lines(900..1500)));
+}
+
+#[test]
+fn a_sweep_frees_no_page_of_a_list_that_moves_meanwhile() {
+    let cluster = TestCluster::start(1);
+    let (client, is_over) = (&cluster.client(), &AtomicBool::new(false));
+    run(client, List::new("a").push_back(lines(0..200)));
+    thread::scope(|scope| {
+        for sweeper in [(); 2].map(|()| cluster.client()) {
+            scope.spawn(move || {
+                while !is_over.load(SeqCst) {
+                    _ = sweeper.sweep_lists().wait();
+                }
+            });
+        }
+        let moves = ["COPY a b", "LTRIM a 0 0", "RENAME b c", "RENAME c a"].repeat(60);
+        let moved = moves
+            .iter()
+            .try_for_each(|it| client.execute(Command::raw(it.split(' '))).wait().map(drop));
+        is_over.store(true, SeqCst);
+        moved.unwrap();
+    });
+    assert_eq!(whole(client, "a"), lines(0..200));
+}
+
+#[tokio::test]
+async fn racing_pushes_and_pops_each_take_effect_once() {
+    let cluster = TestCluster::start(1);
+    let (clients, list) = (&[cluster.client(), cluster.client()], &List::new("k"));
+    let push = async |number: usize| {
+        let (client, command) =
+            (&clients[number % 2], || list.push_back(lines(number..number + 1)));
+        if !number.is_multiple_of(3) {
+            return client.execute(command()).await.unwrap();
+        }
+        client
+            .transact(async |tx: &mut Transaction| tx.execute(command()).await)
+            .await
+            .unwrap()
+            .value
+    };
+    let pushes = join_all((0..50).map(async |caller| {
+        let mut lengths = Vec::new();
+        for number in 30 * caller..30 * (caller + 1) {
+            lengths.push(push(number).await);
+        }
+        lengths
+    }));
+    let (lengths, stored) = (pushes.await.concat(), whole(&clients[0], "k"));
+    assert!(lengths.iter().map(|length| &stored[length - 1]).eq(&lines(0..1500)));
+    assert!(stored.len() == 1500 && swept(&clients[0]) > 30);
+
+    let pops = join_all((0..50).map(async |caller| {
+        let mut popped = Vec::new();
+        let pop = || if caller % 4 < 2 { list.pop_front() } else { list.pop_back() };
+        while let Some(element) = clients[caller % 2].execute(pop()).await.unwrap() {
+            popped.push(element);
+            drop((caller == 0).then(|| clients[0].sweep_lists()));
+        }
+        popped
+    }));
+    let mut popped = pops.await.concat();
+    popped.sort();
+    assert!(popped == lines(0..1500) && swept(&clients[0]) == 0);
+}
+
+#[test]
+fn a_list_that_fits_no_transaction_is_scanned_loaded_and_edited_whole() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client().with_timeout(4 * PATIENCE);
+    let mut elements = [lines(0..30_000), vec![vec![7; MAX_VALUE - 5]; 2], lines(0..9)].concat();
+    let Content { kind, bytes, .. } = Data::List(elements.clone()).encode().unwrap();
+    let entry = Entry { name: "k".into(), kind, value: bytes, deadline: Some(9 << 50) };
+    let mut loader = Loader::new(client);
+    loader.put(entry.clone()).unwrap();
+    loader
+        .put_if(Entry { name: "k".into(), ..Entry::default() }, |held| {
+            held.is_some_and(|it| it.bytes.len() < MAX_VALUE)
+        })
+        .unwrap();
+    loader.drain().unwrap();
+    assert_eq!(loader.take_refused(), [b"k"], "the condition is shown all of it");
+    let mut scan = client.scan();
+    assert!(scan.wait_next() == Some(Ok(entry)) && scan.wait_next().is_none());
+
+    let head = client.get_content("k").wait().unwrap().unwrap();
+    assert!(matches!(
+        client.put_content("j", head).wait().unwrap_err().reason(),
+        Reason::Refused(_)
+    ));
+    let (list, fifth) = (List::new("k"), elements[5].clone());
+    assert_eq!(run(client, list.remove(&fifth)), 2);
+    run(client, list.set(20_000, "new"));
+    elements.retain(|element| *element != fifth);
+    elements[20_000] = "new".into();
+    swept(client);
+    assert!(whole(client, "k") == elements);
+}

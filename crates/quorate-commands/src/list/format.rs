@@ -1,0 +1,103 @@
+//! The stored form of a long list's head. It is kept for ever.
+//!
+//! It is the layout byte 2, and then the anchor's slot and the parts, in Borsh. An inline part and a page are
+//! each stored as a short list is.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::envelope::{Content, Kind};
+
+use super::{List, Part};
+use crate::collection::Collection;
+
+const LONG: u8 = 2;
+/// No position in a series is further from zero, so that no sum of them overflows.
+const FURTHEST: i64 = 1 << 46;
+
+/// Consecutive elements of a *series*, whose page n has the positions from n times `per_page` on.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Run {
+    /// A random number.
+    pub(super) series: u64,
+    pub(super) per_page: u16,
+    pub(super) positions: Range<i64>,
+    /// The mean size of its pages.
+    pub(super) page_bytes: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Stored {
+    Inline(Bytes),
+    Run(Run),
+}
+
+impl Run {
+    pub(super) fn len(&self) -> usize {
+        (self.positions.end - self.positions.start) as usize
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.len().saturating_mul(self.page_bytes as usize) / usize::from(self.per_page)
+    }
+
+    pub(super) fn slice(&self, offsets: Range<usize>) -> Self {
+        let first = self.positions.start;
+        Self { positions: first + offsets.start as i64..first + offsets.end as i64, ..*self }
+    }
+
+    /// The numbers of its pages.
+    pub(super) fn numbers(&self) -> Range<i64> {
+        let page = |position: i64| position.div_euclid(self.per_page.into());
+        page(self.positions.start)..page(self.positions.end - 1) + 1
+    }
+
+    fn is_sound(&self) -> bool {
+        let Range { start, end } = self.positions;
+        self.per_page > 0 && -FURTHEST < start && start < end && end < FURTHEST
+    }
+}
+
+impl List {
+    /// The slot of its anchor, if this is the head of a long list.
+    pub fn slot_of(content: &Content<impl AsRef<[u8]>>) -> Option<u32> {
+        match (content.kind, content.bytes.as_ref()) {
+            (Kind::List, [LONG, rest @ ..]) => u32::deserialize(&mut &*rest).ok(),
+            _ => None,
+        }
+    }
+
+    /// Reads a short list or a head. Returns `None` if it is damaged.
+    pub fn open(stored: Bytes) -> Option<Self> {
+        let inline = |stored| Collection::open(Kind::List, stored).map(Box::new).map(Part::Inline);
+        let [LONG, rest @ ..] = &stored[..] else {
+            return Some(Self { slot: None, parts: vec![inline(stored)?] });
+        };
+        let (slot, parts): (u32, Vec<Stored>) = borsh::from_slice(rest).ok()?;
+        let mut list = Self { slot: Some(slot), parts: Vec::with_capacity(parts.len() + 1) };
+        for part in parts {
+            list.push(match part {
+                Stored::Inline(stored) => inline(stored)?,
+                Stored::Run(run) => Part::Run(Some(run).filter(Run::is_sound)?),
+            });
+        }
+        Some(list).filter(|list| list.runs().next().is_some())
+    }
+
+    /// The stored form, which may need a [spill](Self::spill) to fit a record. An empty list has none.
+    pub fn encode(&self) -> Option<Bytes> {
+        let stored = |part: &Part| match part {
+            Part::Inline(inline) => Stored::Inline(inline.encode().expect("no part is empty")),
+            Part::Run(run) => Stored::Run(run.clone()),
+        };
+        match (self.slot, self.parts.first()?) {
+            (None, Part::Inline(inline)) => inline.encode(),
+            (slot, _) => {
+                let parts = Vec::from_iter(self.parts.iter().map(stored));
+                Some(encode(&(LONG, slot.expect("it has a run"), parts)).into())
+            }
+        }
+    }
+}

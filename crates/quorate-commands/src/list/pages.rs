@@ -1,0 +1,293 @@
+//! How commands read a long list's pages.
+//!
+//! A command can't wait for a page. It notes the pages that it lacks and fails, and its caller fetches them and
+//! runs it again. A page never changes and its name is never reused, so a copy of one is never stale.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use quorate_protocol::envelope::Kind;
+
+use super::{List, Part, directed, overlap};
+use crate::Reply;
+use crate::collection::Collection;
+
+/// What a page counts as, besides its bytes.
+const OVERHEAD: usize = 256;
+
+/// Names a page.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct PageId {
+    /// That of the anchor which accounts for it.
+    pub slot: u32,
+    pub(super) series: u64,
+    pub(super) number: i64,
+}
+
+impl PageId {
+    /// The same page of another anchor.
+    #[must_use]
+    pub fn at(self, slot: u32) -> Self {
+        Self { slot, ..self }
+    }
+}
+
+/// The pages that one call has fetched, and those that its commands lack. Clones share them. The default
+/// has none, and notes nothing.
+#[derive(Clone, Default)]
+pub struct Pages(Option<Arc<Mutex<State>>>);
+
+#[derive(Default)]
+struct State {
+    /// `None` stands for a page that is lost or damaged.
+    held: HashMap<PageId, Option<Arc<Collection>>>,
+    /// Those that were absent once. The head that named one may never have taken effect, and a later one may.
+    missed: HashSet<PageId>,
+    /// Each with its likely size.
+    wanted: BTreeMap<PageId, usize>,
+    /// The likely size of both.
+    bytes: usize,
+    limit: usize,
+    fetches: usize,
+}
+
+impl Pages {
+    /// A command that would need more than `limit` bytes of pages fails.
+    pub fn new(limit: usize) -> Self {
+        Self(Some(Arc::new(State { limit, ..State::default() }.into())))
+    }
+
+    fn state(&self) -> Option<MutexGuard<'_, State>> {
+        self.0.as_ref().map(|state| state.lock().expect("never poisoned"))
+    }
+
+    /// Whether a command has failed for a page that has not been fetched since.
+    pub fn are_lacking(&self) -> bool {
+        self.state().is_some_and(|state| !state.wanted.is_empty())
+    }
+
+    /// The pages to fetch, each with its likely size.
+    pub fn wanted(&self) -> Vec<(PageId, usize)> {
+        self.state().map_or_else(Vec::new, |state| state.wanted.clone().into_iter().collect())
+    }
+
+    /// Takes what a get of a page has found.
+    pub fn supply(&self, page: PageId, stored: Option<Bytes>) {
+        let opened = stored.and_then(|stored| Collection::open(Kind::List, stored));
+        if let Some(mut state) = self.state() {
+            let bytes = state.wanted.remove(&page).unwrap_or(0);
+            match opened {
+                None if state.missed.insert(page) => state.bytes -= bytes,
+                opened => _ = state.held.insert(page, opened.map(Arc::new)),
+            }
+            state.fetches += 1;
+        }
+    }
+
+    /// It changes whenever a command might do otherwise than before.
+    pub fn version(&self) -> usize {
+        self.state().map_or(0, |state| state.fetches)
+    }
+
+    /// About the size of the pages that are held or wanted.
+    pub fn bytes(&self) -> usize {
+        self.state().map_or(0, |state| state.bytes)
+    }
+
+    /// Notes the pages that these pieces lack, and returns whether there are any. It notes none if they
+    /// would pass the limit.
+    fn want<'a>(&self, pieces: impl Iterator<Item = Piece<'a>>) -> Result<bool, Reply> {
+        let mut pages = pieces.filter_map(|piece| piece.page());
+        let Some(mut state) = self.state() else { return Ok(pages.next().is_some()) };
+        let (mut new, mut bytes, mut lacks) = (Vec::new(), state.bytes, false);
+        for (page, size) in pages.filter(|(page, _)| !state.held.contains_key(page)) {
+            lacks = true;
+            if !state.wanted.contains_key(&page) {
+                new.push((page, size));
+                bytes += size;
+            }
+            if bytes > state.limit {
+                return Err(Reply::past_limit(format_args!(
+                    "a command or transaction may read {} MiB of long lists",
+                    state.limit >> 20
+                )));
+            }
+        }
+        state.wanted.extend(new);
+        state.bytes = bytes;
+        Ok(lacks)
+    }
+
+    /// Also wants the pages that a reader is coming to, so that it needs few fetches to go far.
+    fn read_ahead<'a>(&self, pieces: impl Iterator<Item = Piece<'a>>) {
+        let room = |state: MutexGuard<State>| (7 * state.bytes).min(state.limit - state.bytes);
+        let mut room = self.state().map_or(0, room);
+        let fits =
+            |piece: &Piece| room.checked_sub(piece.bytes()).map(|left| room = left).is_some();
+        _ = self.want(pieces.take_while(fits));
+    }
+}
+
+/// Consecutive elements of one page, or of one inline part.
+#[derive(Clone)]
+pub(super) struct Piece<'a> {
+    /// The position of the first in the list.
+    start: usize,
+    offsets: Range<usize>,
+    source: Source<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Inline(&'a Collection),
+    /// With its likely size.
+    Page(PageId, usize),
+}
+
+impl Piece<'_> {
+    pub(super) fn positions(&self) -> Range<usize> {
+        self.start..self.start + self.offsets.len()
+    }
+
+    fn page(&self) -> Option<(PageId, usize)> {
+        if let Source::Page(page, bytes) = self.source { Some((page, bytes)) } else { None }
+    }
+
+    fn bytes(&self) -> usize {
+        self.page().map_or(0, |(_, bytes)| bytes)
+    }
+
+    pub(super) fn is_paged(&self) -> bool {
+        self.page().is_some()
+    }
+
+    pub(super) fn is_held(&self, pages: &Pages) -> bool {
+        let is_held = |(page, _)| pages.state().is_some_and(|it| it.held.contains_key(&page));
+        self.page().is_none_or(is_held)
+    }
+
+    /// The first piece, and as many more as `bytes` of pages.
+    pub(super) fn up_to(
+        bytes: usize,
+        pieces: impl Iterator<Item = Self>,
+    ) -> impl Iterator<Item = Self> {
+        pieces.scan(0, move |passed, piece| {
+            (std::mem::replace(passed, *passed + piece.bytes()) <= bytes).then_some(piece)
+        })
+    }
+
+    pub(super) fn visit<T>(
+        &self,
+        pages: &Pages,
+        visit: impl FnOnce(&Collection, Range<usize>) -> Result<T, Reply>,
+    ) -> Result<T, Reply> {
+        match self.source {
+            Source::Inline(inline) => visit(inline, self.offsets.clone()),
+            Source::Page(page, _) => {
+                let held = pages.state().and_then(|state| state.held.get(&page).cloned());
+                let held = held.ok_or_else(Reply::lacks_pages)?;
+                let sound = held.filter(|page| self.offsets.end <= page.len());
+                visit(&*sound.ok_or_else(Reply::damaged)?, self.offsets.clone())
+            }
+        }
+    }
+}
+
+impl List {
+    /// Where the elements at these positions are.
+    pub(super) fn pieces(
+        &self,
+        positions: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = Piece<'_>> {
+        let parts = self.placed().map(|(own, part)| (own.start, overlap(&positions, &own), part));
+        let parts = Vec::from_iter(parts.filter(|(_, offsets, _)| !offsets.is_empty()));
+        parts.into_iter().flat_map(move |(first, offsets, part)| {
+            let start = first + offsets.start;
+            let numbers = match part {
+                Part::Inline(_) => 0..1,
+                Part::Run(run) => run.slice(offsets.clone()).numbers(),
+            };
+            numbers.map(move |number| match part {
+                Part::Inline(inline) => {
+                    Piece { start, offsets: offsets.clone(), source: Source::Inline(inline) }
+                }
+                Part::Run(run) => {
+                    let (wanted, per_page) = (run.slice(offsets.clone()).positions, run.per_page);
+                    let origin = number * i64::from(per_page);
+                    let own =
+                        wanted.start.max(origin)..wanted.end.min(origin + i64::from(per_page));
+                    let slot = self.slot.expect("it has a run");
+                    let page = PageId { slot, series: run.series, number };
+                    Piece {
+                        start: start + (own.start - wanted.start) as usize,
+                        offsets: (own.start - origin) as usize..(own.end - origin) as usize,
+                        source: Source::Page(page, OVERHEAD + run.page_bytes as usize),
+                    }
+                }
+            })
+        })
+    }
+
+    /// Shows `visit` the elements at these positions in order, some at a time.
+    pub(crate) fn read(
+        &self,
+        positions: Range<usize>,
+        pages: &Pages,
+        mut visit: impl FnMut(&Collection, Range<usize>) -> Result<(), Reply>,
+    ) -> Result<(), Reply> {
+        if self.slot.is_some() {
+            let is_first = !pages.are_lacking();
+            if pages.want(self.pieces(positions.clone()))? {
+                let before = || self.pieces(0..positions.start).rev().filter(Piece::is_paged);
+                let after = || self.pieces(positions.end..self.len()).filter(Piece::is_paged);
+                // At an end of the list, pops may have taken the pages that were read.
+                let was_read = |neighbour: Option<Piece>| {
+                    is_first && neighbour.map_or(pages.version() > 0, |it| it.is_held(pages))
+                };
+                if was_read(before().next()) {
+                    pages.read_ahead(after());
+                } else if was_read(after().next()) {
+                    pages.read_ahead(before());
+                }
+                return Err(Reply::lacks_pages());
+            }
+        }
+        self.pieces(positions).try_for_each(|piece| piece.visit(pages, &mut visit))
+    }
+
+    /// Up to `most` positions of `element` among the first or last `within` elements, from that end.
+    pub(crate) fn find(
+        &self,
+        element: &[u8],
+        (is_last, within): (bool, usize),
+        most: usize,
+        pages: &Pages,
+    ) -> Result<Vec<usize>, Reply> {
+        let (length, mut found) = (self.len(), Vec::new());
+        let positions = if is_last { length.saturating_sub(within)..length } else { 0..within };
+        let mut pieces = directed(is_last, self.pieces(positions));
+        while found.len() < most
+            && let Some(piece) = pieces.next()
+        {
+            if !piece.is_held(pages) {
+                let is_first = !pages.are_lacking();
+                pages.want([piece].into_iter())?;
+                pages.read_ahead(pieces.take_while(|_| is_first));
+                return Err(Reply::lacks_pages());
+            }
+            piece.visit(pages, |source, offsets| {
+                let all = directed(is_last, piece.positions().zip(source.range(offsets)));
+                let equal = all.filter(|(_, it)| it.name == element).map(|(position, _)| position);
+                found.extend(equal.take(most - found.len()));
+                Ok(())
+            })?;
+        }
+        Ok(found)
+    }
+}

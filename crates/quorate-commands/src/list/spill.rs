@@ -1,0 +1,173 @@
+//! Decides when a head's elements *spill* into pages, and into which.
+
+use bytes::Bytes;
+use quorate_protocol::envelope::Kind;
+use quorate_protocol::record::MAX_VALUE;
+
+use super::{Anchor, List, PAGE, PageId, Part, Run};
+use crate::collection::Collection;
+
+/// A page has this many elements, so that few appends pay for a transaction, unless it would be too large.
+const FEWEST: usize = 16;
+const LARGE_PAGE: usize = 32 << 10;
+/// A part of this size spills into pages of that one, since a transaction's keys are limited.
+const BULK: (usize, usize) = (512 << 10, 16 << 10);
+
+/// An inline part that may spill.
+struct Site<'a> {
+    inline: &'a Collection,
+    /// The run that its pages may extend.
+    neighbour: Option<&'a Run>,
+    /// Whether that run is behind it, so that its last elements go first.
+    is_front: bool,
+    /// Whether it lies between runs, where nothing is appended.
+    is_middle: bool,
+}
+
+impl Site<'_> {
+    /// How many elements each page is to have, if it should spill now.
+    ///
+    /// A position gives its page only because a run's pages all have as many elements. So it keeps to its
+    /// neighbour's number if that is about right, and the more parts a list has, the less exact it is.
+    fn per_page(&self, parts: usize) -> Option<usize> {
+        let (count, bytes) = (self.inline.len(), self.inline.bytes());
+        let (mean, target) = (bytes.div_ceil(count), if bytes < BULK.0 { PAGE } else { BULK.1 });
+        let ideal = (target / mean).max(FEWEST.min(LARGE_PAGE / mean)).max(1);
+        let leeway = if bytes < BULK.0 { 4 + parts / 2 } else { 2 };
+        let fewest = (ideal / leeway).max(ideal.min(count / 1024) / 2);
+        let most = (ideal * leeway).min(ideal.max(2 * LARGE_PAGE / mean));
+        let per_page = match self.neighbour.map(|run| usize::from(run.per_page)) {
+            None => return (bytes > List::SHORT).then(|| count / count.div_ceil(ideal)),
+            Some(own) if (fewest..=most).contains(&own) => own,
+            Some(_) => ideal,
+        };
+        // The margin keeps pushes and pops from moving one page to and fro.
+        (self.is_middle || count >= per_page + per_page / 4).then_some(per_page)
+    }
+}
+
+impl List {
+    /// A list of up to this many bytes gets no pages.
+    pub const SHORT: usize = 8 << 10;
+    /// A spill that may write any page leaves no more than this at either end.
+    pub const MOST_LEFT: usize = 80 << 10;
+
+    fn site(&self, index: usize) -> Option<Site<'_>> {
+        let Part::Inline(inline) = self.parts.get(index)? else { return None };
+        let run =
+            |index| if let Some(Part::Run(it)) = self.parts.get(index) { Some(it) } else { None };
+        let (before, after) = (index.checked_sub(1).and_then(run), run(index + 1));
+        let (is_front, is_middle) = (index == 0 && after.is_some(), index > 0 && after.is_some());
+        Some(Site { inline, neighbour: before.or(after), is_front, is_middle })
+    }
+
+    /// Whether it should spill.
+    pub fn is_due(&self) -> bool {
+        (0..self.parts.len())
+            .any(|at| self.site(at).is_some_and(|it| it.per_page(self.parts.len()).is_some()))
+    }
+
+    /// Moves elements into new pages, as far as it `may_write` them, and returns those. They must be saved
+    /// together with the head and with `anchor`, which is at `slot`. `seed` is a random number.
+    pub fn spill(
+        &mut self,
+        (slot, anchor): (u32, &mut Anchor),
+        seed: u64,
+        may_write: impl FnMut(PageId) -> bool,
+    ) -> Vec<(PageId, Bytes)> {
+        let mut spill = Spill { slot, anchor, seed, may_write, pages: Vec::new() };
+        let (mut index, mut has_spilled) = (0, false);
+        while index < self.parts.len() {
+            // What a spill has left waits for more, so that the next can extend the same run.
+            let site = self.site(index).filter(|site| {
+                !has_spilled || site.is_middle || site.inline.bytes() > Self::MOST_LEFT
+            });
+            let cut = site.and_then(|it| Some((it.is_front, spill.cut(&it, self.parts.len())?)));
+            has_spilled = cut.is_some();
+            let Some((is_front, run)) = cut else {
+                index += 1;
+                continue;
+            };
+            self.slot = Some(slot);
+            let Part::Inline(mut inline) = self.parts.remove(index) else { unreachable!() };
+            let left = inline.len() - run.len();
+            inline.remove(if is_front { left..inline.len() } else { 0..run.len() });
+            match self.parts.get_mut(if is_front { 0 } else { index.wrapping_sub(1) }) {
+                Some(Part::Run(old)) if old.series == run.series => old.extend(&run),
+                _ => {
+                    self.parts.insert(index, Part::Run(run));
+                    index += usize::from(!is_front);
+                }
+            }
+            has_spilled = left > 0;
+            self.parts.splice(index..index, has_spilled.then_some(Part::Inline(inline)));
+        }
+        spill.pages
+    }
+}
+
+impl Run {
+    /// Adds a run that lies just before or after it.
+    fn extend(&mut self, other: &Self) {
+        let bytes = self.bytes().saturating_add(other.bytes());
+        let (own, other) = (&self.positions, &other.positions);
+        self.positions = own.start.min(other.start)..own.end.max(other.end);
+        let pages = self.len() as f64 / f64::from(self.per_page);
+        self.page_bytes = (bytes as f64 / pages).round() as u32;
+    }
+}
+
+struct Spill<'a, F> {
+    slot: u32,
+    anchor: &'a mut Anchor,
+    seed: u64,
+    may_write: F,
+    pages: Vec<(PageId, Bytes)>,
+}
+
+impl<F: FnMut(PageId) -> bool> Spill<'_, F> {
+    /// Makes pages of a site's inner elements, if it is due, and returns their run.
+    fn cut(&mut self, site: &Site, parts: usize) -> Option<Run> {
+        let count = site.inline.len();
+        let page = |taken: usize, per_page: usize| {
+            let end = count.min(taken + per_page);
+            let offsets = if site.is_front { count - end..count - taken } else { taken..end };
+            let mut page = Collection::new(Kind::List);
+            page.splice(0..0, site.inline.range(offsets).map(|it| it.name)).ok()?;
+            page.encode().filter(|stored| stored.len() <= MAX_VALUE)
+        };
+        let halves = std::iter::successors(site.per_page(parts), |it| (*it > 1).then_some(it / 2));
+        let per_page = { halves }.find(|per_page| page(0, *per_page).is_some())?;
+        let first = self.first_page(site, per_page as i64);
+        let (mut id, mut taken, mut bytes) = (first, 0, 0);
+        while (site.is_middle || taken + per_page <= count)
+            && let Some(stored) = page(taken, per_page)
+            && (self.may_write)(id)
+        {
+            (taken, bytes) = (count.min(taken + per_page), bytes + stored.len());
+            self.anchor.add(id);
+            self.pages.push((id, stored));
+            id.number += if site.is_front { -1 } else { 1 };
+        }
+        let start = if site.is_front { id.number + 1 } else { first.number } * per_page as i64;
+        Some(Run {
+            series: first.series,
+            per_page: per_page as u16,
+            positions: start..start + taken as i64,
+            page_bytes: bytes.checked_div(taken.div_ceil(per_page))? as u32,
+        })
+    }
+
+    /// The page that extends the site's neighbour, or else the first of a new series.
+    fn first_page(&self, site: &Site, per_page: i64) -> PageId {
+        let page = |series, number| PageId { slot: self.slot, series, number };
+        let next =
+            site.neighbour.filter(|run| i64::from(run.per_page) == per_page).and_then(|run| {
+                let edge = if site.is_front { run.positions.start } else { run.positions.end };
+                let number = edge / per_page - i64::from(site.is_front);
+                (edge % per_page == 0).then(|| page(run.series, number))
+            });
+        let next = next.filter(|next| self.anchor.is_next(*next));
+        next.unwrap_or_else(|| page(self.anchor.new_series(self.seed), 0))
+    }
+}

@@ -1,0 +1,234 @@
+use std::collections::BTreeMap;
+
+use quorate_protocol::record::MAX_VALUE;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::{Cell, Value, parse};
+
+/// Keys that share one anchor, and spill after each command.
+#[derive(Default)]
+struct Store {
+    heads: [Option<Value>; 2],
+    anchor: Anchor,
+    pages: BTreeMap<PageId, Bytes>,
+    /// Every page that was ever written.
+    written: BTreeMap<PageId, usize>,
+    fetches: usize,
+    is_unpaged: bool,
+}
+
+impl Store {
+    /// The keys are `0` and `1`.
+    fn run(&mut self, words: &[Bytes]) -> Reply {
+        let (command, pages) = (parse(words, 0).unwrap(), Pages::new(1 << 30));
+        let places = Vec::from_iter(command.keys.iter().map(|key| usize::from(key[0] - b'0')));
+        loop {
+            let mut cells = self.heads.clone().map(|it| Cell::new(it, None).with_pages(&pages));
+            let reply = command.effect.run(&mut cells, &places);
+            assert_eq!(reply.is_lack_of_pages(), pages.are_lacking());
+            if !pages.are_lacking() {
+                self.heads = cells.map(|cell| self.spill(cell.into_value()?));
+                return reply;
+            }
+            self.fetches += 1;
+            for (page, _) in pages.wanted() {
+                pages.supply(page, self.pages.get(&page).cloned());
+            }
+        }
+    }
+
+    fn say(&mut self, command: &str) -> Reply {
+        self.run(&Vec::from_iter(command.split(' ').map(|it| Bytes::from(it.to_owned()))))
+    }
+
+    fn spill(&mut self, head: Value) -> Option<Value> {
+        let mut list = List::open(head.bytes.clone()).unwrap();
+        if self.is_unpaged {
+            return Some(head);
+        }
+        let is_due = list.is_due();
+        let pages = list.spill((7, &mut self.anchor), rand::random(), |_| true);
+        assert_eq!(is_due, !pages.is_empty());
+        for (page, stored) in pages {
+            assert!(stored.len() <= MAX_VALUE);
+            assert_eq!(self.written.insert(page, stored.len()), None, "a name is used again");
+            self.pages.insert(page, stored);
+        }
+        assert!(list.inlines().all(|inline| inline.bytes() <= List::MOST_LEFT));
+        Some(Value { bytes: list.encode()?, ..head })
+    }
+
+    fn sweep(&mut self) {
+        let lists =
+            Vec::from_iter(self.heads.iter().flatten().flat_map(|it| List::open(it.bytes.clone())));
+        let unused = Vec::from_iter(self.anchor.unused(7, &lists));
+        unused.iter().for_each(|page| assert!(self.pages.remove(page).is_some()));
+        self.anchor.forget(&unused);
+        self.anchor = Anchor::decode(&self.anchor.encode()).unwrap();
+    }
+
+    fn head(&self) -> &Bytes {
+        &self.heads[0].as_ref().unwrap().bytes
+    }
+
+    fn push_numbers(&mut self, command: &str, count: usize) {
+        for first in (0..count).step_by(50) {
+            let numbers = Vec::from_iter((first..first + 50).map(|it| format!("{it:021}")));
+            self.say(&format!("{command} 0 {}", numbers.join(" ")));
+        }
+    }
+}
+
+fn random_command(rng: &mut StdRng, length: i64, sizes: &[usize]) -> String {
+    let element = |rng: &mut StdRng| {
+        let kinds = if rng.random_ratio(1, 4) { 3 } else { 300 };
+        let number = rng.random_range(0..kinds);
+        format!("{number}{}", "x".repeat(sizes[number % sizes.len()]))
+    };
+    let forms = [
+        "rpush K E",
+        "lpush K E",
+        "rpush K M",
+        "lpush K M",
+        "rpush K M",
+        "lpush K M",
+        "lpop K",
+        "rpop K",
+        "lpop K N",
+        "rpop K N",
+        "lset K I E",
+        "linsert K before E E",
+        "lindex K I",
+        "linsert K after E E",
+        "lrem K S E",
+        "lpos K E rank S count N",
+        "lpos K E rank S maxlen N",
+        "lrange K I I",
+        "lrange K 0 -1",
+        "llen K",
+        "ltrim K N -1",
+        "ltrim K 0 -N",
+        "lmove K K D D",
+        "lmpop 2 K K D count N",
+        "copy K K replace",
+        "ltrim K I I",
+        "rename K K",
+    ];
+    let usual = forms.len() - if rng.random_ratio(1, 8) { 0 } else { 2 };
+    let words = forms[..usual].choose(rng).unwrap().split(' ').map(|word| match word {
+        "K" => rng.random_range(0..2).to_string(),
+        "E" => element(rng),
+        "M" => Vec::from_iter((0..rng.random_range(1..120)).map(|_| element(rng))).join(" "),
+        "N" => rng.random_range(0..50).to_string(),
+        "-N" => rng.random_range(-50..0).to_string(),
+        "I" => rng.random_range(-length - 2..length + 2).to_string(),
+        "S" => rng.random_range(-3..4).to_string(),
+        "D" => (*["left", "right"].choose(rng).unwrap()).into(),
+        word => word.into(),
+    });
+    Vec::from_iter(words).join(" ")
+}
+
+#[test]
+fn a_long_list_acts_as_a_short_one_and_leaves_no_page() {
+    let rare = [&[10; 60][..], &[50_000], &[10; 200], &[700_000]].concat();
+    for (seed, sizes) in (0..12).zip([&[60][..], &[0, 300], &[3000], &rare].iter().cycle()) {
+        let (mut rng, mut store) = (StdRng::seed_from_u64(seed), Store::default());
+        let mut model = Store { is_unpaged: true, ..Store::default() };
+        for _ in 0..600 {
+            let Reply::Integer(length) = model.say("llen 0") else { panic!() };
+            let command = random_command(&mut rng, length, sizes);
+            assert!(store.say(&command) == model.say(&command), "seed {seed}: {command:.60}");
+            if rng.random() {
+                store.sweep();
+            }
+        }
+        assert!(store.fetches > 50 && store.written.len() > 100, "seed {seed}");
+        store.say("del 0 1");
+        store.sweep();
+        assert!(store.pages.is_empty() && store.anchor.is_empty());
+    }
+}
+
+#[test]
+fn a_head_stays_small_and_twenty_elements_take_one_fetch() {
+    for command in ["rpush", "lpush"] {
+        let mut store = Store::default();
+        store.push_numbers(command, 200_000);
+        assert!(store.head().len() < 3 * PAGE / 2, "{}", store.head().len());
+        assert_eq!(List::open(store.head().clone()).unwrap().runs().count(), 1);
+        for first in (0..199_980).step_by(997) {
+            store.fetches = 0;
+            let number = |it| if command == "rpush" { it } else { 199_999 - it };
+            let expected =
+                (first..first + 20).map(|it| Reply::Bulk(format!("{:021}", number(it)).into()));
+            assert_eq!(
+                store.say(&format!("lrange 0 {first} {}", first + 19)),
+                Reply::Array(expected.collect())
+            );
+            assert!(store.fetches <= 1);
+        }
+        store.fetches = 0;
+        assert_eq!(store.say("lpos 0 none"), Reply::Null);
+        assert!(store.fetches <= 5, "a search reads ahead");
+        (0..1000).for_each(|_| _ = store.say("lpop 0"));
+        assert!(store.fetches <= 20, "pops share a fetch");
+    }
+}
+
+#[test]
+fn edits_all_over_a_list_keep_its_head_small() {
+    let (mut store, mut rng) = (Store::default(), StdRng::seed_from_u64(1));
+    store.push_numbers("rpush", 200_000);
+    for _ in 0..2000 {
+        store.say(&format!("lset 0 {} new", rng.random_range(0..200_000)));
+    }
+    assert!(store.head().len() < 10 << 10, "{}", store.head().len());
+}
+
+#[test]
+fn elements_of_very_different_sizes_make_few_runs() {
+    let (mut store, mut rng) = (Store::default(), StdRng::seed_from_u64(1));
+    for _ in 0..100_000 {
+        let size = if rng.random_ratio(1, 300) { 60_000 } else { 20 };
+        store.say(&format!("rpush 0 {}", "x".repeat(size)));
+    }
+    assert!(List::open(store.head().clone()).unwrap().runs().count() < 120);
+}
+
+#[test]
+fn a_lost_page_is_damage_and_changes_nothing() {
+    let mut store = Store::default();
+    store.push_numbers("rpush", 1000);
+    let head = store.head().clone();
+    store.pages.pop_first();
+    for command in ["lindex 0 0", "lpop 0", "lset 0 1 x", "lrem 0 0 x", "lmove 0 1 left left"] {
+        assert_eq!(store.say(command), Reply::damaged());
+        assert_eq!((store.head(), &store.heads[1]), (&head, &None));
+    }
+}
+
+#[test]
+fn the_formats_are_pinned() {
+    let run = "01 0900000000000000 0200 ffffffffffffffff 0300000000000000 20000000";
+    let stored = |parts: &str| {
+        Bytes::from(hex::decode(format!("0207000000{parts}").replace(' ', "")).unwrap())
+    };
+    let head = stored(&format!("02000000 {run} 00 04000000 01010161"));
+    let list = List::open(head.clone()).unwrap();
+    assert_eq!((list.slot(), list.len(), list.encode()), (Some(7), 5, Some(head)));
+    let backward = run.replace("ffffffffffffffff", "0400000000000000");
+    let far = run.replace("0300000000000000", "ffffffffffffff7f");
+    for part in ["00 04000000 01010161", &backward, &far, &run.replace("0200", "0000")] {
+        assert!(List::open(stored(&format!("01000000 {part}"))).is_none(), "{part}");
+    }
+
+    let mut anchor = Anchor::default();
+    anchor.owners.insert("k".into());
+    anchor.add(PageId { slot: 7, series: 9, number: 2 });
+    let series = "01000000090000000000000002000000000000000300000000000000";
+    assert_eq!(hex::encode(anchor.encode()), format!("01000000010000006b{series}{series}"));
+}
