@@ -13,6 +13,8 @@ pub struct Page {
     pub receipts: Vec<Receipt>,
     pub listed: Vec<Write>,
     pub ends_listing: bool,
+    /// Where the listing has got to, if the page has a part of it.
+    pub cursor: Option<Position>,
 }
 
 /// The peer's side of a session.
@@ -28,7 +30,7 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub fn new(peer: &Replica, least: Ballot, cx: &Context) -> Self {
+    pub fn new(peer: &Replica, least: Ballot, from: Position, cx: &Context) -> Self {
         let mut opening = BTreeMap::<Ballot, Bitmap>::new();
         let accepted =
             peer.open().filter(|(_, it)| it.state == State::Accepted || cx.is(ReceiptsForCopies));
@@ -44,7 +46,7 @@ impl Feed {
                 .map(|(batch, accepted)| Receipt { batch, accepted })
                 .collect(),
             next_receipt: peer.receipts.len(),
-            listing: Some(0),
+            listing: Some(from),
             first_end: peer.disk.store.end,
             shown: BTreeSet::new(),
         }
@@ -57,8 +59,13 @@ impl Feed {
         if self.listing.is_some() {
             self.shown.extend(receipts.iter().flat_map(|it| cx.writes(it.batch, it.accepted)));
         }
-        let mut page =
-            Page { from: peer.standing(), receipts, listed: Vec::new(), ends_listing: false };
+        let mut page = Page {
+            from: peer.standing(),
+            receipts,
+            listed: Vec::new(),
+            ends_listing: false,
+            cursor: None,
+        };
         if self.unsent.is_empty() {
             self.list(peer, &mut page, cx);
         } else if !cx.is(SealOvertakes) {
@@ -77,6 +84,7 @@ impl Feed {
         });
         page.listed.extend(due.by_ref().take(cx.page_limit).map(|(_, write, _)| write));
         self.listing = due.next().map(|(at, ..)| at);
+        page.cursor = self.listing.or(Some(store.end));
         page.ends_listing = self.listing.is_none();
     }
 

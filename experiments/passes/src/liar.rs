@@ -72,6 +72,7 @@ impl World {
         let receipts =
             batches.into_iter().map(|batch| Receipt { batch, accepted: Bitmap::MAX }).collect();
         Some(Page {
+            cursor: None,
             from: Self::false_standing(liar),
             receipts,
             listed: Vec::from_iter(listed),

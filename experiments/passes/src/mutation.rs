@@ -51,6 +51,10 @@ mutations! {
     CopiesBelowWatermark,
     /// A session still counts after one of its hints was shed for lack of room.
     ShedsSilently,
+    /// A listing goes on in a new session without the hints of the last.
+    ResumesWithoutHints,
+    /// It goes on from after a hint that was shed.
+    ResumesPastShedHint,
     /// A listing omits unreadable records.
     OmitsUnreadable,
     /// A replica that is behind a peer's horizon does not check its own keys.

@@ -6,6 +6,7 @@ use crate::feed::Page;
 use crate::formats::*;
 use crate::mutation::Mutation::*;
 use crate::replica::Replica;
+use crate::store::Position;
 use crate::tally::Tally;
 
 /// A peer has shown a write that may be above the replica's top.
@@ -26,9 +27,22 @@ pub struct Session {
     pub listed_under: Option<Ballot>,
     /// A hint was shed, so only a new session can count.
     pub is_spoiled: bool,
+    /// It has ended, and another has yet to begin.
+    pub is_closed: bool,
+    /// The next session's listing begins here.
+    pub cursor: Position,
     first_horizon: Option<Ballot>,
     seal: Ballot,
     endorsed: Ballot,
+}
+
+impl Session {
+    /// Keeps only what the next session may use.
+    pub fn close(&mut self, cx: &Context) {
+        self.hints.retain(|_, _| !cx.is(ResumesWithoutHints));
+        let hints = std::mem::take(&mut self.hints);
+        *self = Self { hints, cursor: self.cursor, is_closed: true, ..Self::default() };
+    }
 }
 
 #[derive(Default)]
@@ -116,6 +130,9 @@ impl Replica {
         }
         let Some(session) = self.pass.sessions.get_mut(&peer) else { return };
         let first_horizon = *session.first_horizon.get_or_insert(page.from.horizon.ballot);
+        if !session.is_spoiled || cx.is(ResumesPastShedHint) {
+            session.cursor = page.cursor.unwrap_or(session.cursor);
+        }
         if page.ends_listing {
             session.listed_under =
                 Some(if cx.is(HorizonAtStart) { first_horizon } else { page.from.horizon.ballot });

@@ -207,7 +207,9 @@ impl Storm {
 
     fn end_session(&mut self, member: Member) {
         let peer = self.any_member();
-        self.world.replicas[member].pass.sessions.remove(&peer);
+        if let Some(session) = self.world.replicas[member].pass.sessions.get_mut(&peer) {
+            session.close(&self.world.cx);
+        }
     }
 
     fn change_conduct(&mut self, _: Member) {

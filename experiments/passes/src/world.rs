@@ -6,7 +6,6 @@ use crate::check::History;
 use crate::feed::Feed;
 use crate::formats::*;
 use crate::liar::Conduct;
-use crate::pass::Session;
 use crate::random::Random;
 use crate::replica::Replica;
 
@@ -55,19 +54,23 @@ impl World {
         {
             return false;
         }
-        let session = self.replicas[follower].pass.sessions.get(&peer);
-        let is_spent = session
-            .is_none_or(|it| it.is_spoiled && it.listed_under.is_some() && it.hints.is_empty());
-        if is_spent
-            || honest.map(|it| it.starts) != self.feeds.get(&(follower, peer)).map(|it| it.0)
-        {
-            self.replicas[follower].pass.sessions.insert(peer, Session::default());
+        let has_restarted =
+            honest.map(|it| it.starts) != self.feeds.get(&(follower, peer)).map(|it| it.0);
+        let sessions = &mut self.replicas[follower].pass.sessions;
+        let is_spent = sessions.get(&peer).is_none_or(|it| {
+            it.is_closed || it.is_spoiled && it.listed_under.is_some() && it.hints.is_empty()
+        });
+        if is_spent || has_restarted {
+            let session = sessions.entry(peer).or_default();
+            session.close(&self.cx);
+            let from = if has_restarted { 0 } else { session.cursor };
+            (session.is_closed, session.cursor) = (false, from);
             let Standing { known, watermark, .. } = self.replicas[follower].standing();
             if let Some(replica) = self.replicas.get_mut(peer) {
                 replica.learn_incarnations(known, &self.cx);
                 self.feeds.insert(
                     (follower, peer),
-                    (replica.starts, Feed::new(replica, watermark, &self.cx)),
+                    (replica.starts, Feed::new(replica, watermark, from, &self.cx)),
                 );
             }
         }
