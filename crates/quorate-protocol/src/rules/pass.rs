@@ -5,7 +5,7 @@
 //! and then it takes all 3f+1 members.
 
 use super::quorum::Faults;
-use super::tally::{Answer, Tally};
+use super::tally::{Answer, Tally, agrees};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::incarnation::Condition;
@@ -116,6 +116,17 @@ pub fn once_chosen(faults: Faults, holdings: &[Holding]) -> Option<Fingerprint> 
         faults.is_quorum(votes.map(|it| it.member))
     };
     holdings.iter().find_map(|it| certifies(it.top, it.accepted_in?).then_some(it.top))
+}
+
+/// A quick case of [`find`], for a candidate that f+1 voters hold as final and that needs no watermark to be
+/// current. It takes one answer from each voter, from the highest minimum ballot down.
+pub fn find_final(faults: Faults, voters: &[Answer], candidate: Rank) -> Option<Finding> {
+    let is_final =
+        |it: &&Answer| (it.top.fingerprint, it.state) == (candidate.fingerprint, State::Final);
+    voters.iter().filter(is_final).nth(faults.0)?;
+    let last =
+        voters.iter().filter(|it| agrees(it, candidate, candidate.ballot)).nth(2 * faults.0)?;
+    Some(Finding { is_decided: true, through: last.bounds.minimum })
 }
 
 /// Whether a salvage takes a current write as decided. The members that are not `lost` may be too few to show

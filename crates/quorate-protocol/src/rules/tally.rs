@@ -36,6 +36,13 @@ impl Answer {
     }
 }
 
+/// Whether an answer [agrees](Tally::agreeing) with a candidate whose reach is at least this.
+#[inline]
+pub(super) fn agrees(answer: &Answer, candidate: Rank, reach: Ballot) -> bool {
+    let is_below = answer.top.ballot < reach || answer.top < candidate;
+    answer.holds(candidate.fingerprint) || is_below && answer.bound() <= reach
+}
+
 /// The most answers that are kept of one member. Its first always stays, since that is its lowest.
 const ANSWERS_EACH: usize = 4;
 
@@ -150,10 +157,7 @@ impl Tally {
 
     fn agrees_with(&self, candidate: Rank) -> impl Fn(&Answer) -> bool + use<> {
         let reach = self.reach(candidate);
-        move |answer| {
-            let is_below = answer.top.ballot < reach || answer.top < candidate;
-            answer.holds(candidate.fingerprint) || is_below && answer.bound() <= reach
-        }
+        move |answer| agrees(answer, candidate, reach)
     }
 
     /// If the candidate is "absent" and current, the lowest ripe horizon that 2f+1 agreeing answers don't

@@ -29,6 +29,13 @@ pub struct Entry {
     pub position: Position,
 }
 
+impl Entry {
+    /// The bound and the fingerprint of a top, which may be absent.
+    pub fn rank(entry: Option<Self>) -> Rank {
+        entry.map_or(Rank::ABSENT, |it| Rank { ballot: it.bound, fingerprint: it.fingerprint })
+    }
+}
+
 /// A stretch of the feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {

@@ -113,12 +113,15 @@ impl Books {
         Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe }
     }
 
+    /// A hint that these keys are about to be used.
+    pub(super) fn prefetch(&self, store: &dyn WriteStore, ids: impl Iterator<Item = Id> + Clone) {
+        store.prefetch(&Vec::from_iter(ids.clone().map(|id| self.key(id))));
+        self.acceptor.prefetch(ids);
+    }
+
     /// What it may say of a key. The ballot may be an upper bound.
     pub(super) fn top(&self, store: &dyn WriteStore, id: Id) -> Top {
-        self.top_over(id, || {
-            let entry = store.entry(&self.key(id));
-            entry.map_or(Rank::ABSENT, |it| Rank { ballot: it.bound, fingerprint: it.fingerprint })
-        })
+        self.top_over(id, || Entry::rank(store.entry(&self.key(id))))
     }
 
     /// The same, given the fingerprint that the store shows and a bound on its ballot.

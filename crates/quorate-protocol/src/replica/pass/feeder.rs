@@ -20,6 +20,7 @@ use crate::formats::write::HashedWrite;
 use crate::map::{NodeId, SlotSet, slot};
 use crate::offence::Offence;
 use crate::record::{Id, Key, Namespace};
+use crate::replica::acceptor::PREFETCHED;
 use crate::storage::writes::Entry;
 use crate::storage::{Damaged, Position};
 use crate::time::Micros;
@@ -390,9 +391,12 @@ impl Feed {
         let mut listing =
             self.listing.as_mut().filter(|it| it.wanted.contains_key(&books.namespace()));
         let mut answer = |(index, id): (usize, &Id)| {
-            let top = books.top(store, *id);
+            if index % PREFETCHED == 0 {
+                books.prefetch(store, ids[index..].iter().take(PREFETCHED).copied());
+            }
+            let entry = store.entry(&books.key(*id));
+            let top = books.top_over(*id, || Entry::rank(entry));
             if let Some(listing) = &mut listing {
-                let entry = store.entry(&books.key(*id));
                 let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
                 shown.into_iter().for_each(|it| listing.note_shown(it.position));
             }

@@ -16,9 +16,9 @@ pub(super) fn of_probes(count: usize) -> Micros {
     count.div_ceil(4) as Micros
 }
 
-/// The same for judging them, in a lookup.
-pub(super) fn of_verdicts(count: usize) -> Micros {
-    3 * count as Micros
+/// The same for judging one key, in a lookup.
+pub(super) fn of_verdict(is_usual: bool) -> Micros {
+    if is_usual { 1 } else { 5 }
 }
 
 /// The same for reading and sending a write with this long a ciphertext, or for staging it.

@@ -192,7 +192,10 @@ impl Session {
 
     /// Notes a lookup by which the replica holds `current`, and whatever else can be chosen below `through`.
     pub(super) fn settle(&mut self, id: Id, current: Rank, through: Ballot, was_vain: bool) {
-        self.vain_hints += usize::from(was_vain && self.hints.get(&id).is_some());
+        if self.hints.get(&id).is_none() {
+            return;
+        }
+        self.vain_hints += usize::from(was_vain);
         self.hints.dismiss(&id, |hint| hint.is_covered_by(current));
         self.hints.looked_up(id, through);
     }

@@ -9,6 +9,7 @@ mod horizons;
 mod merges;
 mod sessions;
 mod stalls;
+mod usual;
 mod watermarks;
 
 use quorate_protocol::replica::acceptor;

@@ -3,11 +3,15 @@
 //! A peer leaves out the tops that it has been asked about. So it is cheapest if one peer lists ahead in large
 //! pages, and the others follow in small ones. Pages therefore grow unless they name keys that others have.
 
+use std::sync::Arc;
+
 use crate::formats::ballot::Rank;
+use crate::formats::bounds::State;
 use crate::formats::pass::{Entries, MAX_NAMESPACES, MAX_PAGE, Page, Wanted};
-use crate::record::{Key, Namespace};
+use crate::record::Namespace;
 use crate::replica::acceptor::PREFETCHED;
 use crate::replica::pass::api::Settings;
+use crate::replica::pass::lookup::Question;
 use crate::replica::pass::namespaces::Namespaces;
 use crate::replica::pass::view::Context;
 use crate::storage::Position;
@@ -18,6 +22,8 @@ use crate::wire::Cursor;
 const REST_PER_VAIN_HINT: Micros = 1000;
 /// How many times shorter that rest is in a merge.
 const MERGE_HASTE: usize = 64;
+
+type Tops = Arc<[(Rank, State)]>;
 
 pub(super) struct Listing {
     namespaces: Vec<Namespace>,
@@ -30,6 +36,11 @@ pub(super) struct Listing {
     pub(super) page_size: usize,
     /// Whether the replica held nearly all of the last page, so that the next need not wait for lookups.
     pub(super) is_quiet: bool,
+    /// Whether others had named most of it.
+    pub(super) trails: bool,
+    /// The peer's answers to lookups that are under way, with their serial numbers. The listing leaves those
+    /// tops out, so they count as listed. But most will soon be stored, and then need no hint.
+    answers: Vec<(u64, Arc<Question>, Tops)>,
 }
 
 fn smallest_page(settings: &Settings) -> usize {
@@ -63,6 +74,8 @@ impl Listing {
             first_end: None,
             page_size: smallest_page(&cx.view.settings),
             is_quiet: false,
+            trails: false,
+            answers: Vec::new(),
         };
         (listing, wanted)
     }
@@ -77,6 +90,28 @@ impl Listing {
         if self.page_size > settings.page { 2 } else { 1 }
     }
 
+    pub(super) fn hear(&mut self, lookup: u64, question: Arc<Question>, tops: Tops) {
+        self.answers.push((lookup, question, tops));
+    }
+
+    /// Turns the answers to some lookups into hints.
+    pub(super) fn take_answers(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        is_due: impl Fn(u64) -> bool,
+    ) {
+        let most_hints = namespaces.most_hints(cx.view, member);
+        for (_, question, tops) in self.answers.extract_if(.., |it| is_due(it.0)) {
+            if let Some(pass) = namespaces.get_mut(&question.namespace) {
+                question
+                    .unstored(&tops)
+                    .for_each(|shown| _ = pass.listed(cx, member, shown, most_hints));
+            }
+        }
+    }
+
     /// Takes in a page's entries. Returns how long the listing must rest.
     pub(super) fn read(
         &mut self,
@@ -85,6 +120,8 @@ impl Listing {
         member: usize,
         page: &Page,
     ) -> Micros {
+        // Neither the cursor nor the listing's end may pass them.
+        self.take_answers(cx, namespaces, member, |_| true);
         let (settings, most_hints) = (&cx.view.settings, namespaces.most_hints(cx.view, member));
         let (mut listed, mut lacked, mut repeated, mut in_vain) = (0, 0, 0, 0);
         for &Entries { namespace, bound, ref tops } in &page.entries {
@@ -94,9 +131,7 @@ impl Listing {
             let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
             let (unsettled, mut news) = (pass.unsettled_keys(), 0);
             for tops in tops.chunks(PREFETCHED) {
-                let keys = Vec::from_iter(tops.iter().map(|&(id, _)| Key { namespace, id }));
-                cx.host.store().prefetch(&keys);
-                pass.books().acceptor.prefetch(keys.iter().map(|key| key.id));
+                pass.books().prefetch(cx.host.store(), tops.iter().map(|it| it.0));
                 for &(id, fingerprint) in tops {
                     let top = (id, Rank { ballot: bound, fingerprint });
                     news += usize::from(pass.listed(cx, member, top, most_hints));
@@ -122,12 +157,13 @@ impl Listing {
             (self.cursor, self.remaining) = (page.cursor, page.remaining);
         }
         self.is_quiet = 16 * lacked <= listed;
-        self.page_size = match is_in_tail || 2 * repeated <= listed {
-            true if listed == 0 => self.page_size,
-            true if self.is_quiet || is_in_tail => largest_page(settings),
-            true => largest_page(settings).min(4 * self.page_size),
-            false => smallest_page(settings),
-        };
+        self.trails = !is_in_tail && 2 * repeated > listed;
+        self.page_size = largest_page(settings).min(match listed {
+            0 => 2 * self.page_size,
+            _ if self.trails => smallest_page(settings),
+            _ if self.is_quiet || is_in_tail => MAX_PAGE,
+            _ => 4 * self.page_size,
+        });
         REST_PER_VAIN_HINT * in_vain as Micros
     }
 

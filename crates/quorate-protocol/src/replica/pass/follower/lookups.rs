@@ -70,6 +70,10 @@ impl Lookups {
         self.jobs.is_empty()
     }
 
+    pub(super) fn contains(&self, serial: u64) -> bool {
+        self.jobs.contains_key(&serial)
+    }
+
     pub(super) fn retain(&mut self, is_kept: impl Fn(Namespace) -> bool) {
         self.jobs.retain(|_, job| is_kept(job.lookup.namespace()));
     }

@@ -10,6 +10,7 @@ mod pipeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
+use std::sync::Arc;
 
 use lookups::Lookups;
 use peer::Peer;
@@ -263,14 +264,12 @@ impl Follower {
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
                 let stance = (report.namespace == question.namespace).then_some(report.stance)?;
-                let tops = question.read(runs, stance.bounds.ceiling)?;
-                let most_hints = namespaces.most_hints(view, member);
+                let tops = Arc::<[_]>::from(question.read(runs, stance.bounds.ceiling)?);
                 let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
                 pass.hear(cx, member, report, false);
                 let head_starts = pass.head_starts_of(member).clone();
-                // The listing leaves out what a lookup has shown.
-                for (id, (top, _)) in question.ids.iter().zip(&tops) {
-                    pass.listed(cx, member, (*id, *top), most_hints);
+                if let Some(listing) = &mut peer.listing {
+                    listing.hear(serial, question, tops.clone());
                 }
                 let accepted_in = view.numbers_of_group(&accepted_in);
                 let heard = Heard { member, stance, head_starts, is_fenced, tops, accepted_in };
@@ -327,6 +326,9 @@ impl Follower {
             let Some(member) = cx.view.member(node) else { continue };
             let mut peer = self.peers.remove(&node).expect("it was just listed");
             peer.count_missing(cx, namespaces, member);
+            if let Some(listing) = &mut peer.listing {
+                listing.take_answers(cx, namespaces, member, |it| !self.lookups.contains(it));
+            }
             while peer.pipeline.has_room()
                 && peer.ready_at <= cx.now
                 && let Some((asked, request)) = self.next_request(cx, namespaces, member, &mut peer)
@@ -366,8 +368,11 @@ impl Follower {
         if let Some(roots) = self.batches_for(cx, peer) {
             return Some((Asked::Batches(roots.clone()), Request::Batches(roots)));
         }
-        let turn =
-            peer.listing_turn(cx, namespaces, member).filter(|_| self.pace.ready() <= cx.now);
+        let leads = |it: &Peer| it.listing.as_ref().is_some_and(|it| it.leads(&cx.view.settings));
+        let has_leader = self.peers.values().any(leads);
+        let turn = peer
+            .listing_turn(cx, namespaces, member, has_leader)
+            .filter(|_| self.pace.ready() <= cx.now);
         let is_due = peer.is_page_due(cx.now);
         // A peer that always has more still gets every other turn for lookups.
         if (is_due || turn == Some(true)) && !replace(&mut peer.has_pulled, true) {

@@ -61,13 +61,16 @@ impl Peer {
         cx: Context,
         namespaces: &Namespaces,
         member: usize,
+        has_leader: bool,
     ) -> Option<bool> {
         let (settings, listing) = (&cx.view.settings, self.listing.as_ref());
         let is_listing = |it: &&Asked| matches!(it, Asked::Page { has_entries: true });
         let in_flight = self.pipeline.in_flight().filter(is_listing).count();
         let waited = cx.now - self.listed_at.0;
         let is_overdue = waited >= settings.lateness;
+        let trails = has_leader && listing.is_some_and(|it| it.trails);
         let has_room = !namespaces.is_congested(member)
+            && (!trails || waited >= settings.period)
             && (!namespaces.has_fresh_keys() || listing.is_some_and(|it| it.is_quiet));
         let may_list = (has_room || is_overdue)
             && self.missing.0.is_empty()

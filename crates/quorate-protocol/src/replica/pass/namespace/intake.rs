@@ -248,7 +248,8 @@ impl Pass {
     }
 
     pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
-        if self.agenda.contains(&id) {
+        let is_hinted = |it: &Source| it.session.hints.get(&id).is_some();
+        if self.agenda.contains(&id) && self.sources.iter().any(is_hinted) {
             let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
             for Source { session, .. } in &mut self.sources {
                 session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));

@@ -39,6 +39,7 @@ impl Pass {
     /// The keys of the next lookup, and the most tries of any.
     pub(in crate::replica::pass) fn take_keys(&mut self, cx: Context) -> (Vec<Id>, u32) {
         let (mut ids, tries) = self.agenda.take(cx.now, cx.view.settings.page);
+        self.books.prefetch(cx.host.store(), ids.iter().copied());
         ids.retain(|id| {
             self.is_unsettled(cx, *id) || {
                 self.agenda.done(id);

@@ -1,7 +1,12 @@
 //! A lookup: a replica asks all its peers about some keys of one namespace, and stores what is current.
 
+mod usual;
+
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
+
+use smallvec::SmallVec;
 
 use super::api::Output;
 use super::namespace::Pass;
@@ -31,9 +36,20 @@ pub(super) struct Question {
     pub(super) ids: Vec<Id>,
     /// Absent if it wants exact ballots.
     expected: Option<Vec<Fingerprint>>,
+    /// For each key, whether the lookup has found the expected write decided, and the replica has it.
+    is_stored: Vec<AtomicBool>,
 }
 
 impl Question {
+    /// The tops in an answer that the replica may lack.
+    pub(super) fn unstored(&self, tops: &[(Rank, State)]) -> impl Iterator<Item = (Id, Rank)> {
+        let is_stored = |index: &usize| {
+            self.is_stored[*index].load(Relaxed)
+                && self.expected.as_ref().is_some_and(|it| it[*index] == tops[*index].0.fingerprint)
+        };
+        (0..tops.len()).filter(move |it| !is_stored(it)).map(|it| (self.ids[it], tops[it].0))
+    }
+
     pub(super) fn request(&self) -> Request {
         let expected =
             self.expected.as_ref().map(|tops| tops.chunks(RUN).map(run_digest).collect());
@@ -71,7 +87,7 @@ pub(super) struct Heard {
     pub(super) head_starts: HeadStarts,
     /// Whether it knew the latest incarnations.
     pub(super) is_fenced: bool,
-    pub(super) tops: Vec<(Rank, State)>,
+    pub(super) tops: Arc<[(Rank, State)]>,
     /// The incarnations in which it could have voted for the accepted ones.
     pub(super) accepted_in: Option<Vec<u32>>,
 }
@@ -107,7 +123,7 @@ enum Stage {
     /// It waits for answers, or has news to act on.
     Asking,
     /// It wants a write from one of these members. One of them may be fetching it, until some time.
-    Fetching(Vec<usize>, Option<(usize, Micros)>),
+    Fetching(SmallVec<[u16; 12]>, Option<(usize, Micros)>),
     Ended,
 }
 
@@ -116,10 +132,10 @@ struct Wanted {
     /// Its own top when the lookup began.
     before: Option<Own>,
     /// That top itself, once it has been read.
-    stored: Option<SignedWrite>,
-    fetched: Vec<Held>,
+    stored: Option<Box<SignedWrite>>,
+    fetched: SmallVec<[Held; 1]>,
     /// The members that have answered a fetch.
-    tried: Vec<usize>,
+    tried: SmallVec<[usize; 2]>,
     stage: Stage,
 }
 
@@ -137,7 +153,7 @@ impl Wanted {
         holders: impl Iterator<Item = usize>,
     ) -> Option<Stage> {
         let untried = holders.filter(|it| cx.view.me() != Some(*it) && !self.tried.contains(it));
-        let holders = Vec::from_iter(untried);
+        let holders = SmallVec::from_iter(untried.map(|it| it as u16));
         (!holders.is_empty() && !cx.host.is_full(&namespace))
             .then_some(Stage::Fetching(holders, None))
     }
@@ -190,9 +206,11 @@ impl Lookup {
             Wanted { id, before, stored: None, fetched, tried, stage: Stage::Asking }
         };
         let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
+        let (namespace, is_stored) =
+            (pass.books().namespace(), ids.iter().map(|_| false.into()).collect());
         Some(Self {
             keys: ids.iter().map(wanted).collect(),
-            question: Arc::new(Question { namespace: pass.books().namespace(), ids, expected }),
+            question: Arc::new(Question { namespace, ids, expected, is_stored }),
             began: cx.now,
             patience: cx.view.settings.patience << tries.saturating_sub(1).min(6),
             asked: Vec::new(),
@@ -235,7 +253,7 @@ impl Lookup {
     pub(super) fn claim(&mut self, now: Micros, member: usize, limit: usize) -> Vec<(usize, Id)> {
         let until = now + 5 * self.patience;
         let claim = |(index, key): (usize, &mut Wanted)| match &mut key.stage {
-            Stage::Fetching(holders, claim @ None) if holders.contains(&member) => {
+            Stage::Fetching(holders, claim @ None) if holders.contains(&(member as u16)) => {
                 *claim = Some((member, until));
                 Some((index, key.id))
             }
@@ -314,17 +332,20 @@ impl Lookup {
             || !(0..view.size()).any(is_awaited);
         self.stale_at = Micros::MAX;
         let (mut keys, mut effort) = (std::mem::take(&mut self.keys), 0);
+        let mut voters = self.voters(cx, pass);
         for (index, key) in keys.iter_mut().enumerate() {
             let was_ended = matches!(key.stage, Stage::Ended);
             if matches!(key.stage, Stage::Asking) && (self.is_last || self.last_call.is_some()) {
-                key.stage = match self.judge(cx, pass, index, key, out)? {
+                let usual =
+                    voters.as_mut().and_then(|it| self.judge_usual(cx, pass, it, (index, key)));
+                effort += pace::of_verdict(usual.is_some());
+                key.stage = match usual.map_or_else(|| self.judge(cx, pass, index, key, out), Ok)? {
                     Stage::Ended if pass.is_unreadable(&key.id) => self.mend(cx, pass, index, key),
                     stage => stage,
                 };
-                effort += pace::of_verdicts(1);
             }
             if !was_ended && (is_late || matches!(key.stage, Stage::Ended)) {
-                (key.stage, key.stored, key.fetched) = (Stage::Ended, None, Vec::new());
+                (key.stage, key.stored, key.fetched) = (Stage::Ended, None, SmallVec::new());
                 pass.release(cx, key.id);
             }
         }
@@ -445,7 +466,7 @@ impl Lookup {
         if key.stored.is_none() && own.least == Ballot::ZERO && !own.top.rank.is_absent() {
             match Damaged::tolerate(cx.host.store().try_write(&name))? {
                 Some(Poll::Pending) => return Ok(Poll::Pending),
-                Some(Poll::Ready(write)) => key.stored = write,
+                Some(Poll::Ready(write)) => key.stored = write.map(Box::new),
                 None => {}
             }
         }
@@ -499,7 +520,7 @@ impl Lookup {
         }
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
-            evidence.adopt(cx, pass, key, rank, finding);
+            evidence.own.adopt(cx, pass, key, rank, finding);
             return Ok(Stage::Ended);
         }
         let is_decided = |(_, finding): &&(Rank, Finding)| finding.is_decided;
@@ -533,7 +554,7 @@ impl Lookup {
             if let Some(&(rank, finding)) =
                 known.iter().filter(may_copy).filter(fits).find(is_signed)
             {
-                evidence.adopt(cx, pass, key, rank, finding);
+                evidence.own.adopt(cx, pass, key, rank, finding);
                 if is_rare(rank) && pass.books().acceptor.staged_tops(&key.id) > 0 {
                     pass.note_rare_copy();
                 }
@@ -708,10 +729,19 @@ impl Evidence {
             candidates.flat_map(|(rank, _)| self.tally.holders(rank.fingerprint, State::Copied));
         key.fetch_from(cx, self.namespace, holders)
     }
+}
 
-    /// Makes a current candidate the key's top, unless a higher open one may yet be chosen.
-    fn adopt(&self, cx: Context, pass: &mut Pass, key: &mut Wanted, rank: Rank, finding: Finding) {
-        let (Finding { is_decided, through }, Own { top, is_open, .. }) = (finding, self.own);
+impl Own {
+    /// Makes a current candidate the key's top, unless a higher open one may yet be chosen. Returns `false` if it can't.
+    fn adopt(
+        &self,
+        cx: Context,
+        pass: &mut Pass,
+        key: &mut Wanted,
+        rank: Rank,
+        finding: Finding,
+    ) -> bool {
+        let (Finding { is_decided, through }, Own { top, is_open, .. }) = (finding, *self);
         let state = if is_decided { State::Final } else { State::Copied };
         let is_held = rank.fingerprint == top.rank.fingerprint;
         let seen_through = through.min(pass.closed_below(cx.view));
@@ -719,7 +749,7 @@ impl Evidence {
             if is_decided {
                 pass.books_mut().acceptor.make_final(key.id, rank.fingerprint);
             }
-        } else if !is_open || self.own.is_disowned || may_replace(top.rank, rank, seen_through) {
+        } else if !is_open || self.is_disowned || may_replace(top.rank, rank, seen_through) {
             // A top that only counts as accepted is stored again, to become an open one.
             let stored = || key.stored.take()?.verify(&cx.view.cluster, pass.books().key(key.id));
             let fetched = key.fetched.iter().find(|write| write.rank() == rank).cloned();
@@ -730,9 +760,10 @@ impl Evidence {
                     .is_some_and(|it| !cx.host.take_room(it, pass.books().is_merging()))
                 || !pass.books_mut().install(key.id, write, state)
             {
-                return;
+                return false;
             }
         }
         pass.settle(cx.view, key.id, rank, through);
+        true
     }
 }
