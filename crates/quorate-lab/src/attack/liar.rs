@@ -358,7 +358,7 @@ impl<M: Machine> Liar<M> {
         self.attacks_peers = self.attacks_peers
             || self.peers.len() >= 2 * self.inner.map().faults()
                 && self.peers.values().all(|peer| peer.condition == Condition::Voting)
-                && self.inner.status().standing.condition == Condition::Voting;
+                && self.inner.standing().condition == Condition::Voting;
     }
 
     /// Signs a new incarnation, if one is due, and fences the peers with it.
@@ -370,7 +370,7 @@ impl<M: Machine> Liar<M> {
         let map = self.inner.map();
         let Some(node) = map.node_with_key(&key.public()) else { return };
         let made_up = latest.as_ref().map_or(0, |latest| latest.body.number);
-        let number = self.inner.status().standing.number(node).max(made_up).saturating_add(1);
+        let number = self.inner.standing().number(node).max(made_up).saturating_add(1);
         let body = Incarnation { node, number, nonce: rng.random() };
         let signed = latest.insert(Signed::new(&map.cluster, key, body));
         let at_peers = |&(step, id): &(usize, _)| id == attack && self.script.steps[step].peers;
@@ -461,6 +461,10 @@ impl<M: Machine> Machine for Liar<M> {
 
     fn status(&self) -> Status {
         self.inner.status()
+    }
+
+    fn standing(&self) -> quorate_protocol::incarnation::Standing {
+        self.inner.standing()
     }
 
     fn map(&self) -> &Map {

@@ -212,6 +212,10 @@ impl Machine for Accomplice {
         self.inner.status()
     }
 
+    fn standing(&self) -> quorate_protocol::incarnation::Standing {
+        self.inner.standing()
+    }
+
     fn map(&self) -> &Map {
         self.inner.map()
     }

@@ -5,7 +5,6 @@ use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
-use quorate_protocol::status::Status;
 use quorate_protocol::storage::{Commit, DiskFull, Storage};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -309,12 +308,12 @@ impl World {
         };
         let mut outputs = Vec::new();
         machine.poll(now, &mut outputs);
-        let (wake, Status { standing, wait, .. }) = (machine.next_wake(), machine.status());
+        let (wake, standing) = (machine.next_wake(), machine.standing());
         let is_refused = |key: &Key| {
             let layout = &machine.map().layout;
             layout.members(layout.group_of(&key.id)).contains(node) && machine.answer(key).is_none()
         };
-        let is_unmerged = wait.is_some() && self.keys.iter().any(is_refused);
+        let is_unmerged = self.keys.iter().any(is_refused) && machine.status().wait.is_some();
         self.wake_at(host, wake);
         self.note_standing(index, standing, is_unmerged);
         for output in outputs {

@@ -9,6 +9,7 @@ use crate::credential::Caller;
 use crate::crypto::{PublicKey, SecretKey};
 use crate::formats::bounds::Bounds;
 use crate::incarnation::Condition;
+use crate::incarnation::Standing;
 use crate::limits::Limits;
 use crate::map::{Map, MapError, Node, NodeId};
 use crate::record::{Key, Namespace};
@@ -164,6 +165,11 @@ pub trait Machine {
 
     /// Its report.
     fn status(&self) -> Status;
+
+    /// The standing that it shows to sessions. That costs much less than a report.
+    fn standing(&self) -> Standing {
+        self.status().standing
+    }
 
     /// The map that it has on disk.
     fn map(&self) -> &Map;

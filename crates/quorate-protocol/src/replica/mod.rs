@@ -230,6 +230,10 @@ impl<S: Storage> Machine for Replica<S> {
         self.own_status(None)
     }
 
+    fn standing(&self) -> crate::incarnation::Standing {
+        self.sessions.standing().clone()
+    }
+
     fn map(&self) -> &Map {
         &self.state.map
     }
