@@ -256,6 +256,17 @@ impl Acceptor {
         self.tops.overdue()
     }
 
+    /// Whether it has no room for another open write.
+    pub fn is_full(&self) -> bool {
+        self.tops.open() >= self.settings.open_writes
+    }
+
+    /// The keys whose tops are open and not yet overdue, about lowest first.
+    pub fn open_above_minimum(&self) -> impl Iterator<Item = Id> {
+        let is_open = |id: &Id| self.tops.get(id).is_some_and(|top| top.state != State::Final);
+        self.by_ballot.values().flatten().copied().filter(is_open)
+    }
+
     /// How many tops are open.
     pub fn open_writes(&self) -> usize {
         self.tops.open()

@@ -127,3 +127,24 @@ fn a_newer_write_that_one_member_shows_puts_off_no_offer() {
     bench.run();
     assert!(bench.offers.contains(&key(1)));
 }
+
+#[test]
+fn a_full_table_looks_up_the_writes_whose_receipts_it_has_missed() {
+    let mut settings = quick();
+    (settings.acceptor.open_writes, settings.acceptor.minimum_lag) = (1, 30_000 * MILLISECOND);
+    let mut bench = Bench::with(0, settings);
+    bench.run();
+    bench.send(&put(10));
+    bench.each(PEERS, |peer| peer.hold(&put(10), Accepted));
+    bench.run();
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+#[test]
+fn the_horizon_that_a_lost_disk_has_learned_hides_no_write_from_it() {
+    let mut bench = merging(Lost, [Voting, Unproven, Voting]);
+    bench.show_horizon([3], ballot(15), 0);
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}

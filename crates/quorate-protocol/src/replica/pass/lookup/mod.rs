@@ -425,7 +425,7 @@ impl Lookup {
         for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
             // It has its horizon from its peers, and lacks the key for another reason than a drop.
-            if condition == Condition::Lost && view.allowances.is_salvage {
+            if condition == Condition::Lost {
                 bounds.horizon = Horizon::default();
             } else if view.allowances.is_salvage {
                 // So does an intact one that an era has passed.

@@ -162,6 +162,12 @@ impl Pass {
         for (_, id) in Vec::from_iter(self.books.acceptor.overdue().take(OVERDUE)) {
             self.agenda.add(id, None);
         }
+        // Their receipts may have been missed, and writers can't wait for the minimum ballot to pass them.
+        if self.books.acceptor.is_full() && self.agenda.len() < OVERDUE {
+            for id in self.books.acceptor.open_above_minimum().take(OVERDUE) {
+                self.agenda.add(id, Some(deadline));
+            }
+        }
     }
 
     /// The highest watermark that its own state allows, whatever its peers' sessions do.

@@ -56,9 +56,8 @@ impl Pass {
             self.unchecked.dismiss(&id, |_| true);
         }
         let (acceptor, minimum) = (&self.books.acceptor, self.books.acceptor.unlisted_bound());
-        acceptor
-            .latest_top(&id)
-            .is_some_and(|it| it.state != State::Final && it.rank.ballot < minimum)
+        let open = acceptor.latest_top(&id).filter(|it| it.state != State::Final);
+        open.is_some_and(|it| it.rank.ballot < minimum || acceptor.is_full())
             || self.is_unreadable(&id)
             || self.unchecked.get(&id).is_some()
             || self.sources.iter().any(|source| source.session.hints.get(&id).is_some())
