@@ -3,12 +3,12 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::Map;
-use quorate_protocol::placement::{revise, servers};
+use quorate_protocol::placement::{proceed, revise, servers, swap_blockers};
 use quorate_protocol::replica::{Disk, Machine};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::group::{Group, NEVER, OPERATOR, key};
+use crate::group::{Group, NEVER, OPERATOR, key, server};
 use crate::passes::{put, write};
 use crate::wired::Wired;
 
@@ -92,4 +92,18 @@ fn a_client_counts_no_member_that_lacks_its_map() {
     wired.hear(3, Reply::Map(map.unwrap().signed().clone()));
     wired.submit(1, Operation::Get);
     assert!(wired.finish(1).is_err());
+}
+
+/// Each swap takes a disk away, with what was saved since the switch.
+#[test]
+fn a_second_swap_waits_until_the_first_newcomer_votes() {
+    let sign = |body| Map::sign(body, &key(OPERATOR)).unwrap();
+    let revised = |map: &Map, ids: [u8; 4]| revise(map, &ids.map(server)).unwrap().unwrap();
+    let switching = sign(proceed(&sign(revised(&Group::new().map, [4, 1, 2, 3]))).unwrap());
+    let blockers = |map: &Map, ids| {
+        swap_blockers(map, &revised(map, ids), &Default::default(), |_| Some(switching.clone()))
+    };
+    assert_eq!(blockers(&switching, [5, 1, 2, 3]), []);
+    let swapped = sign(revised(&switching, [5, 1, 2, 3]));
+    assert_eq!(blockers(&swapped, [5, 6, 2, 3]), [swapped.node_with_key(&server(5).key).unwrap()]);
 }
