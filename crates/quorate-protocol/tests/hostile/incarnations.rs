@@ -107,3 +107,17 @@ fn a_second_swap_waits_until_the_first_newcomer_votes() {
     let swapped = sign(revised(&switching, [5, 1, 2, 3]));
     assert_eq!(blockers(&swapped, [5, 6, 2, 3]), [swapped.node_with_key(&server(5).key).unwrap()]);
 }
+
+#[test]
+fn a_disk_from_before_a_change_that_gave_it_slots_is_lost() {
+    let mut group = crate::gains::beside_another(Default::default());
+    group.set_script(|_, _, _| NEVER);
+    let sign = |body| Map::sign(body, &key(OPERATOR)).unwrap();
+    let copying = revise(&group.map, &[0, 1, 2, 3].map(server)).unwrap().map(sign);
+    let settled = std::iter::successors(copying, |map| proceed(map).map(sign)).last().unwrap();
+    let first = std::mem::replace(&mut group.map, settled);
+    group.reboot(0);
+    group.map = first;
+    group.run(SECOND);
+    assert_eq!(group.replicas[0].status().standing.condition, Condition::Lost);
+}

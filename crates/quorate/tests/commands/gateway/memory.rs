@@ -11,7 +11,7 @@ fn a_transaction_that_deletes_large_values_keeps_to_its_connections_memory() {
     let dev = Dev::start("--gateways 0");
     let config = dev.path("cluster/client/client.toml");
     let (client, keys) =
-        (Client::open(&config).unwrap(), Vec::from_iter((0..100).map(|n| format!("blob{n}"))));
+        (Client::open(&config).unwrap(), Vec::from_iter((0..200).map(|n| format!("blob{n}"))));
     for key in &keys {
         eventually("the value is put", || client.put(key, vec![1; 1_000_000]).wait().is_ok());
     }
@@ -25,7 +25,7 @@ fn a_transaction_that_deletes_large_values_keeps_to_its_connections_memory() {
     let mut peer = Peer::connect(gateway.address);
     eventually("the gateway serves", || peer.ask("SET warm 1") == "+OK");
     let before = peak_mebibytes();
-    for _ in 0..5 {
+    for _ in 0..20 {
         eventually("the transaction is refused for its size", || {
             assert_eq!(peer.ask("MULTI"), "+OK");
             assert_eq!(peer.ask(&format!("DEL {}", keys.join(" "))), "+QUEUED");

@@ -56,6 +56,14 @@ fn a_forgotten_charter_lacks_the_key_of_the_next_rotation() {
     assert!(latest > forgotten, "a generation's number gives its key");
 }
 
+/// The restore's own era passes one forgotten era, so only the clock passes these.
+#[test]
+fn a_forgotten_charter_of_a_second_rotation_lacks_the_key_of_the_next() {
+    let twice = |dev: &Dev, key: &str| (0..2).for_each(|_| rotate(dev, key));
+    let [forgotten, latest] = rotate_after_a_restore(twice, rotate);
+    assert!(latest > forgotten);
+}
+
 #[test]
 fn a_forgotten_charter_lacks_the_key_of_a_rotation_that_knows_of_the_restore() {
     let [forgotten, latest] = rotate_after_a_restore(rotate, |dev, key| {
