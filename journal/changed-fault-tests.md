@@ -108,4 +108,4 @@ Replaced record: its test passes while peers still have the batch in memory; the
 About 175 that quoted deleted code are gone, about 40 repaired, 6 new. Removed although their rule may live on:
 listing-while-merging, merge-without-incarnations, merge-outlives-incarnation, unreadable-is-absent, shown-before-durable,
 vote-before-durable, clients-stop-repair, credential-saved-late, thief-sets-ceilings, thief-gets-promises, serial-repeats,
-checkup-ignores-ordinary-reads, forgotten-values-kept. Most repaired ones compile but were not run.
+checkup-ignores-ordinary-reads, forgotten-values-kept. They have since been [restored and run](mutants-on-ballots.md).

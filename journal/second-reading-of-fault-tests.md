@@ -117,7 +117,7 @@ The key has one member fewer until that replica next merges. It also needs a rec
 Two models read the changes since `cce88aa`. The author of the client's driver read the lab's clusters, the server and `transactions/cuts.rs`. A second, which wrote none of the switch, read the simulator's checks,
 the commands' tests of rotations and restores, the first one's own two changes, and 24 files of hostile tests, chosen for verdicts on lost writes and wrong answers.
 
-Nobody has read the other hostile files, the library's tests of rotations, the other tests of transactions, the bank's model, or the bodies of the simulator's schedules of eras and restores. No mutant was run for this reading.
+No mutant was run for this reading. [A third](#a-third-reading) took up what it left, and has since repaired some of the rows below.
 
 ### The simulator
 
@@ -172,3 +172,48 @@ Nobody has read the other hostile files, the library's tests of rotations, the o
 | The rotations' restores | Keys must read right at once, where they had to fail until a repair | Stricter, given the new step `cluster restore` |
 | A rotation under writes | An update may end as `Forgotten`, where it might as `Rotated` | As strict. The counter's bounds are the same |
 | `mutual_merges.rs` | A writer is connected, and members recover where they waited for a salvage | The values are checked as before. That they need a writer is the weaker promise above |
+
+## A third reading
+
+Another model, which wrote none of the switch, read most of what was left: the changes to the tests of transactions, the library's tests of rotations, scans and unknown outcomes, the bank's model, the schedules of eras and restores, and 25 hostile files.
+It did not read the bank's registers, the harness of the tests of transactions, or the schedules of offers, turns and damage. It then [ran the mutants](mutants-on-ballots.md), which found more than the reading did.
+
+### Looser, and repaired
+
+| Test | What had changed | Now |
+|---|---|---|
+| The bank | It was closed beside restores, and with under 16 waiters | It is [open in both](simulator-on-ballots.md#transactions-and-restores). Few waiters needed no excuse |
+| The last `resolve` | After a salvage it could fail in any way, and one failure skipped the other ids | It may only call an id unresolvable, and only one from an era before the last recovery |
+| The bank's model | It sealed before its last sweeps | The seal is gone, and 20,000 seeds pass. See below |
+| `Ballots` | Every minimum ballot added 2 s | Only one that was ahead of the true time does |
+| `a_transaction_that_deletes_large_values…` | 100 keys and 5 tries | 200 and 20, as before |
+| `with_many_locks` | 170 locks | 200 as before, and 30 keys that are only read |
+| `a_replica_checks_few_of_a_liars_forgeries` | It left out forged charters | They are back |
+| The deletes of long names | The tests said for themselves that a delete adds nothing | A test of transactions checks the product's own choice |
+
+**The seeds that failed `Drained`.** They no longer fail, since a write of a status record now sweeps an old entry that it finds there. With that turned off by the mutant `entries-pile-up`, seeds 1739, 2474 and 3626 fail, and were traced.
+In each, an entry that no sweep had read first showed in the parent of a later write: the second sweep's in two, and the last transaction's in one. So the guess of an undecided entry was right. The first five seeds' numbers were never recorded.
+
+### Still weaker
+
+| Test | Why |
+|---|---|
+| `a_follower_in_mid_pass…` | With one more member killed it was run once more, and failed on one key. That key's last write had a voter killed at once and another rolled back, which is a known issue |
+| `abandoned::*` | A server has no setting for its room for open writes, so only tests in memory fill it |
+| `a_replica_that_starts…` | It counts its 200 ms from 10,000 keys. The old 8,000 were not tried |
+| `a_cold_feed…` | Nothing waits for a page that never comes into memory, so the store must bring it |
+
+### The others
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The check that a value which a rotation left behind stays behind | It was removed, and no list said so | `Watermark` and the thief's late forgeries cover it, and the schedules demand that the key is absent |
+| The schedules of eras and restores | Restaged | They keep their verdicts or are stricter. After a restore any higher write may surface once, as the manual says |
+| `locks.rs`, `full.rs`, `deadlines.rs`, `hot_reads.rs`, `reads.rs`, `merging.rs` | As their author lists | Sound. An old lock is 15 s old, since its limit is 10 s ahead and its patience is 5 s |
+| The library's rotations | New calls | The same verdicts |
+| The former known issues of overload, slow links and limits | They now pass | Stricter |
+| `count_losses` | It counts a member whose top is unreadable with no honest copy | It also counted one whose top a later write could mend. Its author has narrowed it |
+| `read_without_writers` | It stops the writers up to three times | Sound, since the promise to readers needs every write finished |
+| `a_liar_with_a_writer_that_overfills…` | The first member restarts 32 times | Sound. It takes that to get all 500 copies, and the verdict is the same |
+| `a_write_that_was_replaced_long_ago…` | It has a writer, where the known issue had none | Sound, since two accepts decide nothing |
+| The saved write after a restart and a lost disk, and the rival charter | Known issues that were narrowed or fixed | The first keeps its old scenario as a known issue. The second is stricter |

@@ -29,10 +29,20 @@ found most causes. A peer that never answers one request has twice been the simu
 
 ## Mutants
 
-Of 21 mutants of the new core, seeds 0 to 189 caught 20, and each by seed 62. The other, `rumour-puts-off-an-offer`, has since
-been given a schedule, which has not been run against it. Four more were run against their own schedules, and were caught.
+Of 21 mutants of the new core, seeds 0 to 189 caught 20, and each by seed 62. [A later run](mutants-on-ballots.md) covered most of the others.
+
+## Transactions and restores
+
+The bank has one history between each two restores, and each must be strictly serializable. After a restore, an account starts with the version that
+had taken effect before the oldest copy. Each later version may take effect once, apart from the rest of its transaction, as the manual allows. None may whose
+attempt never signed a commit, unless a write of its status record lacks its entry. Up to twelve more calls are aimed at the steps of a restore.
+
+The 89 such seeds among the first 600 with `--eras` passed, counting those with few waiters, and two mutants of transactions were run on half of them and failed eight.
+Seeds did not catch `erased-entry-commits` among the first 1,600. It takes a lock that outlives its entry, and only one seed in eight has two groups.
+
+On an earlier schedule, one seed's last transaction never got the turns of all its four keys, with 700 B of room for replies. By reading, the keys that have their turns keep that room from the others. The default is 128 MiB.
 
 ## Not covered
 
-The sweep is about a two-hundredth of 0.3.0's, so it says little about rare faults. Runs with restores have no transactions. Only
+The sweep is about a two-hundredth of 0.3.0's, so it says little about rare faults. Only
 one namespace's answers are checked, and the load is too light to show a copy that never catches up.

@@ -13,4 +13,7 @@
 **What is left.** An entry that is added before `cluster restore` has begun its era hides the erased ones. So do entries in nine later eras, if nothing has written the locked key by then.
 A transaction that had committed and was partly tidied is still left in halves, as the manual says.
 
-**The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`. The rule has not been added to the model in `experiments`.
+**The tests** are `a_transaction_whose_entry_a_restore_has_erased_takes_no_effect` and `an_entry_that_was_never_added_reads_as_aborted_for_eight_eras`.
+
+**Backups had it too.** The rule was then added to the model in `experiments/commits`, whose seeds now restore the status records under a dead owner's intents. Seed 30 failed, since a backup still took the new version of an intent with no entry.
+So did the product's backups and exports. They now go by the same rule as gets, and the test is `a_backup_lacks_a_transaction_whose_entry_a_restore_has_erased`. The model passes 300,000 seeds, and each of its five new variants fails by seed 183.
