@@ -92,8 +92,10 @@ pub struct Write {
     /// Whether the client keeps its promise for a few seconds, so that the key's next write takes one
     /// round. Writes that are already waiting use the promise anyway.
     pub keeps_promise: bool,
-    /// How long its function may be [pending](Decision::Pending). A turn lasts at least 250 ms.
+    /// How long its function may be [pending](Decision::Pending).
     pub longest_hold: Micros,
+    /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
+    pub turn: Option<Micros>,
 }
 
 impl Write {
@@ -108,6 +110,7 @@ impl Write {
             above: Ballot::ZERO,
             keeps_promise: false,
             longest_hold: 100 * MILLISECOND,
+            turn: None,
         }
     }
 }

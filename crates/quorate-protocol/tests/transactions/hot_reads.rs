@@ -189,8 +189,7 @@ fn a_key_that_changed_and_came_back_fails_the_attempt() {
 
 /// The function needs 400 rounds for each new price, and a turn lasts for 250.
 #[test]
-#[should_panic(expected = "the puts have starved it")]
-fn known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn() {
+fn another_clients_puts_do_not_starve_a_function_that_outlasts_a_turn() {
     let mut world = World::new();
     let call =
         world.client(true, PATIENCE).transact((world.time + 10 * SECOND, true), async |tx| {

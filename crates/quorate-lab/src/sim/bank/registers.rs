@@ -313,13 +313,15 @@ impl Registers {
         };
         let (ticket, above, shows_undecided) =
             (running.ticket(), running.write().above, self.shows_undecided);
-        let register = self.key(running.id);
+        let (least_turn, register) = (running.write().turn, self.key(running.id));
         running.stage = match &running.stage {
             Stage::Queued if register.writes.range((ticket.0, 0)..).next() != Some(&ticket) => {
                 return Ok(Err(Progress::Blocked(running.deadline)));
             }
             Stage::Queued => match register.kept.remove(&running.writer) {
-                Some((top, until)) if now.steady < until && top.ballot >= above => {
+                Some((top, until))
+                    if now.steady < until && top.ballot >= above && least_turn.is_none() =>
+                {
                     offer(top.ballot.next_step().expect("it has taken few steps"), top, true)
                 }
                 _ => Stage::Preparing,
@@ -337,7 +339,7 @@ impl Registers {
                 let counter = now.wall.max(register.promise.max(above).max(watermark).counter + 1);
                 register.promise =
                     Ballot { writer: running.writer, ..Ballot::at(Era::FIRST, counter) };
-                register.turn_until = now.steady + turn;
+                register.turn_until = now.steady + turn.max(least_turn.unwrap_or(0).min(8 * turn));
                 match register.undecided.clone().filter(|_| shows_undecided) {
                     Some(undecided) => offer(register.promise, undecided, false),
                     None => offer(register.promise, register.top.clone(), true),

@@ -100,6 +100,8 @@ struct Owner {
     retries: Retries,
     /// Whether it began with several members.
     is_merged: bool,
+    /// Whether a function of theirs may outlast an ordinary turn.
+    is_slow: bool,
     held: Held,
     deadlines: Deadlines,
     shortages: Shortages,
@@ -164,6 +166,7 @@ impl Owner {
             longest_silence: handle.with(|it| it.pace.longest_silence(left)),
             patience,
             is_merged: members.len() > 1,
+            is_slow: members.iter().any(|member| member.seniority.is_slow),
             members: members.into_iter().map(|member| (member, Part::Reads)).collect(),
             retries,
             held,

@@ -79,6 +79,8 @@ pub(super) struct Seniority {
     pub(super) failures: u32,
     pub(super) aborts: u32,
     pub(super) overdue: u32,
+    /// Whether its function has been too slow for an attempt.
+    pub(super) is_slow: bool,
 }
 
 /// How a member's part in attempts has ended, unless it has failed.

@@ -164,6 +164,7 @@ impl<C: Cipher> Client<C> {
             }
             let call = writes.begin(cx, None);
             match prepare
+                .filter(|_| call.turn.is_none())
                 .filter(|it| !call.is_urgent && call.round().is_none() && it.ballot > call.above)
             {
                 Some(prepare) => {

@@ -67,6 +67,8 @@ pub(super) struct Call {
     pub(super) is_urgent: bool,
     /// Its ballots must be above this.
     pub(super) above: Ballot,
+    /// The least turn to ask for.
+    pub(super) turn: Option<Micros>,
     /// Whether its first prepare waits for a ceiling's commit, and so brings no value.
     pub(super) is_uncovered: bool,
     proposer: Proposer,
@@ -100,6 +102,7 @@ impl Call {
             column: None,
             is_urgent: false,
             above: Ballot::ZERO,
+            turn: None,
             is_uncovered: false,
             proposer: Proposer::new(&mut cx.evidence(group), key, goal, kept, &mut steps),
             steps,
@@ -466,10 +469,11 @@ impl Call {
     }
 
     fn prepare_alone(&mut self, cx: &mut Context<impl Cipher>, next: (Micros, bool)) {
-        let Self { group, sent_bytes, is_urgent, above, .. } = *self;
+        let Self { group, sent_bytes, is_urgent, above, turn, .. } = *self;
         let alone = self.alone(cx);
         let above = alone.patience.next_above(cx, group, next).max(cx.counter_of(above));
-        let turn = alone.patience.turn(cx, group, sent_bytes);
+        let least = turn.unwrap_or(0).try_into().unwrap_or(u32::MAX);
+        let turn = alone.patience.turn(cx, group, sent_bytes).max(least);
         alone.patience.asked();
         alone.is_refused = false;
         alone.round.members.iter_mut().for_each(|it| (it.asked, it.outstanding) = (false, 0));

@@ -160,6 +160,7 @@ impl Writes {
             Call::new(cx, self.id, if is_blind { Goal::Overwrite } else { Goal::Update }, kept);
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
+        call.turn = writes().filter_map(|it| it.turn).max();
         let (staked, clearing, read, timed, has_read_clocks) = Default::default();
         self.has_run = true;
         &mut self
@@ -171,7 +172,9 @@ impl Writes {
     /// Begins a call that needs no prepare, if a promise allows it.
     fn begin_under(&mut self, cx: &mut Context<impl Cipher>, promise: KeptPromise) {
         let ballot = promise.write().header().ballot;
-        let allows = |entry: &Entry| entry.write.as_ref().is_some_and(|it| it.above <= ballot);
+        let allows = |entry: &Entry| {
+            entry.write.as_ref().is_some_and(|it| it.above <= ballot && it.turn.is_none())
+        };
         if kept::is_fresh(&promise, cx.last_ballot()) && self.queue.iter().all(allows) {
             self.begin(cx, Some(promise));
         }

@@ -97,6 +97,7 @@ impl Owner {
             Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
             Either::Right(_) => {
                 member.seniority.aborts += 1;
+                member.seniority.is_slow = true;
                 None
             }
         };

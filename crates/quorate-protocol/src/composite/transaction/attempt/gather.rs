@@ -134,8 +134,10 @@ impl Owner {
 
     /// Starts the write of a key's intent. Whether the key may grow has been checked before it is sent.
     pub(super) fn turn(&self, key: Id) -> Turn {
+        let turn = self.is_slow.then_some(self.patience);
         Turn::start(&self.handle, key, |write| {
-            let write = Write { keeps_promise: true, longest_hold: 2 * self.patience, ..write };
+            let write =
+                Write { keeps_promise: true, longest_hold: 2 * self.patience, turn, ..write };
             Operation::Overdraw(Growth::Create, Box::new(write.into()))
         })
     }
