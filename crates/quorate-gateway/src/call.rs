@@ -18,6 +18,7 @@ use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::order::Judge;
+use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::scripts;
 use crate::steps::Outcome;
@@ -122,7 +123,7 @@ pub(crate) fn latest(deadline: Instant) -> Instant {
 }
 
 pub(crate) async fn run_transaction(
-    transaction: Transaction,
+    mut transaction: Transaction,
     client: &Client,
     deadline: Instant,
     mut fits: Fits,
@@ -136,6 +137,11 @@ pub(crate) async fn run_transaction(
     } else if keys.is_empty() {
         transaction.run(&mut [], &mut [], (&mut [], &Pages::default()), fits)
     } else {
+        if transaction.lacks_time() {
+            let timed = client.with_timeout(deadline - Instant::now());
+            let reading = Reading::take(timed, keys[0].name.clone().into());
+            transaction.set_time(by(deadlines.1, reading).await??);
+        }
         let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
         let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
         let pages = pager.pages().clone();

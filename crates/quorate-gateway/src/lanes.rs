@@ -463,6 +463,8 @@ impl<S: Store> Lanes<S> {
                         kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
                     }
                     self.load(id, transaction);
+                    // A merged one may have commands that came after the reading.
+                    let reading = reading.filter(|_| !transaction.is_merged);
                     reading.into_iter().for_each(|reading| transaction.set_time(reading));
                     transaction.order = Some((judge(), received));
                     transaction.must_write = must_write;

@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_client::{Content, Declared, MAX_TRANSACTION_KEYS, MAX_VALUE, Version};
+use quorate_client::{
+    Content, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version,
+};
 use quorate_commands::{Effect, Pages};
 
 pub(crate) use self::packed::Packed;
@@ -21,6 +23,8 @@ use crate::store::Failure;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
 const MAX_BYTES: usize = 4 << 20;
+/// The same for those that are merged, so that they seldom write more together than a transaction may.
+const MAX_MERGED_BYTES: usize = MAX_TRANSACTION_BYTES;
 const OVERHEAD: usize = 128;
 
 /// A key's version at `WATCH`, once that has been read.
@@ -37,8 +41,10 @@ pub(crate) struct Transaction {
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
     is_bare: bool,
-    /// Whether its commands were sent one by one.
+    /// Whether its commands come from several transactions.
     pub(crate) is_merged: bool,
+    /// Whether it has absorbed an `EXEC`.
+    has_exec: bool,
     /// Whether an unknown outcome must be resolved before it is answered, since its caller could take any
     /// error or lost connection for a transaction that did not run.
     pub(crate) must_resolve: bool,
@@ -86,27 +92,46 @@ impl Transaction {
         transaction.check_size().map(|()| transaction)
     }
 
-    /// One that is to [absorb](Self::absorb) scripts, and give their replies in an array.
-    pub(crate) fn of_scripts() -> Self {
-        Self { is_merged: true, ..Self::default() }
+    /// An empty one that is to [absorb](Self::absorb) this and others, and give all their commands' replies in
+    /// one array.
+    pub(crate) fn for_merging(&self) -> Self {
+        Self { is_merged: true, must_resolve: self.must_resolve, ..Self::default() }
     }
 
-    /// Adds the command of `other`, if that is one script and there is room. Returns whether it did.
+    /// Adds the commands of `other`, if those can share its outcome and there is room. Returns whether it did.
     pub(crate) fn absorb(&mut self, other: &Self) -> bool {
-        let [Command::Script(eval)] = &other.commands[..] else { return false };
         let fits = self.keys.len() + other.keys.len() <= MAX_TRANSACTION_KEYS
-            && self.bytes + other.bytes <= MAX_BYTES;
-        let is_absorbed = fits && other.is_bare && !other.must_resolve;
-        if is_absorbed {
-            self.add_script(eval.clone());
+            && self.bytes + other.bytes <= MAX_MERGED_BYTES;
+        if !fits || other.has_watch() || other.must_resolve != self.must_resolve {
+            return false;
         }
-        is_absorbed
+        for command in other.commands.iter().cloned() {
+            match command {
+                Command::Data(places, effect) => {
+                    let names = places.into_iter().map(|place| other.keys[place].name.clone());
+                    self.add(&Vec::from_iter(names), effect);
+                }
+                Command::Script(eval) => self.add_script(eval),
+                Command::Answered(reply) => self.add_reply(reply),
+            }
+        }
+        self.has_exec |= other.queued().is_some();
+        true
+    }
+
+    /// Takes its own reply from those of a transaction that has absorbed it.
+    pub(crate) fn reply_from(&self, replies: impl Iterator<Item = Reply>) -> Reply {
+        let gather = if self.is_bare { Gather::Only } else { Gather::List };
+        gather.combine(replies.take(self.commands.len()).collect())
+    }
+
+    fn has_watch(&self) -> bool {
+        self.keys.iter().any(|key| key.watched.is_some())
     }
 
     /// Whether it runs once, whatever its keys hold, and is answered by its timeout.
     pub(crate) fn can_carry(&self) -> bool {
-        let has_watch = self.keys.iter().any(|key| key.watched.is_some());
-        !has_watch && !self.must_resolve && self.scripts().next().is_none()
+        !self.has_watch() && !self.must_resolve && self.scripts().next().is_none()
     }
 
     /// Runs an action ahead of its commands, on a key that it may write. If it is applied, its reply is
@@ -133,7 +158,7 @@ impl Transaction {
 
     /// Whether an update of its one key can serve it. Only a transaction has an id to resolve.
     pub(crate) fn may_update(&self) -> bool {
-        self.keys.len() == 1 && self.queued().is_none() && !self.must_resolve
+        self.keys.len() == 1 && self.queued().is_none() && !self.has_exec && !self.must_resolve
     }
 
     pub(crate) fn judge(&self) -> &Judge {
@@ -208,6 +233,10 @@ impl Transaction {
     /// Whether a command other than a script needs the time.
     pub(crate) fn needs_time(&self) -> bool {
         self.commands.iter().any(|it| matches!(it, Command::Data(_, effect) if effect.needs_time()))
+    }
+
+    pub(crate) fn lacks_time(&self) -> bool {
+        self.reading.is_none() && self.needs_time()
     }
 
     pub(crate) fn set_time(&mut self, reading: Reading) {
@@ -306,7 +335,7 @@ impl Transaction {
                 "the transaction would make a value longer than {MAX_VALUE} bytes, or pass another \
                      limit of one command"
             )),
-            false => Ok(if self.is_bare { Gather::Only } else { Gather::List }.combine(replies)),
+            false => Ok(self.reply_from(replies.into_iter())),
         })
     }
 

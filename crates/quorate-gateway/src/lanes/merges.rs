@@ -1,6 +1,6 @@
-//! Runs a connection's scripts that wait for each other as one update or transaction.
+//! Runs a connection's transactions and scripts that wait for each other as one.
 //!
-//! Node's libraries send all their callers' commands on one connection, so a hot key's scripts would
+//! Node's libraries send all their callers' commands on one connection, so a hot key's transactions would
 //! otherwise take turns. They have all been sent and none has been answered, so they may take effect at
 //! one instant. If that is not applied, they start again in smaller groups, so that each fails only by itself.
 
@@ -15,7 +15,6 @@ use crate::order::Received;
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, StepId};
 use crate::store::{Done, Found, Store};
-use crate::transaction::Transaction;
 
 const MOST_MERGED: usize = 128;
 
@@ -39,10 +38,13 @@ impl Merges {
 }
 
 impl<S: Store> Lanes<S> {
-    /// The script that starts at `first` together with those that wait only for it and each other, and
+    /// The call that starts at `first` together with those that wait only for it and each other, and
     /// when they were received. It is `None` if there are no others.
     pub(super) fn merge(&mut self, first: StepId, hurried: Instant) -> Option<(Call, Received)> {
-        let (mut merged, mut members) = (Transaction::of_scripts(), Vec::new());
+        let join = &self.joins[&first];
+        let is_followed = (first..join.end).any(|step| self.steps[step].next.is_some());
+        let (Some(Call::Transact(own)), true) = (&join.call, is_followed) else { return None };
+        let (mut merged, mut members) = (own.for_merging(), Vec::new());
         // For each call, how many of its steps are next behind those of the members.
         let mut behind = BTreeMap::from([(first, 0)]);
         while let Some((id, count)) = behind.pop_first()
@@ -54,7 +56,10 @@ impl<S: Store> Lanes<S> {
             let is_next = count + idle(join.end) - idle(id) >= join.missing;
             let has_time = self.limit(id) >= self.limit(first)
                 && (id..join.end).all(|step| self.obstacle(step, hurried).is_none());
-            if !is_next || !has_time || self.barriers.contains(&id) || !merged.absorb(transaction) {
+            let runs_alone = self.barriers.contains(&id) || !join.carried.is_empty();
+            let must_wait =
+                || id > first && (id..join.end).any(|it| self.blocker(&self.steps[it]).is_some());
+            if !is_next || !has_time || runs_alone || must_wait() || !merged.absorb(transaction) {
                 continue;
             }
             members.push(id);
@@ -77,8 +82,13 @@ impl<S: Store> Lanes<S> {
         let riders = self.merges.riders.remove(&first).expect("it is merged");
         match found {
             Ok(Done::Reply(Reply::Array(replies))) => {
-                let calls = std::iter::once(first).chain(riders);
-                calls.zip(replies).for_each(|(id, reply)| self.end_call(id, Ok(reply)));
+                let mut replies = replies.into_iter();
+                for id in std::iter::once(first).chain(riders) {
+                    let Some(Call::Transact(own)) = &self.joins[&id].call else {
+                        unreachable!("all keep their calls")
+                    };
+                    self.end_call(id, Ok(own.reply_from(&mut replies)));
+                }
             }
             Err(failure) if failure.outcome_unknown => {
                 self.fail(first, run, failure.clone(), now);

@@ -21,8 +21,8 @@ impl<S: Store> Lanes<S> {
         step.reach.map(|reach| if is_load(reach) { Reach::GivenUp } else { reach })
     }
 
-    fn blocker(&self, step: &Step) -> Option<Blocker> {
-        let (reach, is_transaction) = (self.reach(step)?, step.method() == Method::Call);
+    pub(super) fn blocker(&self, step: &Step) -> Option<Blocker> {
+        let (reach, is_transaction) = (self.reach(step)?, step.action.method() == Method::Call);
         self.sender.blocker((&step.key, step.received, reach), is_transaction, &self.waker)
     }
 

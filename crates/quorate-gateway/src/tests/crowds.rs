@@ -121,7 +121,7 @@ async fn a_settle_waits_for_the_overwrites_that_wait() {
 
 #[tokio::test(start_paused = true)]
 async fn a_set_behind_a_slow_mget_ends_an_overdue_write() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));
     let (mut shared, mut other) = (gateway.connect(), gateway.connect());
     shared.send("MSET hot 1 a 1\n".repeat(500) + "MSET hot 1 k 1\n").await;

@@ -62,7 +62,7 @@ async fn a_settle_ends_the_write_of_another_gateways_open_connection() {
 
 #[tokio::test(start_paused = true)]
 async fn a_set_ends_a_write_that_another_gateway_has_slowed_for_a_timeout() {
-    let first = Gateway::new();
+    let first = Gateway::unmerged();
     first.state().usual_fate = Some(Fate::After(20));
     let (mut slowed, mut peer) = (first.connect(), first.sibling(-500).connect());
     slowed.send("MSET hot 1 a 1\n".repeat(500) + "MSET hot 1 k 1\n").await;
@@ -74,7 +74,7 @@ async fn a_set_ends_a_write_that_another_gateway_has_slowed_for_a_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn a_set_in_a_long_pipeline_ends_a_closed_connections_write() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));
     let mut closed = gateway.send_and_close(&("MSET a 1 b 1|".repeat(3000) + "SET k old")).await;
     let mut peer = gateway.connect();

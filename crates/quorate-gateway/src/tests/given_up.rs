@@ -109,7 +109,7 @@ async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(100));
     let mut peer = gateway.connect();
     peer.send("MSET a 1 b 1\n".repeat(400)).await;

@@ -109,6 +109,8 @@ struct State {
     fates: VecDeque<Fate>,
     /// For those after them, which otherwise take a millisecond.
     usual_fate: Option<Fate>,
+    /// Whether it refuses a merged transaction at once, as if that were too large.
+    refuses_merges: bool,
     connections: u64,
     in_flight: usize,
     most_in_flight: usize,
@@ -190,6 +192,13 @@ struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
 
 impl Queue for Calls {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
+        if matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged)
+            && self.0.0.lock().unwrap().refuses_merges
+        {
+            return self
+                .1
+                .push(async move { (tag, Err(Failure::not_applied("too large"))) }.boxed());
+        }
         let kind = match operation {
             Operation::Get | Operation::Read(_) => "get",
             Operation::Settle(_) => "settle",
@@ -236,7 +245,10 @@ impl Queue for Calls {
                         }
                     }
                     Operation::Clock => return Done::Reading(reading()),
-                    Operation::Call(Call::Transact(transaction), _) => {
+                    Operation::Call(Call::Transact(mut transaction), _) => {
+                        if transaction.is_merged {
+                            transaction.set_time(began);
+                        }
                         let read = |key| values.get(key).cloned().flatten().map(convert);
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
@@ -291,6 +303,13 @@ fn arrivals(timeout: Duration, millis_ahead: i64) -> Arc<Arrivals> {
 struct Gateway(Arc<Shared<Memory>>, Arc<Heartbeat>);
 
 impl Gateway {
+    /// One on which a pipeline's transactions take turns.
+    fn unmerged() -> Self {
+        let gateway = Self::new();
+        gateway.state().refuses_merges = true;
+        gateway
+    }
+
     fn new() -> Self {
         Self::with(|_| {})
     }

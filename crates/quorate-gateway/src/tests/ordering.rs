@@ -74,7 +74,7 @@ async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
 
 #[tokio::test(start_paused = true)]
 async fn a_transaction_of_unknown_outcome_fences_all_of_its_keys() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::unmerged();
     gateway.script([Fate::Unknown]);
     let replies = gateway.connect().ask("MSET a 1 b 1|GET b|MSET c 1 a 2|INCR c").await;
     assert_eq!(replies, format!("{UNKNOWN}{FENCED}{FENCED}:1|"));

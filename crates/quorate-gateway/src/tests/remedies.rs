@@ -31,7 +31,7 @@ async fn a_settle_or_erase_waits_for_the_write_of_a_connection_that_is_still_ope
 async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwritten() {
     for transactions in [500, 3000] {
         for (remedy, value) in [("SETTLE k", "$-1|"), ("ERASE k", "$-1|"), ("SET k 2", "$1|2|")] {
-            let gateway = Gateway::new();
+            let gateway = Gateway::unmerged();
             gateway.state().usual_fate = Some(Fate::After(20));
             let (mut shared, mut other) = (gateway.connect(), gateway.connect());
             let burst = each("MSET hot 1", transactions).replace('\n', " 1\n");
@@ -141,7 +141,7 @@ async fn pipelines_of_a_remedy_and_a_write_of_one_key_do_not_take_turns() {
 
 #[tokio::test(start_paused = true)]
 async fn a_set_behind_an_mget_of_its_key_still_ends_an_overdue_write() {
-    let gateway = Gateway::new();
+    let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));
     let (mut shared, mut other) = (gateway.connect(), gateway.connect());
     shared.send("MSET hot 1 a 1\n".repeat(500) + "MSET hot 1 k 1\n").await;

@@ -3,7 +3,7 @@
 use quorate_client::MAX_VALUE;
 use quorate_protocol::record::MAX_NAME;
 
-use super::Gateway;
+use super::{Fate, Gateway};
 
 #[tokio::test(start_paused = true)]
 async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transaction() {
@@ -34,4 +34,35 @@ async fn exists_of_several_keys_is_mended_like_mget() {
     gateway.started();
     assert_eq!(peer.ask("EXISTS a b a z|EXISTS a z").await, ":3|:1|");
     assert!(gateway.started().contains(&"call"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipelines_transactions_on_one_key_run_together_and_each_gets_its_own_reply() {
+    let pay = |payer| {
+        format!("MULTI|DECR {payer}|PING|INCR shop|SET last {payer} EX 9|EXEC|COPY shop x{payer}|")
+    };
+    let pipeline = format!(
+        "CLIENT SETINFO LIB-NAME x|{}MGET shop last x7",
+        String::from_iter((0..200).map(pay))
+    );
+    let (merged, alone) = (Gateway::new(), Gateway::unmerged());
+    let replies = merged.connect().ask(&pipeline).await;
+    assert!(replies.ends_with("*4|:-1|+PONG|:200|+OK|:1|*3|$3|200|$3|199|$1|8|"), "{replies}");
+    assert_eq!(replies, alone.connect().ask(&pipeline).await);
+    assert_eq!(merged.started().iter().filter(|kind| **kind == "call").count(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_transactions_share_an_unknown_outcome_but_no_refusal() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Unknown]);
+    let mut peer = gateway.connect();
+    peer.send("MSET a 1 b 1\nMSET a 2 c 2\nINCR c\n").await;
+    let codes = peer.first_lines(3).await.into_iter().map(|it| it[..8].to_owned());
+    assert_eq!(Vec::from_iter(codes), ["-UNKNOWN", "-UNKNOWN", "-NOTAPPL"]);
+
+    gateway.fill(1, MAX_VALUE);
+    let replies = peer.ask("MSET a 3 b 3|MULTI|INCR a|APPEND 0 x|EXEC|COPY a d|GET d").await;
+    assert!(replies.starts_with("+OK|+OK|+QUEUED|+QUEUED|-NOTAPPLIED"), "{replies}");
+    assert!(replies.ends_with("|:1|$1|3|"), "{replies}");
 }

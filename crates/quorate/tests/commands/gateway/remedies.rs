@@ -31,13 +31,13 @@ fn a_write_behind_a_full_pipeline_does_not_take_effect_after_a_settle() {
     assert_eq!(late.starts_with("-NOTAPPLIED "), settled == "first", "{late}");
 }
 
-/// The writes wait behind transactions that take turns.
+/// The writes wait behind transactions that take turns, since a read comes between each two.
 #[test]
 fn a_closed_connections_write_replaces_nothing_that_another_gateway_has_saved_since() {
     let dev = Dev::start("--gateways 2");
     let [mut closed, mut other] =
         [0, 1].map(|it| Peer::connect(dev.manifest().gateways[it].address));
-    let line = "MSET h 1 i 1\n".repeat(300);
+    let line = "MSET h 1 i 1\nGET h\n".repeat(300);
     closed.send(&format!("PING\n{line}MSET h 1 a old\nMSET h 1 b old\nMSET h 1 c old"));
     closed.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(closed.reply(), "+PONG");
