@@ -66,6 +66,9 @@ pub struct Args {
     /// The most operations in flight, in all [default: 1024, or 50000 with --rate]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
     concurrency: Option<u32>,
+    /// Send an operation again at once if it was not applied, as most applications do.
+    #[arg(long)]
+    retry: bool,
     /// Seconds to measure for.
     #[arg(long, default_value = "10", value_parser = seconds)]
     duration: Duration,
@@ -167,6 +170,7 @@ pub struct Plan {
     pub shard: (u32, u32),
     pub pace: Pace,
     pub concurrency: u32,
+    pub retry: bool,
     pub warmup: Duration,
     pub duration: Duration,
     pub rtt: Duration,
@@ -244,6 +248,7 @@ impl Args {
             shard: self.shard,
             pace,
             concurrency,
+            retry: self.retry,
             warmup: if pace == Pace::Burst { Duration::ZERO } else { self.warmup },
             duration: if pace == Pace::Burst { Duration::ZERO } else { self.duration },
             rtt: Duration::from_millis(self.rtt.into()),

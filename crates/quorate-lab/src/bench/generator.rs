@@ -151,6 +151,9 @@ impl Generator {
                     swaps.push((entry.end, entry.key, found));
                 }
                 (Outcome::Done, _) => last_success = entry.end,
+                (Outcome::NotApplied, _) if self.plan.retry && now < stop => {
+                    self.orders.push(order)
+                }
                 _ => resting += usize::from(pace == Pace::Closed),
             })?;
             for (due, key, expected) in swaps {
