@@ -10,7 +10,8 @@ use bytes::Bytes;
 use quorate_client::{Id, TransactionId};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::link::{Link, Sent};
+use super::homes::Route;
+use super::link::Sent;
 use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
 use crate::budget::Reservation;
 use crate::call::{self, Call};
@@ -59,7 +60,8 @@ pub(super) struct Errand {
 
 /// An errand's stay at one home.
 struct Trip {
-    hot: Id,
+    /// The key by which it was routed.
+    key: Id,
     caller: Caller,
     sent: Sent,
 }
@@ -76,7 +78,7 @@ impl Errand {
         Ok(self.follow(homes.clone(), trip, latest))
     }
 
-    fn route(&self, homes: &Homes) -> Option<(Id, Arc<Link>)> {
+    fn route(&self, homes: &Homes) -> Option<Route> {
         match &self.operation {
             Operation::Update(_) | Operation::Overwrite(_) => {
                 homes.route([&self.key].into_iter(), false)
@@ -93,7 +95,7 @@ impl Errand {
     fn set_out(
         &self,
         homes: &Homes,
-        (hot, link): (Id, Arc<Link>),
+        Route { key, is_hot, link }: Route,
         latest: Instant,
     ) -> Option<Trip> {
         let (work, judge, room) = match &self.operation {
@@ -109,10 +111,10 @@ impl Errand {
         };
         borsh::object_length(&work).ok().filter(|bytes| *bytes <= MAX_FORWARDED)?;
         let caller = judge.caller()?.clone();
-        let job = Job::Write { hot, caller: caller.describe(), work };
+        let job = Job::Write { hot: is_hot.then_some(key), caller: caller.describe(), work };
         let assent = Assent { caller: caller.clone(), latest, room, given: None };
         homes.sent.inc();
-        Some(Trip { hot, caller, sent: link.run(job, self.deadline, Some(assent)) })
+        Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)) })
     }
 
     async fn follow(
@@ -123,7 +125,7 @@ impl Errand {
     ) -> Result<Found, Self> {
         let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
         loop {
-            let Trip { hot, caller, sent } = trip;
+            let Trip { key, caller, sent } = trip;
             let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
             let mut assent = assent.expect("a write has one");
             let has_left = |share: u32| Instant::now() + timeout / share < self.deadline;
@@ -142,11 +144,11 @@ impl Errand {
                 }
                 (Finish::Declined, _) => {
                     let is_update = !matches!(self.operation, Operation::Call(..));
-                    homes.with_hot(|keys| keys.get(hot).map(|key| key.is_declined |= is_update));
+                    homes.with_hot(|keys| keys.get(key).map(|key| key.is_declined |= is_update));
                     return if has_left(8) { Err(self) } else { Ok(Err(overdue)) };
                 }
                 (Finish::Unknown, Some((attempt, replies))) => {
-                    let resolving = resolve(&homes, hot, attempt);
+                    let resolving = resolve(&homes, key, attempt);
                     match self.wait_for(resolving, &caller, latest).await {
                         Some(true) => return Ok(self.succeed(replies, assent.room)),
                         Some(false) => {}
@@ -206,8 +208,8 @@ impl Errand {
 }
 
 /// It first asks the key's next home, since all origins would otherwise take turns on one status record.
-async fn resolve(homes: &Homes, hot: Id, attempt: TransactionId) -> Option<bool> {
-    if let Some(link) = homes.home_of(hot) {
+async fn resolve(homes: &Homes, key: Id, attempt: TransactionId) -> Option<bool> {
+    if let Some(link) = homes.home_of(key) {
         let deadline = Instant::now() + homes.settings.timeout / 3;
         let sent = link.run(Job::Resolve(attempt), deadline, None);
         match sent.finish(sleep_until(deadline)).await {

@@ -33,6 +33,13 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about five at a home. So with fewer gateways than this it
 /// stays at its origin, unless transactions hold its key for longer.
 const CROWD: usize = 5;
+/// For so long after a transaction on a hot key, a gateway's other transactions *follow* it to the homes. Run
+/// here, they would make small batches, and hold up a home's large attempts on keys that are not yet hot.
+const FOLLOWED_FOR: Duration = Duration::from_secs(2);
+/// A gateway with more jobs than this at one home batches well enough by itself, and keeps the rest.
+const BATCH: usize = 256;
+/// All gateways together send a home no more followers than this at a time.
+const FOLLOWERS: usize = 2048;
 
 pub(crate) struct Homes {
     pub(super) settings: Settings,
@@ -49,6 +56,15 @@ pub(crate) struct Homes {
 struct State {
     hot: HotKeys,
     routes: Option<Routes>,
+    /// Until when transactions with no hot key follow those that have one.
+    followed_until: Option<Instant>,
+}
+
+pub(super) struct Route {
+    /// The write's hottest key, or if none is hot its first.
+    pub(super) key: Id,
+    pub(super) is_hot: bool,
+    pub(super) link: Arc<Link>,
 }
 
 struct Routes {
@@ -92,26 +108,35 @@ impl Homes {
         self.others.load(Relaxed) == 0
     }
 
-    /// The hottest of a write's keys and the link to its home, unless the write should run here.
+    /// Where a write of these keys goes, unless it should run here.
     pub(super) fn route<'a>(
         &self,
         names: impl Iterator<Item = &'a Bytes>,
         is_transaction: bool,
-    ) -> Option<(Id, Arc<Link>)> {
-        let is_crowd = self.others.load(Relaxed) + 1 >= CROWD;
-        let (State { hot, routes }, now) = (&mut *self.state(), Instant::now());
+    ) -> Option<Route> {
+        let gateways = self.others.load(Relaxed) + 1;
+        let (State { hot, routes, followed_until }, now) = (&mut *self.state(), Instant::now());
         let routes = routes.as_ref()?;
-        let id = hot.hottest(names.map(|name| routes.namer.id(name)), now)?;
+        let mut ids = names.map(|name| routes.namer.id(name)).peekable();
+        let first = *ids.peek()?;
+        let Some(id) = hot.hottest(ids, now) else {
+            let follows = is_transaction && followed_until.is_some_and(|until| now < until);
+            let link = follows.then(|| routes.home_of(first))??;
+            let room = (FOLLOWERS / gateways).min(BATCH);
+            return (link.jobs() < room).then_some(Route { key: first, is_hot: false, link });
+        };
         let key = hot.get(id)?;
-        key.is_transacted |= is_transaction;
-        if !is_transaction && (key.is_declined || !key.is_transacted && !is_crowd) {
+        if is_transaction {
+            (key.is_transacted, *followed_until) = (true, Some(now + FOLLOWED_FOR));
+        }
+        if !is_transaction && (key.is_declined || !key.is_transacted && gateways < CROWD) {
             return None;
         }
         let home = routes.home_of(id);
         if home.is_none() {
             hot.host(id, self.settings.nonce, now);
         }
-        Some((id, home?))
+        Some(Route { key: id, is_hot: true, link: home? })
     }
 
     /// The link to a key's home, unless that is this gateway.

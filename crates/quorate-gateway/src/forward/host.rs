@@ -55,7 +55,9 @@ impl Host {
             }
         };
         self.homes.hosted.inc();
-        self.homes.with_hot(|keys| keys.host(hot, self.origin, Instant::now()));
+        if let Some(hot) = hot {
+            self.homes.with_hot(|keys| keys.host(hot, self.origin, Instant::now()));
+        }
         let mut held = self.account.reservation();
         if !borsh::object_length(&work).is_ok_and(|bytes| held.grow(OVERHEAD + bytes, true)) {
             return Finish::Failed(Error::from(Cause::Overloaded).into());

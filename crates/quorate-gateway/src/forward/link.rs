@@ -168,6 +168,10 @@ impl Link {
         phase != Phase::Down
     }
 
+    pub(super) fn jobs(&self) -> usize {
+        self.state().jobs.len()
+    }
+
     pub(super) fn run(
         self: Arc<Self>,
         job: Job,

@@ -99,8 +99,8 @@ enum Request {
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Job {
     Write {
-        /// The key by which it was sent.
-        hot: Id,
+        /// The hot key by which it was sent, if any.
+        hot: Option<Id>,
         caller: Write,
         work: Work,
     },
