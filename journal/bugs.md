@@ -54,7 +54,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bugs/servers-see-more-than-sizes.md) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
 | B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
-| K26 | A client whose rounds take over 3 s can be aborted on every try. One pipeline's transactions on one key make about 100 a second, and the excess is refused | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
 | K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bugs/status-record-is-never-mended.md) |
 |  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
 | K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bugs/deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |

@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Settings;
 use super::hot::HotKeys;
 use super::link::{Link, Peer};
-use super::roster::{self, Entry};
+use super::roster;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about five at a home. So with fewer gateways than this it
@@ -76,7 +76,7 @@ struct Routes {
 }
 
 /// The link to each other gateway, by its nonce.
-type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
+pub(super) type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
 
 impl Routes {
     fn home_of(&self, key: Id) -> Option<Arc<Link>> {
@@ -189,9 +189,9 @@ impl Homes {
         }
     }
 
-    fn draw_routes(self: &Arc<Self>, entries: &[Entry], links: &mut Links) {
+    pub(super) fn draw_routes(self: &Arc<Self>, entries: &[(u64, SocketAddr)], links: &mut Links) {
         let (own, mut old) = (self.settings.nonce, std::mem::take(links));
-        for &Entry { nonce, address, .. } in entries.iter().filter(|entry| entry.nonce != own) {
+        for &(nonce, address) in entries.iter().filter(|(nonce, _)| *nonce != own) {
             let dial = || {
                 let peer = Peer { address: address.to_string(), home: Some((nonce, self.clone())) };
                 let (link, task) = Link::new(peer, self.settings.clone(), self.links_up.clone());

@@ -18,22 +18,25 @@ const MAX_ENTRIES: usize = 1024;
 
 /// One run of a gateway.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Entry {
-    pub(super) nonce: u64,
-    pub(super) address: SocketAddr,
+struct Entry {
+    nonce: u64,
+    address: SocketAddr,
     /// The key of its credential. Only gateways that share one can link.
     holder: PublicKey,
     renewed: Micros,
 }
 
-/// Lists this gateway, which takes links at `address`. Gives those that have its credential, itself included.
-pub(super) async fn attend(settings: &Settings, address: SocketAddr) -> anyhow::Result<Vec<Entry>> {
+/// Lists this gateway, which takes links at `address`. Gives the nonces and addresses of those that have its
+/// credential, itself included.
+pub(super) async fn attend(
+    settings: &Settings,
+    address: SocketAddr,
+) -> anyhow::Result<Vec<(u64, SocketAddr)>> {
     let (client, holder) = (settings.client(), settings.clients.borrow().access.key.public());
     let address = reachable(address, &client).await?;
     let own = Entry { nonce: settings.nonce, address, holder, renewed: Now::read().wall };
-    let mut entries = current(&client.roster(move |old| amend(old, own)).await?, own.renewed);
-    entries.retain(|entry| entry.holder == holder);
-    Ok(entries)
+    let entries = current(&client.roster(move |old| amend(old, own)).await?, own.renewed);
+    Ok(entries.iter().filter(|it| it.holder == holder).map(|it| (it.nonce, it.address)).collect())
 }
 
 /// A gateway that listens on every interface names the one that leads to the servers. No packet is sent.

@@ -1,5 +1,7 @@
 //! An origin whose agent is scripted, in a cluster whose servers never answer.
 
+mod errands;
+
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -47,8 +49,8 @@ async fn invent_values(listener: TcpListener, key: SecretKey) -> std::io::Result
     .await
 }
 
-/// An origin with a credential of `role`, whose agent has the same one. Its lease is new.
-async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
+/// A gateway with a credential of `role`, and a new lease.
+fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
     let silent = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let node = |at: u8| Node {
         name: format!("s{at}"),
@@ -63,15 +65,21 @@ async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
     let clients = Clients::open(&map.unwrap(), &access, &Options::default(), 1).unwrap();
     let (renewals, clients) = watch::channel(Arc::new(clients));
 
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let peers = [listener.local_addr().unwrap().to_string()];
-    tokio::spawn(invent_values(listener, access.key.clone()));
     let lease = Lease::default();
     // It is dated ahead, so that it lasts however busy the machine is.
     lease.renew(&access, Some(Instant::now() + PATIENCE));
-    let settings = Settings { clients, lease: lease.clone(), timeout: PATIENCE, nonce: 0 };
-    let homes = Homes::new(settings, &mut Registry::default());
-    (Origin::start(homes, &peers, &mut Registry::default()), lease, renewals)
+    let settings = Settings { clients, lease, timeout: PATIENCE, nonce: 0 };
+    (Homes::new(settings, &mut Registry::default()), renewals)
+}
+
+/// An origin whose agent has the same credential.
+async fn origin(role: Role) -> (Origin, Lease, impl Sized) {
+    let ((homes, cluster), listener) =
+        (gateway(role), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (peers, lease) =
+        ([listener.local_addr().unwrap().to_string()], homes.settings.lease.clone());
+    tokio::spawn(invent_values(listener, homes.settings.clients.borrow().access.key.clone()));
+    (Origin::start(homes, &peers, &mut Registry::default()), lease, cluster)
 }
 
 /// Whether one of so many gets is answered. One that goes to the servers fails.

@@ -1,0 +1,195 @@
+//! An origin whose homes are scripted.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use quorate_client::TransactionId;
+use quorate_client::keys::Role;
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::write_frame;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use super::{PATIENCE, gateway};
+use crate::budget::{Account, Budget};
+use crate::call::Call;
+use crate::forward::errand::Errand;
+use crate::forward::homes::Links;
+use crate::forward::pipe::Pipe;
+use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
+use crate::guest::{Proposal, Question};
+use crate::order::{Arrivals, Caller, Cutoffs, Judge, Reach, Received};
+use crate::resp::Reply;
+use crate::store::{Done, Operation};
+use crate::transaction::Transaction;
+
+struct Scene {
+    homes: Arc<Homes>,
+    arrivals: Arc<Arrivals>,
+    dialled: mpsc::UnboundedReceiver<Home>,
+}
+
+struct Home(Pipe, VecDeque<Request>);
+
+fn attempt(number: u8) -> TransactionId {
+    format!("{number:046}").parse().unwrap()
+}
+
+impl Scene {
+    /// The key `k` is hot, and some of the other gateways rank above the origin.
+    async fn new() -> (Self, impl Sized) {
+        let ((homes, cluster), (sender, dialled)) =
+            (gateway(Role::Writer), mpsc::unbounded_channel());
+        let key = homes.settings.clients.borrow().access.key.clone();
+        let tls = TlsAcceptor::from(quorate_net::twin_tls(&key, PROTOCOL).unwrap().1);
+        let (mut roster, mut links) = (Vec::new(), Links::new());
+        for nonce in 1..32 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            roster.push((nonce, listener.local_addr().unwrap()));
+            let (tls, sender) = (tls.clone(), sender.clone());
+            tokio::spawn(async move {
+                let mut pipe = Pipe::new(tls.accept(listener.accept().await?.0).await?);
+                write_frame(&mut pipe.output, &Response::Hello(nonce));
+                _ = sender.send(Home(pipe, VecDeque::new()));
+                std::io::Result::Ok(())
+            });
+        }
+        homes.draw_routes(&roster, &mut links);
+        homes.with_hot(|hot| hot.mark(homes.settings.client().id("k"), Instant::now() + PATIENCE));
+        let arrivals = Arrivals::new(PATIENCE, || Now::read().wall, || u64::MAX).unwrap();
+        (Self { homes, arrivals, dialled }, (cluster, links))
+    }
+
+    fn caller(&self, connection: u64) -> (Judge, Received) {
+        let sender = self.arrivals.sender(connection, &CancellationToken::new());
+        let received = sender.receive(Default::default());
+        (Judge::Own(Caller { sender, due: Instant::now() + PATIENCE }), received)
+    }
+
+    /// Starts a write of connection 1. Gives when that was received, and its reply.
+    fn write(&self) -> (Received, JoinHandle<Reply>) {
+        let (words, (judge, received)) =
+            (["mset", "k", "1", "j", "1"].map(Bytes::from), self.caller(1));
+        let command = quorate_commands::parse(&words, 0).unwrap();
+        let mut transaction = Transaction::bare(&command.keys, command.effect).unwrap();
+        transaction.order = Some((judge, received));
+        let room = Account::new(Budget::new(0)).reservation();
+        let operation = Operation::Call(Call::Transact(transaction.into()), room);
+        let errand = Errand { key: "k".into(), operation, deadline: Instant::now() + PATIENCE };
+        let sent = errand.send(&self.homes).ok().expect("it has a home");
+        let reply = async {
+            match sent.await {
+                Ok(Ok(Done::Reply(reply))) => reply,
+                Ok(Err(failure)) => failure.into_reply(),
+                _ => Reply::text("it runs at its origin"),
+            }
+        };
+        (received, tokio::spawn(reply))
+    }
+
+    async fn home(&mut self) -> Home {
+        timeout(PATIENCE, self.dialled.recv()).await.unwrap().unwrap()
+    }
+}
+
+impl Home {
+    async fn request(&mut self) -> Request {
+        let next = poll_fn(|cx| {
+            self.0.send(cx).unwrap();
+            self.0.receive(cx, |request| self.1.push_back(request)).unwrap();
+            self.1.retain(|request| !matches!(request, Request::Ping));
+            self.1.pop_front().map_or(Poll::Pending, Poll::Ready)
+        });
+        timeout(PATIENCE, next).await.unwrap()
+    }
+
+    async fn job(&mut self) -> (u64, Job) {
+        let Request::Run(number, _, job) = self.request().await else { panic!("it is no job") };
+        (number, job)
+    }
+
+    async fn ask(
+        &mut self,
+        number: u64,
+        id: u8,
+        admitted: (Received, Vec<u8>),
+        reply: Reply,
+    ) -> bool {
+        let proposal = Proposal { admitted: vec![admitted], replies: vec![Ok(reply)] };
+        let question = Question { number, attempt: attempt(id), proposal };
+        write_frame(&mut self.0.output, &Response::Question(question));
+        matches!(self.request().await, Request::Consent(true))
+    }
+
+    async fn finish(&mut self, number: u64, finish: Finish) {
+        write_frame(&mut self.0.output, &Response::Finished(number, finish));
+        poll_fn(|cx| Poll::Ready(self.0.send(cx))).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_home_dies_after_consent_runs_again_only_if_the_last_attempt_aborted() {
+    for has_committed in [false, true] {
+        let (mut scene, _kept) = Scene::new().await;
+        let ((received, reply), mut first) = (scene.write(), scene.home().await);
+        let (number, _) = first.job().await;
+        for id in [1, 2] {
+            assert!(first.ask(number, id, (received, Vec::new()), Reply::Integer(id.into())).await);
+        }
+        drop(first);
+
+        let mut second = scene.home().await;
+        let (number, job) = second.job().await;
+        assert!(matches!(job, Job::Resolve(id) if id == attempt(2)));
+        second
+            .finish(number, if has_committed { Finish::Committed } else { Finish::Declined })
+            .await;
+        if !has_committed {
+            let (number, _) = second.job().await;
+            assert!(second.ask(number, 3, (received, Vec::new()), Reply::Integer(3)).await);
+            second.finish(number, Finish::Committed).await;
+        }
+        assert_eq!(reply.await.unwrap(), Reply::Integer(if has_committed { 2 } else { 3 }));
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_home_dies_before_consent_goes_to_the_next() {
+    let (mut scene, _kept) = Scene::new().await;
+    let (_, reply) = scene.write();
+    scene.home().await.job().await;
+    let mut second = scene.home().await;
+    let (number, job) = second.job().await;
+    assert!(matches!(job, Job::Write { .. }));
+    second.finish(number, Finish::Declined).await;
+    assert_eq!(reply.await.unwrap(), Reply::text("it runs at its origin"));
+}
+
+#[tokio::test]
+async fn an_origin_consents_to_no_write_that_it_would_not_apply_itself() {
+    let (mut scene, _kept) = Scene::new().await;
+    let ((received, reply), mut home) = (scene.write(), scene.home().await);
+    let ((number, _), plain) = (home.job().await, || (received, Vec::new()));
+    let large = Reply::Bulk(vec![0; 100_000].into());
+    assert!(!home.ask(number, 1, plain(), large).await, "the reply has no room");
+
+    let ((later, at), mut cutoffs) = (scene.caller(2), Cutoffs::default());
+    later.raise(at, Reach::All, &mut cutoffs);
+    assert!(!home.ask(number, 2, (received, cutoffs.encode()), Reply::OK).await, "it is ended");
+
+    assert!(home.ask(number, 3, plain(), Reply::OK).await);
+    home.finish(number, Finish::Read(vec![Ok(Reply::NullArray)])).await;
+    assert_eq!(reply.await.unwrap(), Reply::NullArray);
+    assert!(!home.ask(number, 4, plain(), Reply::OK).await, "it has been answered");
+
+    let ((received, _reply), (number, _)) = (scene.write(), home.job().await);
+    assert!(scene.arrivals.kill(1));
+    assert!(!home.ask(number, 5, (received, Vec::new()), Reply::OK).await, "it is killed");
+}
