@@ -41,6 +41,8 @@ use crate::{Args, Listen};
 
 const TLS_HANDSHAKE: Duration = Duration::from_secs(10);
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// A gateway with a senior still makes one in so many sweeps, in case that can't reach some group.
+const JUNIOR_SWEEPS: u32 = 64;
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
 const TOO_MANY: &str = "-ERR max number of clients reached\r\n";
 const OTHER_USER: &str = "-DENIED this gateway has no password, so it serves only its own user: \
@@ -130,7 +132,7 @@ async fn serve(
         http = Some(server);
     }
     tokio::spawn(probe.clone().watch(clients.clone(), lease));
-    tokio::spawn(sweep(clients.clone()));
+    tokio::spawn(sweep(clients.clone(), homes.clone()));
     let connections = TaskTracker::new();
     let may_write = access.credential.grant.body.role == Role::Writer;
     if let Some(address) = args.peer_address(may_write) {
@@ -177,9 +179,13 @@ async fn serve(
 }
 
 /// Finishes the transactions that crashed clients have left, so that readers need not wait for them.
-async fn sweep(clients: Current) {
+/// Gateways that sweep one together fight over each of its keys, so most leave it to their senior.
+async fn sweep(clients: Current, homes: Arc<Homes>) {
     loop {
         tokio::time::sleep(SWEEP_EVERY).await;
+        if homes.has_senior() && !rand::random_ratio(1, JUNIOR_SWEEPS) {
+            continue;
+        }
         let sweep = clients.borrow().all[0].sweep();
         if let Err(error) = sweep.await {
             tracing::debug!(%error, "can't look for abandoned transactions");

@@ -139,6 +139,11 @@ impl Homes {
         Some(Route { key: id, is_hot: true, link: home? })
     }
 
+    /// Whether it has a link to a gateway that ranks above it, and so does the work that only one need do.
+    pub(crate) fn has_senior(&self) -> bool {
+        self.home_of(Id([0; 16])).is_some_and(|link| link.is_answering())
+    }
+
     /// The link to a key's home, unless that is this gateway.
     pub(super) fn home_of(&self, key: Id) -> Option<Arc<Link>> {
         self.state().routes.as_ref()?.home_of(key)
@@ -155,7 +160,7 @@ impl Homes {
 
     /// Runs for ever, for a gateway that takes links at `address`.
     pub(crate) async fn keep_up(self: Arc<Self>, address: SocketAddr) {
-        tokio::join!(self.note_rivals(), self.follow_roster(address));
+        tokio::join!(self.note_rivals(), self.take_part(address));
     }
 
     async fn note_rivals(&self) {
@@ -171,21 +176,28 @@ impl Homes {
         }
     }
 
-    async fn follow_roster(self: &Arc<Self>, address: SocketAddr) {
+    /// A crowd takes turns to enter the roster, so each reads it meanwhile.
+    async fn take_part(self: &Arc<Self>, address: SocketAddr) {
         loop {
             self.met_rival.notified().await;
-            let (mut links, mut is_logged) = (Links::new(), false);
-            while !self.state().hot.is_empty() {
-                match roster::attend(&self.settings, address).await {
-                    Ok(entries) => self.draw_routes(&entries, &mut links),
-                    Err(_) if std::mem::replace(&mut is_logged, true) => {}
-                    Err(error) => tracing::warn!(%error, "can't look for other gateways"),
-                }
-                sleep(REVIEW_EVERY).await;
-                self.state().hot.review(Instant::now());
+            tokio::select! {
+                () = self.follow_roster() => {}
+                () = roster::attend(&self.settings, address) => {}
             }
             self.others.store(0, Relaxed);
             self.state().routes = None;
+        }
+    }
+
+    /// Ends once no key is hot.
+    async fn follow_roster(self: &Arc<Self>) {
+        let mut links = Links::new();
+        while !self.state().hot.is_empty() {
+            if let Ok(entries) = roster::read(&self.settings).await {
+                self.draw_routes(&entries, &mut links);
+            }
+            sleep(REVIEW_EVERY).await;
+            self.state().hot.review(Instant::now());
         }
     }
 
@@ -199,9 +211,11 @@ impl Homes {
             };
             links.insert(nonce, old.remove(&nonce).unwrap_or_else(dial));
         }
+        let is_listed = entries.iter().any(|(nonce, _)| *nonce == own);
         let ranked = |&group: &GroupId| {
             let rank = |nonce: u64| Reverse(FixedState::default().hash_one((nonce, group)));
-            let mut above = Vec::from_iter(links.iter().filter(|(it, _)| rank(**it) < rank(own)));
+            let mut above =
+                Vec::from_iter(links.iter().filter(|(it, _)| !is_listed || rank(**it) < rank(own)));
             above.sort_unstable_by_key(|(nonce, _)| rank(**nonce));
             (group, above.into_iter().map(|(_, (link, _))| link.clone()).collect())
         };

@@ -88,6 +88,7 @@ struct State {
     /// By their numbers. None is used twice, since a job that was withdrawn may still run.
     jobs: HashMap<u64, (oneshot::Sender<Finished>, Option<Assent>)>,
     jobs_sent: u64,
+    wants_pong: bool,
     /// Of the link's task.
     waker: Option<Waker>,
 }
@@ -168,6 +169,13 @@ impl Link {
         phase != Phase::Down
     }
 
+    /// Whether it is up. It also pings the peer, so that it does not stay so if that is frozen.
+    pub(super) fn is_answering(&self) -> bool {
+        let mut state = self.state();
+        state.wants_pong = true;
+        state.phase == Phase::Up
+    }
+
     pub(super) fn jobs(&self) -> usize {
         self.state().jobs.len()
     }
@@ -245,7 +253,8 @@ impl Keeper {
             received?;
             let mut state = self.link.state();
             let is_up = state.phase == Phase::Up;
-            let is_done = is_up && state.gets.is_empty() && state.jobs.is_empty();
+            let is_done =
+                is_up && state.gets.is_empty() && state.jobs.is_empty() && !state.wants_pong;
             while ticks.poll_tick(cx).is_ready() {
                 silence = if is_done { 0 } else { silence + 1 };
                 if silence == 1 {
@@ -293,7 +302,7 @@ impl Keeper {
                 let mark = |hot: &mut HotKeys| keys.iter().for_each(|&id| hot.mark(id, now));
                 home.iter().for_each(|(_, homes)| homes.with_hot(mark));
             }
-            Response::Pong => {}
+            Response::Pong => link.state().wants_pong = false,
         }
         Ok(())
     }

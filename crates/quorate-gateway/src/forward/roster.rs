@@ -2,16 +2,19 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_client::Client;
+use quorate_client::{Client, Error};
 use quorate_protocol::crypto::{PublicKey, encode};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use tokio::net::UdpSocket;
+use tokio::time::sleep;
 
 use super::Settings;
 
+const CHECK_EVERY: Duration = Duration::from_secs(2);
 const RENEWED_AFTER: Micros = 20 * SECOND;
 const LIFETIME: Micros = 60 * SECOND;
 const MAX_ENTRIES: usize = 1024;
@@ -26,17 +29,31 @@ struct Entry {
     renewed: Micros,
 }
 
-/// Lists this gateway, which takes links at `address`. Gives the nonces and addresses of those that have its
-/// credential, itself included.
-pub(super) async fn attend(
-    settings: &Settings,
-    address: SocketAddr,
-) -> anyhow::Result<Vec<(u64, SocketAddr)>> {
+/// The nonce and address of each listed gateway that has this one's credential.
+pub(super) async fn read(settings: &Settings) -> Result<Vec<(u64, SocketAddr)>, Error> {
+    let holder = settings.clients.borrow().access.key.public();
+    let entries = current(&settings.client().roster(|_| None).await?, Now::read().wall);
+    Ok(entries.iter().filter(|it| it.holder == holder).map(|it| (it.nonce, it.address)).collect())
+}
+
+/// Keeps this gateway listed, which takes links at `address`.
+pub(super) async fn attend(settings: &Settings, address: SocketAddr) {
+    let mut is_logged = false;
+    loop {
+        match enter(settings, address).await {
+            Ok(()) => is_logged = false,
+            Err(_) if std::mem::replace(&mut is_logged, true) => {}
+            Err(error) => tracing::warn!(%error, "can't list this gateway as a home"),
+        }
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+async fn enter(settings: &Settings, address: SocketAddr) -> anyhow::Result<()> {
     let (client, holder) = (settings.client(), settings.clients.borrow().access.key.public());
     let address = reachable(address, &client).await?;
     let own = Entry { nonce: settings.nonce, address, holder, renewed: Now::read().wall };
-    let entries = current(&client.roster(move |old| amend(old, own)).await?, own.renewed);
-    Ok(entries.iter().filter(|it| it.holder == holder).map(|it| (it.nonce, it.address)).collect())
+    Ok(client.roster(move |old| amend(old, own)).await.map(drop)?)
 }
 
 /// A gateway that listens on every interface names the one that leads to the servers. No packet is sent.
