@@ -42,6 +42,8 @@ pub struct ClientConfig {
     pub map_cache_file: Option<PathBuf>,
     /// Where to keep a bounded log of certificates for `quorate audit`, if anywhere.
     pub certificate_log: Option<PathBuf>,
+    /// The provider at which the client runs, as the map names it. Values come from the servers there.
+    pub provider: Option<String>,
 }
 
 impl ClientConfig {
@@ -54,6 +56,7 @@ impl ClientConfig {
             tuning: Tuning::default(),
             map_cache_file: None,
             certificate_log: None,
+            provider: None,
         }
     }
 
@@ -88,6 +91,7 @@ impl ClientConfig {
             tuning: self.tuning,
             map_cache_file: self.map_cache_file.clone().filter(|path| path != Path::new(NO_CACHE)),
             certificate_log: self.certificate_log.clone(),
+            provider: self.provider.clone(),
         }
     }
 }
@@ -106,6 +110,8 @@ pub struct Options {
     pub map_cache_file: Option<PathBuf>,
     /// Where to log certificates.
     pub certificate_log: Option<PathBuf>,
+    /// The provider at which the client runs, as the map names it. Values come from the servers there.
+    pub provider: Option<String>,
 }
 
 impl Options {
@@ -124,6 +130,7 @@ impl Default for Options {
             tuning: Tuning::default(),
             map_cache_file: None,
             certificate_log: None,
+            provider: None,
         }
     }
 }

@@ -38,6 +38,11 @@ pub(crate) fn spawn(
     (options, jobs): (Options, Jobs),
     eras: Option<Arc<Eras>>,
 ) -> io::Result<Link> {
+    if let Some(provider) = &options.provider
+        && map.nodes.values().all(|node| node.provider != *provider)
+    {
+        tracing::warn!(?provider, "the map has no server at this client's provider");
+    }
     let endpoint = Endpoint::new(&access.key)?;
     let (link, inbox) = link::new(map.clone(), endpoint.waker(), options.tuning.bytes_in_flight());
     let sealer = Sealer::new(map.cluster, &access.secrets, access.key.clone());
@@ -50,6 +55,7 @@ pub(crate) fn spawn(
     };
     let max_in_flight = config.tuning.max_in_flight;
     let mut machine = Machine::new(config, sealer);
+    machine.set_provider(options.provider);
     eras.iter().flat_map(|it| it.certificates()).for_each(|it| _ = machine.learn_era(it.clone()));
     let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
     let setup = Setup {

@@ -197,7 +197,6 @@ pub enum Event {
 
 /// What a client asks of its driver.
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "a box would cost every operation an allocation")]
 pub enum Output {
     /// Keep a session open to this replica, dialling again whenever it ends. It is asked again only
     /// for a new address or key, and then ends the old session first.

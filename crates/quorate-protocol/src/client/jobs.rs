@@ -1,9 +1,12 @@
 //! Who waits for each round, and until when.
 
+use std::sync::Arc;
+
 use super::ops::lookup::Leaver;
 use super::{Cause, Failure, Output, Success, Token};
 use crate::formats::ballot::Ballot;
 use crate::formats::certificate::VoteSet;
+use crate::formats::write::HashedWrite;
 use crate::map::GroupId;
 use crate::record::{Fingerprint, Id};
 use crate::register::Read;
@@ -57,10 +60,9 @@ impl Job {
 }
 
 /// What a round tells a key's call.
-#[expect(clippy::large_enum_variant, reason = "a box would cost every operation an allocation")]
 pub(crate) enum News {
     /// 2f+1 members of its column have promised, and hold this top.
-    Agreed(Fingerprint, Read),
+    Agreed(Fingerprint, Read<Arc<HashedWrite>>),
     /// It has left its column.
     Left(Box<Leaver>),
     /// A member says that it has accepted the write at `ballot`.

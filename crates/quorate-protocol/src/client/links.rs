@@ -156,6 +156,8 @@ pub(crate) struct Group {
 /// The groups that have been dialled.
 pub(crate) struct Links {
     pub(crate) map: Map,
+    /// Where the client runs.
+    pub(crate) provider: Option<String>,
     groups: BTreeMap<GroupId, Group>,
     places: BTreeMap<NodeId, (GroupId, usize)>,
     incarnations: Incarnations,
@@ -171,6 +173,7 @@ impl Links {
     pub(crate) fn new(map: Map) -> Self {
         Self {
             map,
+            provider: None,
             groups: BTreeMap::new(),
             places: BTreeMap::new(),
             incarnations: Incarnations::default(),
@@ -205,7 +208,8 @@ impl Links {
         let group = self.groups.get_mut(&id).expect("just added");
         if group.ranked.is_none_or(|ranked| ranked + RANK_EVERY <= now) {
             group.links.iter_mut().for_each(|link| link.score.age(now));
-            group.ranking = Ranking::new(now, &group.links, &self.map, tuning);
+            group.ranking =
+                Ranking::new(now, &group.links, &self.map, tuning, self.provider.as_deref());
             group.ranked = Some(now);
         }
         group

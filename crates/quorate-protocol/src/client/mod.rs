@@ -130,6 +130,11 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// Names the provider at which it runs. It takes values from the servers there, while they serve it well.
+    pub fn set_provider(&mut self, provider: Option<String>) {
+        self.cx.links.provider = provider;
+    }
+
     /// Begins an operation, which ends by `deadline` on the steady clock.
     pub fn submit(
         &mut self,

@@ -246,7 +246,7 @@ pub struct Success {
     pub ballot: Option<Ballot>,
     /// Present if its function wrote or repeated, or it was absorbed. Operations that were merged share the
     /// certificate of their combined result.
-    pub certificate: Option<Certificate>,
+    pub certificate: Option<Box<Certificate>>,
 }
 
 impl Success {

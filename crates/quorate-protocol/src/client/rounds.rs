@@ -1,5 +1,7 @@
 //! Starts rounds, moves them on, and acts on what they report.
 
+use std::sync::Arc;
+
 use super::context::Context;
 use super::jobs::JobId;
 use super::ops::batch::Batch;
@@ -85,7 +87,7 @@ impl<C: Cipher> Client<C> {
         });
     }
 
-    pub(super) fn start_batch(&mut self, group: GroupId, writes: Vec<(JobId, HashedWrite)>) {
+    pub(super) fn start_batch(&mut self, group: GroupId, writes: Vec<(JobId, Arc<HashedWrite>)>) {
         for (index, (_, write)) in writes.iter().enumerate() {
             let owner = self.writes.get_mut(&write.key().id).expect("a call takes its write back");
             owner.join_batch(&mut self.cx, self.last_request + 1, index);

@@ -168,13 +168,7 @@ impl From<Success> for Answer {
     fn from(success: Success) -> Self {
         let (bytes_read, Success { found, times, certificate, .. }) =
             (success.bytes_read(), success);
-        Self {
-            plaintext: found,
-            times,
-            certificate: certificate.map(Box::new),
-            bytes_read,
-            ..Self::default()
-        }
+        Self { plaintext: found, times, certificate, bytes_read, ..Self::default() }
     }
 }
 

@@ -321,7 +321,7 @@ impl Executor {
             }
             let Output::Done(token, result) = output else { return true };
             let Some(waiter) = self.waiters.remove(token) else { return true };
-            result.iter().flat_map(|success| &success.certificate).for_each(&mut saved);
+            result.iter().flat_map(|success| success.certificate.as_deref()).for_each(&mut saved);
             self.end(*token, waiter, std::mem::replace(result, Ok(Success::default())));
             false
         });

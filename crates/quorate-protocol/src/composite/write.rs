@@ -139,7 +139,11 @@ impl Writer {
         }
     }
 
-    async fn renew(&self, handle: &Handle, times: Times) -> Result<Option<Certificate>, Error> {
+    async fn renew(
+        &self,
+        handle: &Handle,
+        times: Times,
+    ) -> Result<Option<Box<Certificate>>, Error> {
         let (name, own) = (self.lock().update.name.to_vec(), self.clone());
         let (clock, began) = (handle.clone(), handle.now().steady);
         let function = move |found: &Version, public| {
@@ -147,7 +151,7 @@ impl Writer {
             let times = Times { later: times.later + (clock.now().steady - began), ..times };
             own.lock().renewal(found, public, times)
         };
-        renew(handle, name, function).await
+        Ok(renew(handle, name, function).await?.map(Box::new))
     }
 
     /// Learns what follows the intent that it has met, and has its function called again.
@@ -324,7 +328,7 @@ impl State {
 
     fn conclude(
         &mut self,
-        ended: Result<Option<Certificate>, Error>,
+        ended: Result<Option<Box<Certificate>>, Error>,
     ) -> Option<Result<Answer, Error>> {
         let bare = Answer { bytes_read: self.bytes_read, ..Answer::default() };
         Some(match (ended, &mut self.progress) {
@@ -336,12 +340,12 @@ impl State {
             (Err(error), _) => Err(error),
             // It may have been absorbed, whatever its function had come to.
             (Ok(Some(certificate)), _) if self.update.mode == Mode::Put => {
-                Ok(Answer { certificate: Some(certificate.into()), ..bare })
+                Ok(Answer { certificate: Some(certificate), ..bare })
             }
             (Ok(certificate), Progress::Ran { found, public, wrote }) => Ok(Answer {
                 content: found.content.take().map(|content| content.map(Vec::from)),
                 version: *public,
-                certificate: certificate.filter(|_| *wrote).map(Box::new),
+                certificate: certificate.filter(|_| *wrote),
                 ..bare
             }),
             (Ok(_), Progress::Failed(error)) => Err(error.clone()),

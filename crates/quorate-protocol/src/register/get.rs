@@ -14,11 +14,11 @@ use crate::rules::tally::Tally;
 /// How many rounds follow each other at once. Later ones wait for a retry, since the key may need a writer.
 const EAGER_ROUNDS: usize = 4;
 
-/// What a get found.
+/// What a get found. A proposer shares the write, and so has it in an `Arc`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Read {
+pub struct Read<W = HashedWrite> {
     /// The key's write, unless it is absent.
-    pub write: Option<HashedWrite>,
+    pub write: Option<W>,
     /// The watermark that f+1 of its holders had reached. A key that read as absent and has no write
     /// later is unchanged if no horizon has passed this.
     pub watermark: Ballot,

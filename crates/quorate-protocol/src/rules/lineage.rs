@@ -1,5 +1,7 @@
 //! How a preempted call learns whether a write descends from one of its own, and when a put is absorbed.
 
+use std::sync::Arc;
+
 use super::tally::Tally;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::write::{Flags, HashedWrite, Link, Trail};
@@ -35,14 +37,14 @@ pub enum Lineage {
 /// `later` holds answers that were asked for after `start` was known.
 pub fn lineage<'a>(
     start: Fingerprint,
-    attempts: &[HashedWrite],
+    attempts: &[Arc<HashedWrite>],
     link: impl Fn(&Fingerprint) -> Option<&'a Link>,
     later: &Tally,
 ) -> Lineage {
-    let Some(first) = attempts.first().map(HashedWrite::header) else { return Lineage::Excludes };
+    let Some(first) = attempts.first().map(|own| own.header()) else { return Lineage::Excludes };
     let (mut trail, mut links) = (&[start][..], Vec::new());
     loop {
-        let is_named = |own: &HashedWrite| trail.contains(&own.rank().fingerprint);
+        let is_named = |own: &Arc<HashedWrite>| trail.contains(&own.rank().fingerprint);
         if let Some(attempt) = attempts.iter().position(is_named) {
             links.push(attempts[attempt].link().clone());
             return Lineage::Includes { attempt, links: links.split_off(1) };
@@ -73,7 +75,7 @@ pub fn lineage<'a>(
 
 /// Whether a write at `ballot` is above all of a call's own. If it is decided and descends from none of
 /// them, none can take effect any more.
-pub fn outranks(ballot: Ballot, attempts: &[HashedWrite]) -> bool {
+pub fn outranks(ballot: Ballot, attempts: &[Arc<HashedWrite>]) -> bool {
     attempts.iter().all(|own| own.header().ballot < ballot)
 }
 
@@ -81,7 +83,12 @@ pub fn outranks(ballot: Ballot, attempts: &[HashedWrite]) -> bool {
 ///
 /// `since_start` holds answers that were asked for after the put began. They show that the write was
 /// chosen later than that.
-pub fn absorbs(chosen: Rank, flags: Flags, attempts: &[HashedWrite], since_start: &Tally) -> bool {
+pub fn absorbs(
+    chosen: Rank,
+    flags: Flags,
+    attempts: &[Arc<HashedWrite>],
+    since_start: &Tally,
+) -> bool {
     flags.is_blind
         && outranks(chosen.ballot, attempts)
         && since_start.has_quorum(|answer| answer.bound() < chosen.ballot)

@@ -124,7 +124,13 @@ impl Found {
 
     /// Where in `cells` the key with this number is.
     pub fn position(&self, number: usize) -> Option<usize> {
-        self.cells.binary_search_by_key(&number, |cell| cell.0.into()).ok()
+        // Most are the run of keys whose values were asked for.
+        let middle = self.cells.len() / 2;
+        let guess = (middle + number).wrapping_sub(self.cells.get(middle)?.0.into());
+        match self.cells.get(guess) {
+            Some(cell) if usize::from(cell.0) == number => Some(guess),
+            _ => self.cells.binary_search_by_key(&number, |cell| cell.0.into()).ok(),
+        }
     }
 }
 

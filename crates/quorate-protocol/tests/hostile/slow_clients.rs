@@ -293,3 +293,32 @@ fn known_issue_a_burst_of_large_gets_fetches_several_copies_of_each() {
         "a burst of large gets took too long: {took} for {copies} copies"
     );
 }
+
+#[test]
+fn values_come_from_the_clients_own_provider_until_that_fails() {
+    let mut wired = Wired::new();
+    for key in 0..40 {
+        wired.submit(key, Operation::put(vec![7]));
+        wired.finish(key).unwrap();
+    }
+    let provider = wired.client.map().nodes.values().nth(3).unwrap().provider.clone();
+    wired.client.set_provider(Some(provider));
+    wired.run(SECOND);
+    let read_all = |wired: &mut Wired| {
+        wired.last_lost = None;
+        (0..40).for_each(|key| wired.submit(key, Operation::Get));
+        (0..40).for_each(|key| assert_eq!(wired.finish(key).unwrap().found, Some(vec![7])));
+        wired.last_lost.is_some()
+    };
+    fn wants_values(request: &Request) -> bool {
+        matches!(request, Request::Lookup { values: (start, end), .. } if start < end)
+    }
+    wired.is_lost = |member, it| member != 3 && wants_values(it);
+    assert!(!read_all(&mut wired), "another provider was asked for a value");
+    wired.is_lost = |member, it| member == 3 && wants_values(it);
+    assert!(read_all(&mut wired));
+    assert!(
+        (0..3).any(|_| !read_all(&mut wired)),
+        "it keeps asking a member that withholds values"
+    );
+}

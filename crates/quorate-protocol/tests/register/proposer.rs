@@ -109,7 +109,7 @@ impl Rig {
             Draft { ciphertext: b"new".to_vec().into(), discard: None, flags: Flags::default() };
         self.call.write(&self.cx, draft, Purpose::Effect, &mut self.steps);
         let Some(WriteStep::Propose(write)) = self.steps.pop() else { panic!() };
-        write
+        HashedWrite::clone(&write)
     }
 
     fn preempt(&mut self, next: u64) {
@@ -179,7 +179,7 @@ fn a_put_fetches_its_parent_only_if_that_is_an_intent() {
     rig.promise([&intent; 3], false);
     assert_eq!(rig.offer(), None);
     rig.tell(0, Tell::Shown(rig.cx.round, shown(&intent, State::Accepted, true)));
-    assert_eq!(rig.offer().unwrap().write, Some(intent));
+    assert_eq!(rig.offer().unwrap().write, Some(intent.into()));
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn under_an_override_the_parent_is_the_highest_that_is_current() {
             );
         }
         rig.call.act(&mut rig.cx, &mut rig.steps);
-        assert_eq!(rig.offer().unwrap().write, Some(if is_overridden { new } else { old }));
+        assert_eq!(rig.offer().unwrap().write, Some(if is_overridden { new } else { old }.into()));
     }
 }
 
@@ -226,7 +226,10 @@ fn an_undecided_write_is_a_parent_only_if_its_signature_counts() {
         let (mut rig, new) = (Rig::new(Goal::Update), stored(6, false));
         rig.cx.believes_writers = believes_writers;
         rig.promise([&stored(5, false), &new, &new], true);
-        assert_eq!(rig.offer().and_then(|parent| parent.write), believes_writers.then_some(new));
+        assert_eq!(
+            rig.offer().and_then(|parent| parent.write),
+            believes_writers.then_some(new.into())
+        );
     }
 }
 

@@ -117,7 +117,7 @@ fn trails_tell_whether_a_call_has_taken_effect() {
         let link = |of: &Fingerprint| {
             known.iter().find(|it| it.rank().fingerprint == *of).map(|it| it.link())
         };
-        lineage(start.rank().fingerprint, &own, link, later)
+        lineage(start.rank().fingerprint, &own.clone().map(Into::into), link, later)
     };
     let includes = |attempt, links: &[&HashedWrite]| Lineage::Includes {
         attempt,
@@ -141,9 +141,9 @@ fn only_a_later_blind_write_absorbs_a_put() {
     let (blind, own) = (Flags { is_blind: true, is_intent: false }, [write(key(0), 6, &[], b"")]);
     let below = tally(&[(40, 0, 0); 3]);
     assert!(absorbs(rank(50), blind, &[], &below));
-    assert!(absorbs(rank(70), blind, &own, &below));
+    assert!(absorbs(rank(70), blind, &own.clone().map(Into::into), &below));
     assert!(!absorbs(rank(50), Flags::default(), &[], &below));
-    assert!(!absorbs(rank(50), blind, &own, &below));
+    assert!(!absorbs(rank(50), blind, &own.clone().map(Into::into), &below));
     assert!(!absorbs(rank(50), blind, &[], &tally(&[(40, 0, 0), (40, 0, 0), (50, 0, 0)])));
     assert!(!absorbs(rank(50), blind, &[], &tally(&[(40, 0, 0), (40, 0, 0), (0, 0, 6)])));
 }

@@ -365,7 +365,8 @@ impl Registers {
                     let certify = |it: HashedWrite| {
                         Certificate::new(0, *it.key(), it.link().clone(), Vec::new())
                     };
-                    let (ballot, certificate) = write.map(|it| (top.ballot, certify(it))).unzip();
+                    let (ballot, certificate) =
+                        write.map(|it| (top.ballot, certify(it).into())).unzip();
                     return Ok(Ok(Success { found, ballot, certificate, ..Success::default() }));
                 }
                 Stage::Preparing
@@ -392,7 +393,14 @@ impl Registers {
         let (write, missing_under) =
             (top.hashed(running.id), top.plaintext.is_none().then_some(offer.horizon));
         let turn = Turn {
-            parent: &Parent { ballot, write, is_decided, is_settled, watermark, missing_under },
+            parent: &Parent {
+                ballot,
+                write: write.map(Into::into),
+                is_decided,
+                is_settled,
+                watermark,
+                missing_under,
+            },
             found: &top.plaintext.clone().map_or(Found::Absent, Found::Plaintext),
             origin: top.origin,
             is_merged: false,

@@ -63,11 +63,12 @@ impl Batch {
     pub(crate) fn new(
         cx: &mut Context<impl Cipher>,
         round: &mut Round,
-        writes: Vec<(JobId, HashedWrite)>,
+        writes: Vec<(JobId, Arc<HashedWrite>)>,
     ) -> Self {
         cx.counters.batches += 1;
         cx.counters.items += writes.len() as u64;
-        let (jobs, writes): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let (jobs, writes): (Vec<_>, Vec<_>) =
+            writes.into_iter().map(|(job, write)| (job, Arc::unwrap_or_clone(write))).unzip();
         let hashed = HashedBatch::sign(&cx.links.map.cluster, &cx.key, writes);
         let (sent, bytes) = (Arc::new(hashed.batch()), hashed.writes().iter().map(weight).sum());
         round.wake += cx.grace(round.group);

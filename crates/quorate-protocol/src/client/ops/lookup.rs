@@ -1,6 +1,6 @@
 //! The first round of a batch of gets, or of writes.
 //!
-//! The best 2f+1 members are each asked for every fingerprint and a share of the values. The others
+//! The best 2f+1 members are each asked for every fingerprint, and the nearest share the values. The others
 //! are asked for the fingerprints too, unless the lookup is [narrow](crate::client::policy::fanout). A
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
 //! far, and goes on alone.
@@ -115,7 +115,8 @@ impl Lookup {
         let (now, quorum, large_lookup) = (cx.now.steady, cx.quorum(), cx.tuning.large_lookup);
         let ranking = &cx.group(round.group).ranking;
         let (patience, size) = (ranking.signal.patience() as u32, round.members.len());
-        let sources = &ranking.places[..quorum.min(ranking.places.len())];
+        let (best, sources) =
+            (&ranking.places[..quorum.min(ranking.places.len())], ranking.sources());
         reads.sort_by_key(|read| !read.needs_value);
         let valued = reads.partition_point(|read| read.needs_value);
         // A counting sort makes each member's share one run of the column.
@@ -137,8 +138,8 @@ impl Lookup {
             (ids[number], readers[number]) = (read.id, read.readers);
             open.push(number as u16);
         }
-        let is_large = prepare.is_none() && sources.len() == quorum && ids.len() >= large_lookup;
-        let best = if is_large { sources.into() } else { SmallVec::new() };
+        let is_large = prepare.is_none() && best.len() == quorum && ids.len() >= large_lookup;
+        let best = if is_large { best.into() } else { SmallVec::new() };
         let is_narrow = is_large && cx.group(round.group).fanout.next_is_narrow(now);
         let blind = (ids.len() - valued) as u16;
         let asked = wire::Lookup { reads: ids, patience, prepare, blind };
@@ -349,6 +350,8 @@ impl Lookup {
             }
         };
         if self.is_of_prepares() {
+            let Read { write, watermark, missing_under } = read;
+            let read = Read { write: write.map(Arc::new), watermark, missing_under };
             cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read));
         } else {
             cx.end_read(&self.readers[number], key.id, (&read, None), view.times);

@@ -1,6 +1,7 @@
 //! Writes that wait to share a signature.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use crate::client::context::Context;
 use crate::client::jobs::JobId;
@@ -15,7 +16,7 @@ const HEADER_BYTES: usize = 96;
 
 #[derive(Default)]
 struct Tray {
-    items: VecDeque<(JobId, HashedWrite)>,
+    items: VecDeque<(JobId, Arc<HashedWrite>)>,
     /// The weight of `items`.
     bytes: usize,
     /// The bytes of the batches sent and not yet finished.
@@ -53,11 +54,11 @@ impl Outbox {
         &mut self,
         (group, limit): (GroupId, usize),
         tuning: &Tuning,
-    ) -> Option<Vec<(JobId, HashedWrite)>> {
+    ) -> Option<Vec<(JobId, Arc<HashedWrite>)>> {
         let most = self.ready((group, limit), tuning).min(tuning.batch_items.clamp(1, MAX_ITEMS));
         let tray = self.trays.get_mut(&group).filter(|_| most > 0)?;
         let mut bytes = 0;
-        let fits = |(_, item): &&(JobId, HashedWrite)| {
+        let fits = |(_, item): &&(JobId, Arc<HashedWrite>)| {
             let before = bytes;
             bytes += item.ciphertext().len();
             before < FRAME_BUDGET
@@ -90,7 +91,7 @@ impl Outbox {
 
 impl<C: Cipher> Context<C> {
     /// Queues a write for its group's next batch.
-    pub(crate) fn post(&mut self, group: GroupId, job: JobId, write: HashedWrite) {
+    pub(crate) fn post(&mut self, group: GroupId, job: JobId, write: Arc<HashedWrite>) {
         self.queue(group);
         let tray = self.outbox.trays.entry(group).or_default();
         tray.bytes += weight(&write);

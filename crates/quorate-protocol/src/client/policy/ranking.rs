@@ -20,6 +20,8 @@ pub(crate) struct Ranking {
     pub(crate) places: Vec<usize>,
     /// How many of those are likely to be of help in time.
     trusted: usize,
+    /// How many of those are asked for values.
+    sources: usize,
     pub(crate) signal: Signal,
     /// The usual time in which the best 2f+1 answer.
     pub(crate) latency: Micros,
@@ -39,7 +41,13 @@ fn past_liars(values: impl Iterator<Item = Micros>, map: &Map) -> Micros {
 }
 
 impl Ranking {
-    pub(crate) fn new(now: Micros, links: &[Link], map: &Map, tuning: &Tuning) -> Self {
+    pub(crate) fn new(
+        now: Micros,
+        links: &[Link],
+        map: &Map,
+        tuning: &Tuning,
+        provider: Option<&str>,
+    ) -> Self {
         let score = |(place, link): (usize, &Link)| {
             // One that is still storing a new map will count in a moment. Without it, a silent
             // liar's latency would pass for the group's, and rounds would wait seconds for it.
@@ -64,9 +72,17 @@ impl Ranking {
             let each = |link: &Link| if link.counts() { delay(link) } else { LONGEST_DELAY };
             past_liars(links.iter().map(each), map)
         };
+        let trusted = scores.partition_point(|&(score, _)| score <= bar.max(latency + slack));
+        let mut places = Vec::from_iter(scores.iter().map(|&(_, place)| place));
+        let is_local = |place: &usize| {
+            provider.is_some_and(|it| it == map.nodes[&links[*place].node].provider)
+        };
+        places[..trusted].sort_by_key(|place| !is_local(place));
+        let local = places[..trusted].partition_point(is_local);
         Self {
-            trusted: scores.partition_point(|&(score, _)| score <= bar.max(latency + slack)),
-            places: scores.iter().map(|&(_, place)| place).collect(),
+            trusted,
+            sources: map.quorum().min(if local > 0 { local } else { places.len() }),
+            places,
             signal: Signal {
                 round_trip: of_group(&|link| link.answers.current(now)),
                 queueing: of_group(&|link| link.answers.queueing(now)),
@@ -83,6 +99,11 @@ impl Ranking {
     /// How long a round may take before the members that are left count as late.
     pub(crate) fn hedge(&self) -> Micros {
         self.latency + self.slack
+    }
+
+    /// The members to ask for values: the trusted ones at the client's own provider, or else the best 2f+1.
+    pub(crate) fn sources(&self) -> &[usize] {
+        &self.places[..self.sources]
     }
 
     /// The members worth waiting for.

@@ -108,7 +108,7 @@ impl Turn {
             let ended = ready!(call.poll_unpin(context));
             self.call = None;
             let certificate = ended?.certificate.filter(|_| exchange.was_answered);
-            Poll::Ready(Ok(certificate.map_or(Event::Lapsed, |it| Event::Saved(Box::new(it)))))
+            Poll::Ready(Ok(certificate.map_or(Event::Lapsed, Event::Saved)))
         })
         .await
     }

@@ -1,5 +1,7 @@
 //! What goes into a proposer and what comes out.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use super::super::To;
@@ -34,7 +36,7 @@ pub struct Parent {
     /// The ballot of the write to come, to which its ciphertext must be bound.
     pub ballot: Ballot,
     /// The key's write. It is `None` if the key is absent, and for an overwrite unless it may be an intent.
-    pub write: Option<HashedWrite>,
+    pub write: Option<Arc<HashedWrite>>,
     /// Whether it is known to be chosen. If not, it takes effect only if a child does.
     pub is_decided: bool,
     /// Whether the call may answer from it without writing: it is decided, it was current after the
@@ -59,7 +61,7 @@ pub struct Draft {
 
 /// A chosen write, whose accepts serve as promises for the very next step. It can be used once.
 #[derive(Debug, PartialEq, Eq)]
-pub struct KeptPromise(pub(super) HashedWrite);
+pub struct KeptPromise(pub(super) Arc<HashedWrite>);
 
 impl KeptPromise {
     /// The write.
@@ -76,13 +78,13 @@ pub enum Outcome {
         /// Which, counting from 0 the writes of [`Purpose::Effect`] that it made.
         attempt: usize,
         /// The evidence.
-        certificate: Certificate,
+        certificate: Box<Certificate>,
     },
     /// It is an overwrite, and took effect just before the one that has this certificate.
-    Absorbed(Certificate),
+    Absorbed(Box<Certificate>),
     /// Its housekeeping is chosen. So the last parent that it offered has taken effect, and no write of
     /// [`Purpose::Effect`] has or ever will.
-    Settled(Certificate),
+    Settled(Box<Certificate>),
     /// No write of [`Purpose::Effect`] has taken effect, or ever will.
     NotApplied,
     /// One may have, or may still.
@@ -109,7 +111,7 @@ pub enum WriteStep {
     /// A promise has been handed back, so the last offer is void. Another will follow.
     Withdraw,
     /// Sign this in a batch, and send that to all. A retry may ask for the same write again.
-    Propose(HashedWrite),
+    Propose(Arc<HashedWrite>),
     /// The call has ended. The client may keep the promise for a few seconds.
     Done(Outcome, Option<KeptPromise>),
 }

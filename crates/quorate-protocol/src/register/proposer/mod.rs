@@ -5,6 +5,8 @@
 mod api;
 mod recovery;
 
+use std::sync::Arc;
+
 pub use api::*;
 use recovery::{Descent, Found, Recovery};
 
@@ -29,7 +31,7 @@ struct Base {
     /// Absent under a kept promise, and for an overwrite that found no parent.
     candidate: Option<Candidate>,
     trail: Trail,
-    write: Option<HashedWrite>,
+    write: Option<Arc<HashedWrite>>,
 }
 
 #[derive(Debug)]
@@ -40,7 +42,7 @@ enum Phase {
     /// It waits for its caller.
     Offered(Base),
     /// If the write is the identity of one that descends from the call's own, this says how.
-    Accepting(HashedWrite, Option<Found>),
+    Accepting(Arc<HashedWrite>, Option<Found>),
     Ended,
 }
 
@@ -142,7 +144,12 @@ impl Proposer {
     ///
     /// None of those promises may have been handed back. If any member recalls one or is forgotten, the
     /// offer is withdrawn, and the driver must send the prepare again.
-    pub fn agreed(&mut self, top: Fingerprint, read: Read, out: &mut Vec<WriteStep>) {
+    pub fn agreed(
+        &mut self,
+        top: Fingerprint,
+        read: Read<Arc<HashedWrite>>,
+        out: &mut Vec<WriteStep>,
+    ) {
         assert!(
             matches!(self.phase, Phase::Preparing) && !self.is_in_doubt(),
             "it is a first prepare"
@@ -240,7 +247,7 @@ impl Proposer {
     ) {
         let certify = |write: &HashedWrite| {
             let (key, chosen) = (*write.key(), write.link().clone());
-            Certificate::new(epoch, key, chosen, votes)
+            Box::new(Certificate::new(epoch, key, chosen, votes))
         };
         let latest = match &self.phase {
             Phase::Accepting(latest, found) if latest.rank().fingerprint == write => {
@@ -331,6 +338,7 @@ impl Proposer {
         let header = Header { ballot: self.ballot(), discard, trail, ..Header::default() };
         let write =
             HashedWrite::new(*self.known.key(), Write { header, ciphertext }).with_flags(flags, cx);
+        let write = Arc::new(write);
         if purpose == Purpose::Effect {
             self.recovery.add(write.clone());
         }
@@ -344,7 +352,7 @@ impl Proposer {
     pub fn repeat(&mut self, cx: &impl Context, out: &mut Vec<WriteStep>) {
         let Base { trail, write, .. } = self.take_offer();
         let parent = write.expect("an absent key is repeated by a tombstone");
-        self.propose(parent.identity(self.ballot(), trail, cx), None, out);
+        self.propose(parent.identity(self.ballot(), trail, cx).into(), None, out);
     }
 
     /// Ends the call without another write. After a settled offer the outcome is "not applied".
@@ -361,7 +369,7 @@ impl Proposer {
         base
     }
 
-    fn propose(&mut self, write: HashedWrite, found: Option<Found>, out: &mut Vec<WriteStep>) {
+    fn propose(&mut self, write: Arc<HashedWrite>, found: Option<Found>, out: &mut Vec<WriteStep>) {
         (self.phase, self.may_release) = (Phase::Accepting(write.clone(), found), false);
         out.push(WriteStep::Propose(write));
     }
@@ -425,7 +433,7 @@ impl Proposer {
         };
         match (&found, parent.is_decided) {
             (Some(found), _) if let Some(certificate) = self.known.certificate(cx, top) => {
-                self.end(found.clone().saved(certificate), None, out);
+                self.end(found.clone().saved(certificate.into()), None, out);
                 return true;
             }
             (None, true) => self.recovery.excluded_by(parent.rank.ballot),
@@ -434,7 +442,7 @@ impl Proposer {
         let needs_value =
             found.is_some() || self.goal == Goal::Update || self.may_be_intent(cx, top);
         let write = self.known.value(top).or(self.recovery.own(top).map(|(_, own)| own));
-        let write = write.filter(|_| needs_value).cloned();
+        let write = write.filter(|_| needs_value).cloned().map(Arc::new);
         if needs_value && write.is_none() && !parent.rank.is_absent() {
             self.fetch(cx, top, out);
             return true;
@@ -446,7 +454,7 @@ impl Proposer {
             // The call has taken effect if this parent does, and its identity write gives the certificate.
             Some((mut found, write)) => {
                 found.links.insert(0, write.link().clone());
-                self.propose(write.identity(self.ballot(), trail, cx), Some(found), out);
+                self.propose(write.identity(self.ballot(), trail, cx).into(), Some(found), out);
             }
             None => self.offer(Base { candidate: Some(parent), trail, write }, out),
         }
@@ -520,7 +528,7 @@ impl Proposer {
         claimed
             .into_iter()
             .find_map(|it| self.known.certificate(cx, it.fingerprint))
-            .map(Outcome::Absorbed)
+            .map(|it| Outcome::Absorbed(it.into()))
     }
 
     /// Learns what certified writes say of the call's own, so that it need not wait for its turn.
@@ -538,7 +546,7 @@ impl Proposer {
             }
             let Some(certificate) = self.known.certificate(cx, rank.fingerprint) else { continue };
             match self.recovery.trace(cx, &self.known, rank.fingerprint, out) {
-                Descent::Includes(found) => return Some(found.saved(certificate)),
+                Descent::Includes(found) => return Some(found.saved(certificate.into())),
                 Descent::Excludes => self.recovery.excluded_by(rank.ballot),
                 Descent::Pending => return None,
             }

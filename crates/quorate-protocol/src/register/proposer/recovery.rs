@@ -1,6 +1,9 @@
 //! A call's own writes, and how it learns whether one of them has taken effect.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
 
 use super::super::known::Known;
 use super::super::{Context, To};
@@ -32,11 +35,9 @@ pub(super) struct Found {
 
 impl Found {
     /// Takes the certificate of the descendant.
-    pub(super) fn saved(self, certificate: Certificate) -> Outcome {
-        Outcome::Saved {
-            attempt: self.attempt,
-            certificate: Certificate { ancestors: self.links, ..certificate },
-        }
+    pub(super) fn saved(self, mut certificate: Box<Certificate>) -> Outcome {
+        certificate.ancestors = self.links;
+        Outcome::Saved { attempt: self.attempt, certificate }
     }
 }
 
@@ -51,25 +52,29 @@ pub(super) enum Descent {
 #[derive(Debug)]
 pub(super) struct Recovery {
     /// The writes that may still give the call its effect, oldest first.
-    attempts: Vec<HashedWrite>,
+    attempts: SmallVec<[Arc<HashedWrite>; 1]>,
     /// How many earlier ones never will.
     dead: usize,
-    trace: Option<Trace>,
+    trace: Option<Box<Trace>>,
     /// The answers to its prepares. Each bounds the member's earlier promises as well as its top.
     since_start: Tally,
 }
 
 impl Recovery {
     pub(super) fn new(cx: &impl Context) -> Self {
-        Self { attempts: Vec::new(), dead: 0, trace: None, since_start: Tally::new(cx.faults()) }
+        Self {
+            attempts: SmallVec::new(),
+            dead: 0,
+            trace: None,
+            since_start: Tally::new(cx.faults()),
+        }
     }
 
     pub(super) fn is_in_doubt(&self) -> bool {
         !self.attempts.is_empty()
     }
 
-    pub(super) fn add(&mut self, attempt: HashedWrite) {
-        self.attempts.reserve_exact(1);
+    pub(super) fn add(&mut self, attempt: Arc<HashedWrite>) {
         self.attempts.push(attempt);
     }
 
@@ -131,7 +136,7 @@ impl Recovery {
         let trace = self.trace.get_or_insert_with(|| {
             let round = cx.next_round();
             out.push(WriteStep::Send(To::All, Ask::Read { round, wants_value: false }));
-            Trace { start, round, later: none, asked: BTreeSet::new() }
+            Box::new(Trace { start, round, later: none, asked: BTreeSet::new() })
         });
         if let Some(from) = lacking.filter(|from| trace.asked.insert(*from)) {
             let until = self.attempts[0].header().ballot;

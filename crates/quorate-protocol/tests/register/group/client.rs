@@ -426,6 +426,7 @@ impl Client {
             }
             WriteStep::Withdraw => {}
             WriteStep::Propose(write) => {
+                let write = std::sync::Arc::unwrap_or_clone(write);
                 self.unsigned.push(write);
                 (self.flush_at, call.alarm) = (self.flush_at.min(now + 200), now + PATIENCE);
             }
@@ -458,7 +459,7 @@ impl Client {
             let discard = (value == 0).then_some(DiscardTime((now / SECOND) as u32));
             Draft { ciphertext: value.to_le_bytes().to_vec().into(), discard, flags }
         };
-        call.found = value(parent.write.as_ref());
+        call.found = value(parent.write.as_deref());
         match call.call.effect(call.found) {
             Some(new) => {
                 call.attempts.push(call.found);

@@ -44,7 +44,6 @@ struct Alone {
 }
 
 /// What a call needs of the operations that it serves.
-#[expect(clippy::large_enum_variant, reason = "a box would cost every operation an allocation")]
 pub(super) enum Need {
     Nothing,
     /// An answer to [`Call::offer`].

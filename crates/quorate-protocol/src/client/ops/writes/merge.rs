@@ -45,7 +45,11 @@ impl Entry {
     }
 
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
-    pub(super) fn success(self, certificate: Option<Certificate>, is_absorbed: bool) -> Success {
+    pub(super) fn success(
+        self,
+        certificate: Option<Box<Certificate>>,
+        is_absorbed: bool,
+    ) -> Success {
         let certificate = certificate.filter(|_| is_absorbed || self.wrote.is_some());
         let own = certificate.as_ref().filter(|_| !is_absorbed);
         Success {

@@ -16,6 +16,8 @@ mod kept;
 mod merge;
 mod patience;
 
+use std::sync::Arc;
+
 use admission::Admission;
 use call::{Call, Need};
 pub(crate) use kept::KeptPromises;
@@ -283,6 +285,7 @@ impl Writes {
         if let Some(Parent { write, watermark, missing_under, .. }) =
             running.call.offer.as_ref().filter(|_| running.call.is_urgent).cloned()
         {
+            let write = write.map(Arc::unwrap_or_clone);
             running.read = Some(Read { write, watermark, missing_under }.into());
         }
         match merge::merge(cx, &scene, &mut self.merged, &mut self.queue) {
@@ -386,7 +389,7 @@ impl Writes {
     fn succeed(
         &mut self,
         cx: &mut Context<impl Cipher>,
-        mut certificate: Option<Certificate>,
+        mut certificate: Option<Box<Certificate>>,
         is_absorbed: bool,
     ) {
         let running = self.end(cx);
