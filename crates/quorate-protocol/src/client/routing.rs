@@ -76,11 +76,11 @@ impl<C: Cipher> Client<C> {
 
     /// Takes in a reply to a round or a call.
     fn take_answer(&mut self, node: NodeId, reply: Reply) {
+        let Some((group, place, link)) = self.cx.links.find(node) else { return };
         let request = match &reply {
-            Reply::Voted(voted) => self.cx.sent.request(&voted.root),
+            Reply::Voted(voted) => self.cx.sent.voted((group, node), voted),
             reply => reply.request(),
         };
-        let Some((group, place, link)) = self.cx.links.find(node) else { return };
         let (now, bytes) = (self.cx.now.steady, weight(&reply));
         let mut answered = None;
         match (&reply, request) {

@@ -8,10 +8,11 @@ use smallvec::SmallVec;
 use crate::client::Output;
 use crate::client::links::Links;
 use crate::crypto::Digest;
-use crate::formats::votes::BatchVotes;
+use crate::formats::batch::MAX_ITEMS;
+use crate::formats::votes::{BatchVotes, Bitmap};
 use crate::map::{GroupId, NodeId};
 use crate::time::{Micros, SECOND};
-use crate::wire::{Request, RequestId};
+use crate::wire::{Request, RequestId, Voted};
 
 /// How long, and how many, finished batches are remembered.
 const MEMORY: Micros = 10 * SECOND;
@@ -25,6 +26,19 @@ struct Sent {
     votes: Option<Arc<BatchVotes>>,
     askers: SmallVec<[NodeId; 2]>,
     group: GroupId,
+    /// The members that say that they have voted, and the writes that they all name.
+    voters: SmallVec<[NodeId; 10]>,
+    common: Bitmap,
+}
+
+impl Sent {
+    /// The votes, unless all `members` have accepted their writes. The honest ones' receipts are then enough.
+    fn votes_to_leave(&self, members: usize) -> Option<&Arc<BatchVotes>> {
+        let votes = self.votes.as_ref()?;
+        let is_unanimous = self.voters.len() == members
+            && votes.votes.iter().all(|(accepted, _)| (*accepted - self.common).is_empty());
+        (!is_unanimous).then_some(votes)
+    }
 }
 
 /// The batches that are under way or have lately finished, by their roots.
@@ -44,12 +58,27 @@ impl SentBatches {
         request: RequestId,
         group: GroupId,
     ) -> Option<RequestId> {
-        let sent = Sent { request, votes: None, askers: SmallVec::new(), group };
+        let (votes, askers, voters) = Default::default();
+        let sent = Sent { request, votes, askers, group, voters, common: Bitmap::all(MAX_ITEMS) };
         self.by_root.insert(root, sent).map(|earlier| earlier.request)
     }
 
-    pub(crate) fn request(&self, root: &Digest) -> Option<RequestId> {
+    fn request(&self, root: &Digest) -> Option<RequestId> {
         self.by_root.get(root).map(|sent| sent.request)
+    }
+
+    /// Notes a vote from a member of `group`, which may come after its batch has finished.
+    pub(crate) fn voted(
+        &mut self,
+        (group, node): (GroupId, NodeId),
+        voted: &Voted,
+    ) -> Option<RequestId> {
+        let sent = self.by_root.get_mut(&voted.root)?;
+        if sent.group == group && !sent.voters.contains(&node) {
+            sent.voters.push(node);
+            sent.common = sent.common & voted.accepted;
+        }
+        Some(sent.request)
     }
 
     pub(crate) fn finished(&mut self, now: Micros, root: Digest, request: RequestId) {
@@ -78,13 +107,11 @@ impl SentBatches {
     pub(crate) fn leave_behind(&mut self, now: Micros, links: &mut Links) {
         let unshared = self.finished.iter().rev().take(std::mem::take(&mut self.unshared));
         for (_, root, _) in unshared.take_while(|(at, ..)| now < at + ASKED_WITHIN) {
-            let Some(Sent { votes: Some(votes), askers, group, .. }) = self.by_root.get(root)
-            else {
-                continue;
-            };
-            let members =
-                links.of(*group).iter().filter(|link| link.counts()).map(|link| link.node);
-            for node in Vec::from_iter(members.filter(|node| !askers.contains(node))) {
+            let Some(sent) = self.by_root.get(root) else { continue };
+            let members = links.of(sent.group);
+            let Some(votes) = sent.votes_to_leave(members.len()) else { continue };
+            let counted = members.iter().filter(|link| link.counts()).map(|link| link.node);
+            for node in Vec::from_iter(counted.filter(|node| !sent.askers.contains(node))) {
                 links.outputs.push(Output::Send(node, Request::Votes(votes.clone())));
             }
         }
