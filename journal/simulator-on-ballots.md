@@ -36,6 +36,7 @@ Of 21 mutants of the new core, seeds 0 to 189 caught 20, and each by seed 62. [A
 The bank has one history between each two restores, and each must be strictly serializable. After a restore, an account starts with the version that
 had taken effect before the oldest copy. Each later version may take effect once, apart from the rest of its transaction, as the manual allows. None may whose
 attempt never signed a commit, unless a write of its status record lacks its entry. Up to twelve more calls are aimed at the steps of a restore.
+They count towards the limit of 24 calls, since the checker could not decide a history of 37.
 
 The 89 such seeds among the first 600 with `--eras` passed, counting those with few waiters, and two mutants of transactions were run on half of them and failed eight.
 Seeds did not catch `erased-entry-commits` among the first 1,600. It takes a lock that outlives its entry, and only one seed in eight has two groups.

@@ -121,7 +121,7 @@ impl Bank {
             history: Vec::new(),
             restores: Vec::new(),
             restored_at: 0,
-            aimed_left: 12,
+            aimed_left: 0,
             unresolved: Vec::new(),
             failures: Vec::new(),
             breach: None,

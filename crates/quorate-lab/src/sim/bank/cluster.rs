@@ -29,7 +29,10 @@ impl World {
             _ => {}
         }
         // The checker can't order many more calls than these, if all of them overlap.
-        self.env.one_of([6, 12, 20]).min(24 - self.bank.revisits_left)
+        let room = 24 - self.bank.revisits_left;
+        let calls = self.env.one_of([6, 12, 20]).min(room);
+        self.bank.aimed_left = (room - calls).min(12);
+        calls
     }
 
     /// Has most values expire during the storm, while the liars' clocks and one other are wrong.
