@@ -32,10 +32,10 @@ Five more that passed the schedules now name an existing test that catches them.
 |---|---|
 | `superseded-peer-counts`, `one-pass-from-everyone`, `recovery-ignores-old-group` | They now break only the merge of facts, such as revocations. Passes have their own rules for writes |
 | `merge-from-old-epoch`, `declaration-outlives-its-wait` | A second check seems to cover each, so their edits may change nothing |
-| `ceiling-believed-whole`, `no-pause-between-ballots`, `read-passes-for-a-prepare`, `standing-names-a-removed-mate` | The first two got no seeds |
+| `ceiling-believed-whole`, `no-pause-between-ballots`, `read-passes-for-a-prepare`, `standing-names-a-removed-mate` | Not traced |
 | `warrant-outlasts-its-era` | It escapes the test that it names |
 
 ## The lesson
 
-Seeds were a poor way to hunt these. Seventy cost about 15 CPU-seconds for each mutant, and caught four of twenty. A direct test costs milliseconds, and fails when its own set-up stops working.
+Seeds were a poor way to hunt these. Seventy cost about 15 CPU-seconds for each mutant, and caught four of nineteen. A direct test costs milliseconds, and fails when its own set-up stops working.
 A schedule ends in the usual checks, so it passes silently once it no longer reaches its moment.
