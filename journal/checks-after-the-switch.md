@@ -10,7 +10,7 @@ No check showed a lost write or a wrong value. But five of the 14 stages fail, a
 |---|---|
 | [A merge under load does not end beside f liars that drop their sessions](bugs/merge-restarts-with-a-liars-session.md) | Fixed |
 | [A distant newcomer's copy does not catch up with steady writes](bugs/distant-copy-never-catches-up.md) | Fixed |
-| Old segments remain after an upgrade in the middle of a rotation | Open, and not diagnosed |
+| [An old segment outlasts an upgrade](bugs/old-segment-outlasts-an-upgrade.md) | Fixed, and its stage passes |
 | [A wrong clock fails merged transactions that meet no deadline](bugs/wrong-clock-fails-merged-transactions.md#again-on-the-core-of-ballots) | Fixed, and its script passes |
 
 ## The promises
@@ -29,6 +29,10 @@ No stage was changed.
 | `unsettled` | 9fbea0ea | **Failed.** This control uses `GET` in place of `SETTLE` and `ERASE`, and must show both kinds of fault. It showed 5,250 erased keys that came back, but no wrong count. So that run does not show that `unknown-outcomes` would catch a broken `SETTLE`. The old core showed 24 wrong counts |
 
 To reach their checkers, `transactions.py` and `unknown_outcomes.py` also ran on 6c6e47a8 with `--attack amnesiac`. Both passed. That is a weaker attack than `mixed`, so it does not replace the stages.
+
+A `GET` does not settle. The control `unsettled` showed no wrong count because random faults now seldom leave a write on a few members: it needs promises first, and receipts soon spread it.
+So `unknown_outcomes.py` now begins by doing that on purpose. It crashes three members of four at their next write to disk, which comes after their promises. Two runs with `GET` gave 50 and 200 wrong counts, and one with `SETTLE` none.
+Pausing those members did not work, since a gateway keeps no promise for a plain `INCRBY`.
 
 ## The testers' scripts
 
