@@ -74,12 +74,15 @@ pub(crate) struct Failure {
     pub(crate) is_outage: bool,
     /// Whether the client refused it for having too much to do.
     pub(crate) is_overload: bool,
+    /// Whether the client ran out of time, or had too little left to begin.
+    pub(crate) is_timeout: bool,
     pub(crate) cause: Arc<str>,
 }
 
 impl Failure {
     pub(crate) fn not_applied(cause: &str) -> Self {
-        Self { outcome_unknown: false, is_outage: false, is_overload: false, cause: cause.into() }
+        let (outcome_unknown, is_outage, is_overload, is_timeout) = Default::default();
+        Self { outcome_unknown, is_outage, is_overload, is_timeout, cause: cause.into() }
     }
 
     pub(crate) fn unknown(cause: &str) -> Self {
@@ -115,7 +118,14 @@ impl From<Error> for Failure {
         let cause = format!("{reason}{advice}").into();
         let is_outage = error.kind() == ErrorKind::Unavailable;
         let is_overload = error.kind() == ErrorKind::Overloaded;
-        Self { outcome_unknown: error.is_outcome_unknown(), is_outage, is_overload, cause }
+        let is_timeout = error.kind() == ErrorKind::Timeout;
+        Self {
+            outcome_unknown: error.is_outcome_unknown(),
+            is_outage,
+            is_overload,
+            is_timeout,
+            cause,
+        }
     }
 }
 

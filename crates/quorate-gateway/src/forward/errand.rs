@@ -128,7 +128,7 @@ impl Errand {
             let Trip { key, caller, sent } = trip;
             let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
             let mut assent = assent.expect("a write has one");
-            let has_left = |share: u32| Instant::now() + timeout / share < self.deadline;
+            let has_time = || Instant::now() + timeout / 8 < self.deadline;
             match (finish, assent.given.take()) {
                 (Finish::Committed, Some((_, replies))) => {
                     return Ok(self.succeed(replies, assent.room));
@@ -139,13 +139,13 @@ impl Errand {
                 (Finish::Read(_), _) => return Ok(Err(Failure::not_applied(NO_ROOM))),
                 // What a busy home has refused would only get in its way from here.
                 (Finish::Failed(it), _) => {
-                    let is_own = !it.is_overload && has_left(if it.is_outage { 8 } else { 2 });
+                    let is_own = !it.is_overload && !it.is_timeout && has_time();
                     return if is_own { Err(self) } else { Ok(Err(it)) };
                 }
                 (Finish::Declined, _) => {
                     let is_update = !matches!(self.operation, Operation::Call(..));
                     homes.with_hot(|keys| keys.get(key).map(|key| key.is_declined |= is_update));
-                    return if has_left(8) { Err(self) } else { Ok(Err(overdue)) };
+                    return if has_time() { Err(self) } else { Ok(Err(overdue)) };
                 }
                 (Finish::Unknown, Some((attempt, replies))) => {
                     let resolving = resolve(&homes, key, attempt);
@@ -158,7 +158,7 @@ impl Errand {
                 (Finish::Unknown | Finish::Committed, None) => {}
             }
             let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
-            if !has_left(8) || !is_awaited {
+            if !has_time() || !is_awaited {
                 return Ok(Err(Failure::not_applied(HOME_LOST)));
             }
             match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {

@@ -191,12 +191,13 @@ impl Homes {
 
     /// Ends once no key is hot.
     async fn follow_roster(self: &Arc<Self>) {
-        let mut links = Links::new();
+        let (mut links, began) = (Links::new(), Instant::now());
         while !self.state().hot.is_empty() {
             if let Ok(entries) = roster::read(&self.settings).await {
                 self.draw_routes(&entries, &mut links);
             }
-            sleep(REVIEW_EVERY).await;
+            // Rivals meet each other at about the same time, so the roster changes most at first.
+            sleep((began.elapsed() / 8).clamp(REVIEW_EVERY / 10, REVIEW_EVERY)).await;
             self.state().hot.review(Instant::now());
         }
     }

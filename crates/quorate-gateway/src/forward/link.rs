@@ -224,9 +224,9 @@ impl Keeper {
             let Err(error) = self.run().await else { return };
             if !std::mem::replace(&mut self.is_logged, true) {
                 let peer = &self.peer.address;
-                match self.peer.home {
-                    Some(_) => tracing::warn!(peer, %error, "{NO_HOME}"),
-                    None => tracing::warn!(peer, %error, "not forwarding to a peer"),
+                match self.link.state().phase {
+                    Phase::New => tracing::warn!(peer, %error, "{NO_HOME}"),
+                    _ => tracing::warn!(peer, %error, "not forwarding to a peer"),
                 }
             }
             self.link.take_down();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use quorate_client::TransactionId;
 use quorate_client::keys::Role;
+use quorate_client::{Cause, Error, TransactionId};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::write_frame;
 use tokio::net::TcpListener;
@@ -27,7 +27,7 @@ use crate::forward::{Finish, Homes, Job, PROTOCOL, Request, Response};
 use crate::guest::{Proposal, Question};
 use crate::order::{Arrivals, Caller, Cutoffs, Judge, Reach, Received};
 use crate::resp::Reply;
-use crate::store::{Done, Operation};
+use crate::store::{Done, Failure, Operation};
 use crate::transaction::Transaction;
 
 struct Scene {
@@ -192,4 +192,15 @@ async fn an_origin_consents_to_no_write_that_it_would_not_apply_itself() {
     let ((received, _reply), (number, _)) = (scene.write(), home.job().await);
     assert!(scene.arrivals.kill(1));
     assert!(!home.ask(number, 5, (received, Vec::new()), Reply::OK).await, "it is killed");
+}
+
+#[tokio::test]
+async fn a_write_that_a_busy_home_refuses_does_not_contend_with_it() {
+    let (mut scene, _kept) = Scene::new().await;
+    let (writes, mut home) = ([scene.write(), scene.write()], scene.home().await);
+    for ((_, reply), cause) in writes.into_iter().zip([Cause::Overloaded, Cause::Locked]) {
+        let ((number, _), refusal) = (home.job().await, Failure::from(Error::from(cause)));
+        home.finish(number, Finish::Failed(refusal.clone())).await;
+        assert_eq!(reply.await.unwrap(), refusal.into_reply());
+    }
 }
