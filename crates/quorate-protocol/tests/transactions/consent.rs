@@ -6,8 +6,13 @@ use std::task::{Context, Poll};
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use quorate_protocol::composite::{Consent, PATIENCE, Spawner, Update};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::record::Namespace;
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::transactions::attempt::Attempt;
+use quorate_protocol::transactions::cleanup::CleanupStep;
 use quorate_protocol::transactions::id::TransactionId;
+use quorate_protocol::transactions::status::{AttemptId, Status, StatusCopy};
 
 use crate::world::{Ask, World, declare};
 
@@ -106,4 +111,21 @@ fn a_transaction_that_writes_nothing_needs_no_consent() {
     let home = world.client(true, PATIENCE).needing(Some(never));
     let read = world.wait(home.transact_declared(world.deadline(), declare("a b"), |_| ()));
     assert!(read.unwrap().unwrap().certificates.is_empty());
+}
+
+/// In a full namespace, a delete of a missing key sends no intent.
+#[test]
+fn an_attempt_that_has_asked_leaves_a_receipt_even_if_it_sent_no_intent() {
+    let (mut status, origin) = (Status::default(), Ballot::at(Era::FIRST, SECOND));
+    let serial = status.open(origin, (SECOND, PATIENCE), Vec::new()).ok().unwrap().serial;
+    let id = AttemptId { namespace: Namespace(Default::default()), record: 0, serial };
+    let opened = StatusCopy { origin, status: status.clone().into() };
+    let mut attempt = Attempt::new((id, &opened), Default::default(), Vec::new(), None);
+    attempt.disclosed();
+    attempt.give_up();
+    let mut cleanup = attempt.cleanup().unwrap();
+    status.abort(serial);
+    cleanup
+        .saved_status(&StatusCopy { origin: origin.next_step().unwrap(), status: status.into() });
+    assert_eq!(cleanup.step(), CleanupStep::SaveReceipt);
 }
