@@ -3,7 +3,7 @@
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::{Bounds, Horizon};
-use quorate_protocol::formats::horizon::{Endorsement, Scope};
+use quorate_protocol::formats::horizon::{Endorsement, HorizonCertificate, Scope};
 use quorate_protocol::wire::Reply;
 
 use super::catalog::{Attack, Lie};
@@ -33,7 +33,7 @@ pub struct FalseWatermarks;
 
 impl Attack for FalseWatermarks {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let endorsed = endorse_everything(scene, honest);
+        let endorsed = endorse(scene, honest, |_| Ballot::MAX);
         rewrite_bounds(scene, endorsed.as_ref().unwrap_or(honest), |scene, bounds| {
             let watermark = scene.pick(&[Ballot::ZERO, bounds.ceiling, Ballot::MAX, Ballot::MAX]);
             Bounds { watermark, minimum: bounds.minimum.max(watermark), ..bounds }
@@ -41,7 +41,24 @@ impl Attack for FalseWatermarks {
     }
 }
 
-fn endorse_everything(scene: &Scene, honest: &Reply) -> Option<Reply> {
+/// Shows its own endorsement of its ceiling as a horizon's whole certificate.
+pub struct ForgedHorizons;
+
+impl Attack for ForgedHorizons {
+    fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
+        let (mut lie, me) = (endorse(scene, honest, |bounds| bounds.ceiling)?, scene.node()?);
+        let Reply::Pass { message, .. } = &mut lie else { return None };
+        let members = scene.map.layout.members(scene.map.layout.group_with(me)?);
+        let place = members.iter().position(|it| *it == me)? as u16;
+        for evidence in message.reports.iter_mut().map(|it| &mut it.evidence) {
+            let own = (place, evidence.endorsement.clone()?);
+            evidence.certificates[0] = Some(HorizonCertificate(vec![own; members.len()]));
+        }
+        (!message.reports.is_empty()).then_some(Lie::instead(lie))
+    }
+}
+
+fn endorse(scene: &Scene, honest: &Reply, ballot: fn(&Bounds) -> Ballot) -> Option<Reply> {
     let Reply::Pass { request, message } = honest else { return None };
     let (map, me, mut message) = (scene.map, scene.node()?, message.clone());
     let members = map.layout.members(map.layout.group_with(me)?);
@@ -52,8 +69,8 @@ fn endorse_everything(scene: &Scene, honest: &Reply) -> Option<Reply> {
         let body = Endorsement {
             scope,
             namespace,
-            watermark: Ballot::MAX,
-            ripe: Ballot::MAX,
+            watermark: ballot(&report.stance.bounds),
+            ripe: ballot(&report.stance.bounds),
             clock: u64::MAX,
             incarnations,
         };

@@ -100,6 +100,7 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("forged-fetches", &feeds::ForgedFetches),
     ("stonewall-merges", &feeds::StonewallMerges),
     ("false-watermarks", &bounds::FalseWatermarks),
+    ("forged-horizons", &bounds::ForgedHorizons),
     ("false-bounds", &bounds::FalseBounds),
     ("false-standings", &sessions::FalseStandings),
     ("incarnation-churn", &sessions::IncarnationChurn),

@@ -4,6 +4,7 @@
 //! with the calm and every check. Voters' passes are held up, unless a schedule lets them run.
 
 mod damage;
+mod drops;
 mod eras;
 mod joins;
 mod offers;
@@ -161,6 +162,13 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("update-outlives-a-restore", restores::update_outlives_a_restore),
     on_four("old-record-left-over", |world| eras::leftover_record(world, false)),
     on_four("old-record-meets-an-old-disk", |world| eras::leftover_record(world, true)),
+    on_four("old-disk-after-a-drop", drops::old_disk_after_a_drop),
+    on_four("update-is-dropped-unseen", drops::update_is_dropped_unseen),
+    on_four("away-for-graces", drops::member_is_away_for_graces),
+    on_four("servers-clocks-ahead", |world| drops::clocks_run_ahead(world, true)),
+    on_four("writers-clock-ahead", |world| drops::clocks_run_ahead(world, false)),
+    on_four("era-follows-a-delete", |world| drops::era_follows_a_delete(world, "false-watermarks")),
+    on_four("horizon-is-forged", |world| drops::era_follows_a_delete(world, "forged-horizons")),
     on_four("saved-then-revoked", eras::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
     on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),

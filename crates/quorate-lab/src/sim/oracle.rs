@@ -222,6 +222,7 @@ impl World {
                 Verdict::Busy => "reply: no room for open writes",
                 _ => return,
             },
+            Reply::Pass { message, .. } => return self.observe_endorsements(&message.reports),
             Reply::Tell { tell: Tell::Certified(_), .. } => "reply: certified write",
             Reply::Offer(_) => "reply: keys offered to a writer",
             Reply::Refused { why, .. } | Reply::Declined { why, .. } => match why {

@@ -119,6 +119,7 @@ impl Plan {
             0 => plan.for_recovery(env),
             1 => plan.for_duels(env),
             2 if env.chance(0.25) => plan.for_newcomers(env),
+            3 if env.chance(0.4) => plan.for_drops(env),
             _ => plan,
         };
         let capacity = env.chance(0.15).then(|| Capacity::draw(env, plan.weather.latency));
@@ -231,6 +232,27 @@ impl Plan {
                 ..plan.replica
             },
             ..plan
+        }
+    }
+
+    /// Keys are deleted, dropped and written again many times within the storm, while disks go back.
+    fn for_drops(self, env: &mut Env) -> Self {
+        use Fault::*;
+        let (latency, storm) = (2 * MILLISECOND, 3 * SECOND);
+        let mut passes = brisk(draw_passes(env, latency, storm), 0);
+        (passes.grace, passes.acceptor.minimum_lag) = (4 * passes.period, 30 * latency);
+        passes.drops_dead_keys = true;
+        Self {
+            amnesiac_liars: false,
+            storm,
+            operations: 28,
+            bursts: 12,
+            mix: [2, 3, 2],
+            weather: Weather { latency, worst: storm / 4, stragglers: env.one_of([0.0, 0.01]) },
+            fsync: latency,
+            menu: vec![Rollback, Pause, Break, env.one_of([Wipe, Blackout, Damage, ClientCrash])],
+            replica: replica::Tuning { passes, ..self.replica },
+            ..self
         }
     }
 

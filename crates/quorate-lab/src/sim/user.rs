@@ -264,7 +264,10 @@ impl World {
         let operation = match kind {
             Kind::Get | Kind::Dial => Operation::Get,
             Kind::Put => Operation::put(plaintext(id, &[value + 1])),
-            Kind::Delete => delete(id, now.wall),
+            // Discard times are whole seconds, which is longer than most storms.
+            Kind::Delete => {
+                delete(id, if self.plan.directed || start % 4 == 0 { now.wall } else { 0 })
+            }
             Kind::Update | Kind::Swap => {
                 update(token, id, (kind == Kind::Swap, !self.plan.directed), Arc::clone(&last_call))
             }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::pass::Report;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::storage::Commit;
 use quorate_protocol::time::Micros;
@@ -42,6 +43,15 @@ impl World {
                 && let Some(flaw) = self.judge_horizon(&ledger)
             {
                 self.oracle.fail(Check::Horizon, format!("{node}'s horizon {flaw}: {ledger:?}"));
+            }
+        }
+    }
+
+    /// Sees what an honest replica reports to a follower.
+    pub(super) fn observe_endorsements(&mut self, reports: &[Report]) {
+        for Report { stance, evidence, .. } in reports {
+            if evidence.endorsement.iter().any(|it| it.body.watermark > stance.bounds.endorsed) {
+                self.oracle.fail(Check::Horizon, format!("an endorsement is above {stance:?}"));
             }
         }
     }
