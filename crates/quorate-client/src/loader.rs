@@ -6,14 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use futures_util::TryFutureExt;
 use quorate_commands::List;
 use quorate_protocol::composite::Window;
-use quorate_protocol::time::{MILLISECOND, Micros, Now};
+use quorate_protocol::time::{Micros, Now};
 
 use crate::lanes::Lanes;
 use crate::lists::LARGEST_PUT;
 use crate::{Client, Content, Entry, Error, Kind, Pending, Running, Updated};
-
-/// Longer than a scan's, since puts must queue in order to share fsyncs.
-const DELAY: Micros = 10 * MILLISECOND;
 
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
 ///
@@ -76,7 +73,7 @@ impl Loader {
         Self {
             client: client.clone(),
             lanes: Lanes::to_all_groups(client),
-            window: Window::of_puts(Now::read().steady, DELAY),
+            window: Window::of_puts(Now::read().steady),
             running: VecDeque::new(),
             names: HashSet::new(),
             bytes: 0,

@@ -190,15 +190,17 @@ impl<R: Lists> Part<R> {
             return Ok(None);
         }
         let first = (0..SLOTS).take_while(|&slot| !remaining.contains(slot)).count();
-        let window =
-            if self.limits.purpose != Purpose::Read { Window::of_carries } else { Window::new };
+        let window = match self.limits.purpose {
+            Purpose::Read => Window::new(self.runtime.now(), DELAY),
+            Purpose::Reencrypt(_) => Window::of_updates(self.runtime.now()),
+        };
         Ok(Some(Group {
             listing: Some(self.runtime.list(first, remaining)?),
             slots: SlotSet::from_fn(|_| false),
             ids: VecDeque::new(),
             last: None,
             done: 0,
-            window: window(self.runtime.now(), DELAY),
+            window,
             running: FuturesUnordered::new(),
             finished: BTreeMap::new(),
             held: 0,

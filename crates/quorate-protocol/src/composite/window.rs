@@ -9,12 +9,9 @@ use crate::time::{MILLISECOND, Micros};
 
 /// So many more may be in flight, however slow the cluster is.
 const MIN_OPERATIONS: usize = 256;
-/// The same for carries, each of which costs a replica up to eight puts' work.
-const MIN_CARRIES: usize = 32;
-/// A queue that others keep long would starve so few. So there is a spare one for each such time
-/// spent in queues, up to [`MIN_OPERATIONS`]: 2,000 a second, a twelfth of what a group can carry.
-const QUEUED_PER_SPARE: Micros = 500;
 const MAX_OPERATIONS: usize = 1 << 15;
+/// How long writes may wait in queues. With less, their batches are too small to share the cost of a signature.
+const WRITE_DELAY: Micros = 10 * MILLISECOND;
 /// The most bytes in flight, and the fewest that it allows.
 pub const MAX_BYTES: usize = 16 << 20;
 const MIN_BYTES: usize = 128 << 10;
@@ -26,8 +23,6 @@ const TRANSFER: Micros = 250 * MILLISECOND;
 pub struct Window {
     /// Operations may take this much longer than the fastest did, and a quarter of that one's time.
     delay: Micros,
-    /// How many more than that it keeps in flight, at least.
-    spare: usize,
     size: usize,
     bytes: usize,
     /// The least time that an operation has taken.
@@ -40,23 +35,19 @@ pub struct Window {
 impl Window {
     /// For gets that may wait for `delay` in queues.
     pub fn new(now: Micros, delay: Micros) -> Self {
-        Self::with_spare(now, delay, MIN_OPERATIONS)
+        // A get's size is not known, so this has room for only a few at first.
+        let bytes = 4 * MAX_VALUE;
+        Self { delay, size: MIN_OPERATIONS, bytes, fastest: Micros::MAX, began: now, ended: 0 }
+    }
+
+    /// For updates, such as a rotation's.
+    pub fn of_updates(now: Micros) -> Self {
+        Self::new(now, WRITE_DELAY)
     }
 
     /// For puts, each of which goes to every member of its group.
-    pub fn of_puts(now: Micros, delay: Micros) -> Self {
-        Self { bytes: MIN_BYTES, ..Self::new(now, delay) }
-    }
-
-    /// For a rotation.
-    pub fn of_carries(now: Micros, delay: Micros) -> Self {
-        Self::with_spare(now, delay, MIN_CARRIES)
-    }
-
-    fn with_spare(now: Micros, delay: Micros, spare: usize) -> Self {
-        // A get's size is not known, so this has room for only a few at first.
-        let bytes = 4 * MAX_VALUE;
-        Self { delay, spare, size: spare, bytes, fastest: Micros::MAX, began: now, ended: 0 }
+    pub fn of_puts(now: Micros) -> Self {
+        Self { bytes: MIN_BYTES, ..Self::of_updates(now) }
     }
 
     /// How many operations may be in flight.
@@ -86,9 +77,8 @@ impl Window {
             let (round, allowed) =
                 ((now - self.began).max(self.fastest), self.fastest * 5 / 4 + self.delay);
             let growth = (allowed as f64 / round as f64).min(2.0);
-            let owed = ((round - self.fastest) / QUEUED_PER_SPARE) as usize;
-            let spare = owed.clamp(self.spare, MIN_OPERATIONS);
-            self.size = ((self.ended as f64 * growth) as usize + spare).min(MAX_OPERATIONS);
+            self.size =
+                ((self.ended as f64 * growth) as usize + MIN_OPERATIONS).min(MAX_OPERATIONS);
             (self.began, self.ended) = (now, 0);
         }
     }
@@ -128,7 +118,7 @@ mod tests {
     fn slowest_put(bytes_per_second: u64) -> (Micros, Window) {
         const VALUE: usize = 100_000;
         let (mut window, mut running) =
-            (Window::of_puts(0, DELAY), std::collections::VecDeque::new());
+            (Window::of_puts(0), std::collections::VecDeque::new());
         let (mut now, mut free_at, mut slowest) = (0, 0, 0);
         for _ in 0..2000 {
             while running.len() * VALUE < window.bytes() {
@@ -151,23 +141,11 @@ mod tests {
     }
 
     #[test]
-    fn a_rotation_keeps_its_queue_short_when_live_traffic_leaves_it_little() {
-        for rate in [5, 10, 25] {
-            let size = settle(Window::of_carries(0, DELAY), 4, rate);
-            assert!(size >= 4 * rate, "{size} don't fill the round trip at {rate} a millisecond");
-            let queued_ms = size / rate - 4;
-            assert!(queued_ms <= 10, "{queued_ms} ms of queue at {rate} a millisecond");
-        }
-        assert!(settle(Window::of_carries(0, DELAY), 100, 25) >= 2500);
-    }
-
-    #[test]
     fn a_queue_that_others_keep_does_not_starve_a_rotation() {
-        for (queued_ms, least) in [(20, 40), (50, 100), (100, 200), (1000, MIN_OPERATIONS)] {
-            let mut window = Window::of_carries(0, DELAY);
+        for queued_ms in [20, 100, 1000] {
+            let mut window = Window::of_updates(0);
             window.fastest = 1000;
-            let size = settle(window, 1 + queued_ms, 25);
-            assert!((least..least + 16).contains(&size), "{size} in a queue of {queued_ms} ms");
+            assert!(settle(window, 1 + queued_ms, 25) >= MIN_OPERATIONS);
         }
     }
 }
