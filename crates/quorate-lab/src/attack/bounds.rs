@@ -28,12 +28,13 @@ fn rewrite_bounds(
     Some(Lie::Before(lie))
 }
 
-/// Claims no watermark, or one that it has not reached, and endorses the highest watermark and clock.
+/// Claims no watermark, or one that it has not reached, and endorses its ceiling or more, with the latest clock.
 pub struct FalseWatermarks;
 
 impl Attack for FalseWatermarks {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
-        let endorsed = endorse(scene, honest, |_| Ballot::MAX);
+        let ballot = scene.pick(&[|_: &Bounds| Ballot::MAX, |bounds: &Bounds| bounds.ceiling]);
+        let endorsed = endorse(scene, honest, ballot);
         rewrite_bounds(scene, endorsed.as_ref().unwrap_or(honest), |scene, bounds| {
             let watermark = scene.pick(&[Ballot::ZERO, bounds.ceiling, Ballot::MAX, Ballot::MAX]);
             Bounds { watermark, minimum: bounds.minimum.max(watermark), ..bounds }

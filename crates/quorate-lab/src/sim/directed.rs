@@ -169,6 +169,13 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("writers-clock-ahead", |world| drops::clocks_run_ahead(world, false)),
     on_four("era-follows-a-delete", |world| drops::era_follows_a_delete(world, "false-watermarks")),
     on_four("horizon-is-forged", |world| drops::era_follows_a_delete(world, "forged-horizons")),
+    on_four("liar-endorses-more", |world| {
+        drops::liar_wants_a_higher_horizon(world, "false-watermarks")
+    }),
+    on_four("liar-shows-a-horizon", |world| {
+        drops::liar_wants_a_higher_horizon(world, "false-bounds")
+    }),
+    on_four("dropped-value-is-shown", drops::liar_shows_a_dropped_value),
     on_four("saved-then-revoked", eras::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
     on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),

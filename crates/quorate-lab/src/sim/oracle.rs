@@ -96,7 +96,7 @@ pub struct Oracle {
     pub finding: Option<Finding>,
     pub history: Vec<Entry>,
     pub writes: writes::Writes,
-    horizons: horizons::Horizons,
+    pub horizons: horizons::Horizons,
     pub leads: ballots::Leads,
     pub unknowns: unknown::Unknowns,
     pub restores: restores::Restores,
@@ -169,7 +169,8 @@ impl World {
         let saved = self.oracle.writes.last_decided(key, |_, at| at < start);
         let mut signed = self.oracle.writes.signed_from(key, saved);
         self.oracle.restores.overlap(start)
-            || self.plan.drops() && signed.any(|it| it.write.header().discard.is_some())
+            || self.oracle.horizons.has_ripened()
+                && signed.any(|it| it.write.header().discard.is_some())
     }
 
     /// Sees what a client sends.

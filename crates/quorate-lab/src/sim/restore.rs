@@ -195,7 +195,7 @@ impl World {
         let copied_at = |key: &Key| {
             let mut signed = self.oracle.writes.signed_from(key, Rank::ABSENT);
             let may_return = is_floor_low
-                && self.plan.drops()
+                && self.oracle.horizons.has_ripened()
                 && signed.any(|it| it.write.header().discard.is_some());
             match self.operator.map().layout.group_of(&key.id) == group {
                 true => (*key, if may_return { 0 } else { oldest }),

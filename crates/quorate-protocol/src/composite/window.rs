@@ -117,8 +117,7 @@ mod tests {
     /// Puts values of 100 KB over a link with no other traffic. Gives the longest time that one took.
     fn slowest_put(bytes_per_second: u64) -> (Micros, Window) {
         const VALUE: usize = 100_000;
-        let (mut window, mut running) =
-            (Window::of_puts(0), std::collections::VecDeque::new());
+        let (mut window, mut running) = (Window::of_puts(0), std::collections::VecDeque::new());
         let (mut now, mut free_at, mut slowest) = (0, 0, 0);
         for _ in 0..2000 {
             while running.len() * VALUE < window.bytes() {

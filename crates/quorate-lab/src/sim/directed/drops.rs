@@ -17,6 +17,7 @@ impl World {
         let passes = &mut self.plan.replica.passes;
         (passes.grace, passes.acceptor.minimum_lag) = (grace, 100 * MILLISECOND);
         passes.drops_dead_keys = true;
+        passes.hurried_wait = 0;
         self.plan.holds_passes = false;
         self.kill(ALL);
         self.pause();
@@ -93,4 +94,31 @@ pub fn era_follows_a_delete(world: &mut World, attack: &str) {
     world.perform(1, Delete, 0, ALL);
     world.ask_owner(Deed::Rotate);
     world.let_owner_finish(&[]);
+}
+
+/// Keys are written for many graces, beside such a liar.
+pub fn liar_wants_a_higher_horizon(world: &mut World, attack: &str) {
+    world.shorten_grace(BRIEF);
+    world.turn_liar(L, attack);
+    for _ in 0..4 {
+        world.perform(0, Put, 0, ALL);
+        world.run_for(2 * SECOND);
+    }
+}
+
+/// The liar goes back to its disk from before a dropped delete, and is in every quorum.
+pub fn liar_shows_a_dropped_value(world: &mut World) {
+    world.shorten_grace(BRIEF);
+    world.perform(0, Put, 0, ALL);
+    let disk = world.snapshot(L);
+    world.perform(0, Delete, 0, ALL);
+    world.expect_drop(ALL);
+    world.plan.holds_passes = true;
+    world.turn_liar(L, "false-bounds");
+    world.restart_server(L, 0);
+    world.roll_back(L, disk);
+    world.server(L).marker = world.servers[&L].snapshots[disk].1;
+    world.pause();
+    world.perform(1, Update, 0, &[A, B, L]);
+    world.run_for(SECOND);
 }

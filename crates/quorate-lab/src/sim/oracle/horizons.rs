@@ -6,7 +6,8 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Report;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::storage::Commit;
+use quorate_protocol::replica::stored_ledgers;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::Micros;
 
 use super::Check;
@@ -19,9 +20,15 @@ pub struct Horizons {
     watermarks: BTreeMap<NodeId, Vec<(Ballot, Micros)>>,
     /// The latest time that a client has signed.
     pub signed_clock: Micros,
+    /// No replica has ever been allowed to drop a write that is not below this.
+    pub ripest: Ballot,
 }
 
 impl Horizons {
+    pub fn has_ripened(&self) -> bool {
+        self.ripest > Ballot::ZERO
+    }
+
     fn reached_at(&self, node: &NodeId, ballot: Ballot) -> Option<Micros> {
         let all = self.watermarks.get(node)?;
         all.get(all.partition_point(|it| it.0 < ballot)).map(|(_, at)| *at)
@@ -32,9 +39,18 @@ impl World {
     /// Sees the ledgers of the users' namespace in a commit that has become durable.
     pub fn observe_ledgers(&mut self, index: usize, commit: &Commit) {
         let (node, namespace) = (self.servers[&index].node, self.keys[0].namespace);
+        let updates = commit.updates.iter().filter(|(of, _)| *of == namespace);
+        for dead in updates.filter_map(|(_, update)| update.dead) {
+            let stored = self.servers[&index].store.notes().and_then(stored_ledgers);
+            let own = stored.into_iter().flatten().filter(|it| it.0 == namespace);
+            if own.map(|it| it.2.watermark).max().is_some_and(|highest| highest < dead.below) {
+                self.oracle.fail(Check::Horizon, format!("{node} drops above its watermark"));
+            }
+        }
         let notes = commit.notes.iter().filter(|(name, _)| name.ends_with(&namespace.0));
         for ledger in notes.filter_map(|(_, note)| borsh::from_slice::<Ledger>(note.as_ref()?).ok())
         {
+            self.oracle.horizons.ripest = ledger.ripe.max(self.oracle.horizons.ripest);
             let reached = self.oracle.horizons.watermarks.entry(node).or_default();
             if reached.last().is_none_or(|last| last.0 < ledger.watermark) {
                 reached.push((ledger.watermark, self.env.now));
@@ -50,7 +66,8 @@ impl World {
     /// Sees what an honest replica reports to a follower.
     pub(super) fn observe_endorsements(&mut self, reports: &[Report]) {
         for Report { stance, evidence, .. } in reports {
-            if evidence.endorsement.iter().any(|it| it.body.watermark > stance.bounds.endorsed) {
+            let most = stance.bounds.endorsed.min(stance.bounds.watermark);
+            if evidence.endorsement.iter().any(|it| it.body.watermark > most) {
                 self.oracle.fail(Check::Horizon, format!("an endorsement is above {stance:?}"));
             }
         }

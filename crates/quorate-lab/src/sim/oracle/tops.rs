@@ -82,7 +82,8 @@ impl World {
     fn judge_laggard(&self, key: &Key, own: &Answer, all: &[Answer]) -> Option<(Check, String)> {
         let (writes, Answer { node, epoch, bounds, .. }) = (&self.oracle.writes, *own);
         // A restore voids the horizons under which its copies had dropped keys.
-        let restored = Horizon { ballot: self.oracle.restores.first_ballot, clock: Micros::MAX };
+        let ballot = self.oracle.restores.first_ballot.min(self.oracle.horizons.ripest);
+        let restored = Horizon { ballot, clock: Micros::MAX };
         let lacks = |Answer { top, bounds, .. }: &Answer, write| {
             let shown =
                 Horizon { ballot: bounds.ripe.min(bounds.horizon.ballot), ..bounds.horizon };
@@ -133,7 +134,9 @@ impl World {
         }
         for (earlier, later) in neighbours {
             let may_fork = earlier.ballot < oracle.restores.first_ballot;
-            if !may_fork && !oracle.writes.descends(&key, later, earlier, self.plan.drops()) {
+            if !may_fork
+                && !oracle.writes.descends(&key, later, earlier, oracle.horizons.has_ripened())
+            {
                 oracle.fail(Check::Descent, format!("{later:?} forks from {earlier:?}"));
             }
         }
