@@ -116,3 +116,20 @@ With 50 ms it reaches 45% of the swaps' rate. But beside 20,000 wallet operation
 carries. So the window stays. To have both, replicas would have to serve bulk work last, and tell the job how long *others* wait.
 
 In one run on 400,000 keys, an export reached 0.39 of the rate of gets and a backup 0.30, on one group. Reading four groups at once has been tested, and not timed.
+
+## Rotation on ballots
+
+The aim was a rotation at half of a restore's rate. Encrypting a key again is now an ordinary update, with one commit, where a carry cost eight puts. So a rotation got a restore's window, of 10 ms and 256 spare operations, and its own rules for spare ones are gone.
+
+`SIZES=400000 STEPS="backup rotate loaded restore" bench/bulk` ran three times for each build, in turn, on 32 idle cores, without LTO. The times include the waits for two eras.
+
+| | 3 ms, 32 spare | **10 ms, 256 spare** |
+|---|---|---|
+| Keys a second | 26,200, 26,600, 22,700 | 43,700, 32,200, 47,700 |
+| As a share of the same run's restore | 0.34, 0.35, 0.32 | 0.56, 0.42, 0.74 |
+| Keys a second beside 20,000 live operations a second | 17,800, 13,800, 18,500 | 23,500, 34,300, 24,700 |
+| Their gets' p99, which is 4.7 to 7.5 ms with no rotation | 7.7, 7.5, 7.6 ms | 18, 14, 9.7 ms |
+| Their puts' p99, which is 7.5 to 11 ms | 13, 13, 13 ms | 25, 24, 19 ms |
+| CPU seconds of the whole run | 654 to 711 | 450 to 491 |
+
+So the median meets the aim, and one run of three does not. The price is that live traffic's p99 nearly doubles while a rotation runs. A stolen data key stays in use for a shorter time, and the servers do less in all, so it was taken.
