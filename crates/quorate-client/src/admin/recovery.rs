@@ -83,7 +83,10 @@ impl Admin {
                 let bounds =
                     |node: &NodeId| Some((*node, surveys.report(*node, namespace)?.bounds?));
                 let copies = || members.iter().filter_map(bounds);
-                let horizon = copies().map(|(_, it)| it.horizon.ballot).max().unwrap_or_default();
+                let horizon = copies()
+                    .map(|(_, it)| it.horizon.ballot.max(it.ripe))
+                    .max()
+                    .unwrap_or_default();
                 found
                     .outdated
                     .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));

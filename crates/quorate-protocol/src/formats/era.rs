@@ -408,8 +408,8 @@ pub struct EraReport {
     pub known: EraSummary,
     /// Whether it votes on all of its slots.
     pub is_voting: bool,
-    /// The lowest watermark and horizon, and the highest ceiling, of its slots. They are absent if it
-    /// holds nothing of the namespace.
+    /// The lowest watermark and horizon, and the highest ceiling and ripe ballot, of its slots. They are zero if it
+    /// does not know the namespace, and absent if its disk is lost.
     pub bounds: Option<Bounds>,
     /// What it waits for, if the latest era is not complete.
     pub holdup: Holdup,

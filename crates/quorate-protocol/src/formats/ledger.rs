@@ -162,6 +162,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the namespace has never had a write or a promise here.
+    pub fn is_unused(&self) -> bool {
+        (self.ceiling, self.suspect_below) == (Ballot::first_of(Era::FIRST), Ballot::ZERO)
+    }
+
     /// Whether its watermark has yet to vouch for the tops below [`Ledger::suspect_below`].
     pub fn is_suspect(&self) -> bool {
         self.watermark < self.suspect_below

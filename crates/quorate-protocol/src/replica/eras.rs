@@ -134,9 +134,15 @@ impl<S: Storage> Replica<S> {
         let least = |a: Bounds, b: Bounds| Bounds {
             ceiling: a.ceiling.max(b.ceiling),
             watermark: a.watermark.min(b.watermark),
+            ripe: a.ripe.max(b.ripe),
             ..std::cmp::min_by_key(a, b, |it| it.horizon.ballot)
         };
-        let bounds = sets().filter_map(|set| self.sets[set].bounds(&namespace)).reduce(least);
+        let of_set = |set| {
+            let (bounds, ahead) = self.sets[set].all_bounds(&namespace)?;
+            let ripe = ahead.iter().map(|it| it.ripe).fold(bounds.ripe, Ballot::max);
+            Some(Bounds { ripe, ..bounds })
+        };
+        let bounds = sets().map(|set| of_set(set).unwrap_or_default()).reduce(least);
         let holdup = |set| {
             Some(match self.sets[set].progress(self.now.steady, self, &namespace)?.cause? {
                 Cause::Undecided(id) => Holdup::Writer(id),

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use quorate_protocol::client::{Decision, Operation, Replacement, Write};
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::replica::Tuning;
+use quorate_protocol::replica::{Machine, Tuning};
+use quorate_protocol::status::Cause;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -146,4 +147,32 @@ fn the_order_to_drop_is_withdrawn_before_another_groups_keys_are_copied() {
     run_until_dropped(&mut wired);
     gains::begin_copy(&mut wired.group);
     assert_eq!(wired.group.disks[0].last_order().below, Ballot::ZERO);
+}
+
+#[test]
+fn status_names_a_liar_that_stops_drops_with_a_creeping_claim() {
+    let (mut wired, mut counter) = (join(Group::tuned(tuning())), 0);
+    let namespace = wired.group.writer(1).namespace;
+    let mut last = None;
+    wired.group.set_script(move |from, to, reply| {
+        if let (3, 0, Reply::Pass { message, .. }) = (from, to, reply) {
+            last = message
+                .reports
+                .iter()
+                .find(|it| it.namespace == namespace)
+                .cloned()
+                .or(last.take());
+            counter += 1;
+            message.reports = last.clone().into_iter().collect();
+            message
+                .reports
+                .iter_mut()
+                .for_each(|it| it.stance.bounds.watermark = writes::ballot(counter));
+        }
+        MILLISECOND
+    });
+    wired.perform(1, dying(0));
+    wired.run(2 * GRACE);
+    let causes = wired.group.replicas[0].status().stuck.into_iter().map(|it| it.cause);
+    assert_eq!(Vec::from_iter(causes), [Cause::Unclaimed(vec![wired.group.node(3)])]);
 }

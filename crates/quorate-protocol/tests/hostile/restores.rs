@@ -1,13 +1,15 @@
-//! A liar that has kept what a restore erased, before the operator has begun the restore's era.
+//! A restored group, before the operator has begun the restore's era.
 
 use std::ops::Range;
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::eras::{self, second_era};
-use crate::group::{Group, LONG_AGO, NEVER, id};
+use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key};
 use crate::passes::write;
 use crate::wired::Wired;
 use crate::writes;
@@ -73,4 +75,17 @@ fn known_issue_a_write_of_an_erased_era_replaces_one_that_a_member_has_missed() 
 fn known_issue_an_erased_write_returns_on_a_key_that_has_not_been_written_since() {
     let found = update_beside_an_erased_era(0..0);
     assert_ne!(found, Some("erased".into()), "the erased write has returned");
+}
+
+/// A floor that skipped its copy would be a horizon which its watermark does not back.
+#[test]
+fn a_copy_from_before_a_namespace_began_shows_the_lowest_watermark() {
+    let mut group = Group::new();
+    let known = vec![Eras::new(group.writer(1).namespace).summary()];
+    let operator = group.call(0, key(OPERATOR).public(), None);
+    group.send(operator, Request::Survey { request: 1, known });
+    let Some(Reply::Survey { reports, .. }) = group.answers(operator).pop() else {
+        panic!("it gives no report")
+    };
+    assert_eq!(reports[0].bounds.map(|it| it.watermark), Some(Ballot::ZERO));
 }

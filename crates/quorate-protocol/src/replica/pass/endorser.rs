@@ -59,7 +59,8 @@ impl Endorser {
 
     /// Signs what a voter may endorse. It first waits until the ledger on disk says that it may have.
     pub(super) fn endorse(&mut self, now: Now, view: &View, books: &mut Books, sources: &[Source]) {
-        if !view.may_endorse() || books.durable().is_suspect() {
+        // A namespace that has only had readers keeps no ledger on the disk.
+        if !view.may_endorse() || books.durable().is_suspect() || books.durable().is_unused() {
             return;
         }
         let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();

@@ -30,7 +30,8 @@ const STUCK_LAGS: Micros = 3;
 
 /// A watermark, or the lowest claim, that has somewhere to rise to.
 struct Holdup {
-    ballot: Ballot,
+    /// The holdup ends when this is reached.
+    goal: Ballot,
     since: Micros,
     cause: Cause,
 }
@@ -113,8 +114,11 @@ impl<S: Storage> Replica<S> {
                 let (earlier, Some((ballot, cause))) = (holdups.remove(&name), found) else {
                     continue;
                 };
-                let since = earlier.filter(|it| it.ballot == ballot).map_or(now, |it| it.since);
-                holdups.insert(name, Holdup { ballot, since, cause });
+                // A liar's claim could creep up for ever, so a claim must catch up.
+                let goal = if is_claim { watermark } else { ballot.next().unwrap_or(Ballot::MAX) };
+                let earlier = earlier.filter(|it| ballot < it.goal);
+                let (goal, since) = earlier.map_or((goal, now), |it| (it.goal, it.since));
+                holdups.insert(name, Holdup { goal, since, cause });
             }
         }
         self.peers.report.holdups = holdups;
