@@ -5,7 +5,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use super::{A, ALL, B, C, D, L};
 use crate::sim::env::Host;
 use crate::sim::owner::Deed;
-use crate::sim::user::Kind::{Delete, Get, Put, Update};
+use crate::sim::user::Kind::{Compare, Delete, Get, Put, Update};
 use crate::sim::world::World;
 
 const BRIEF: Micros = 300 * MILLISECOND;
@@ -119,6 +119,8 @@ pub fn liar_shows_a_dropped_value(world: &mut World) {
     world.roll_back(L, disk);
     world.server(L).marker = world.servers[&L].snapshots[disk].1;
     world.pause();
-    world.perform(1, Update, 0, &[A, B, L]);
-    world.run_for(SECOND);
+    for _ in 0..12 {
+        world.kill(&[L]);
+        world.perform(1, Compare, 0, &[A, B, L]);
+    }
 }
