@@ -123,9 +123,17 @@ fn disks_from_before_a_drop_bring_their_keys_back_and_drop_again() {
 fn copies_from_both_sides_of_a_drop_bring_no_key_back() {
     let (mut dev, client) = start();
     put_all(&client);
-    with_disks(&mut dev, |place, node| (place < 2).then(|| copy(node)).unwrap_or_default());
+    with_disks(&mut dev, |place, node| {
+        if place < 2 {
+            copy(node)
+        }
+    });
     drop_every_other(&dev, &client);
-    with_disks(&mut dev, |place, node| (place >= 2).then(|| copy(node)).unwrap_or_default());
+    with_disks(&mut dev, |place, node| {
+        if place >= 2 {
+            copy(node)
+        }
+    });
     restore_all(&mut dev);
     assert_every_other_is_left(&dev);
 }

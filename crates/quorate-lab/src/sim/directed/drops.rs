@@ -120,7 +120,6 @@ pub fn liar_shows_a_dropped_value(world: &mut World) {
     world.server(L).marker = world.servers[&L].snapshots[disk].1;
     world.pause();
     for _ in 0..12 {
-        world.kill(&[L]);
         world.perform(1, Compare, 0, &[A, B, L]);
     }
 }
