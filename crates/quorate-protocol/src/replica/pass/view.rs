@@ -79,9 +79,16 @@ impl View {
         &self.group
     }
 
-    pub(super) fn regroup(&mut self, group: Group) {
+    pub(super) fn regroup(&mut self, mut group: Group) {
         assert!(group.epoch >= self.group.epoch, "an epoch only rises");
         assert!(self.group.scope.slots == group.scope.slots, "other slots have their own passes");
+        // A horizon may have reached only a few members before one was swapped. The others must be able to check it.
+        if group.other_scopes.iter().any(|it| it.members != group.scope.members) {
+            let former = std::iter::once(&self.group.scope).chain(&self.group.other_scopes);
+            let unnamed =
+                former.filter(|it| **it != group.scope && !group.other_scopes.contains(it));
+            group.other_scopes.extend(Vec::from_iter(unnamed.cloned()));
+        }
         (self.scope, self.group) = (group.scope.digest(), group);
         self.end_wait();
     }

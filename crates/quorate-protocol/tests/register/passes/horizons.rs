@@ -265,3 +265,19 @@ fn a_peer_counts_only_once_the_member_knows_what_it_may_have_dropped() {
         assert!(bench.member.votes());
     }
 }
+
+#[test]
+fn a_horizon_from_before_a_swap_is_taken_until_the_change_ends() {
+    for (is_changing, taken) in [(true, ballot(15)), (false, Ballot::ZERO)] {
+        let mut bench = claimed_by([]);
+        let mut group = bench.member.group.clone();
+        let mut old_owners = group.scope.clone();
+        (group.scope.members[3].1, old_owners.members[3].1) =
+            (server(8).public(), server(9).public());
+        group.other_scopes.extend(is_changing.then_some(old_owners));
+        bench.member.regroup(group);
+        bench.show_horizon([1], ballot(15), 9);
+        bench.run();
+        assert_eq!(bench.member.bounds().horizon.ballot, taken);
+    }
+}
