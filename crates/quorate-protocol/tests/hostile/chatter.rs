@@ -158,3 +158,16 @@ fn an_absent_key_waits_until_its_horizon_is_backed_and_asks_the_others_meanwhile
     wired.hear(2, risen);
     assert_eq!(wired.finish(1).unwrap().source.unwrap().missing_under, Some(horizon));
 }
+
+#[test]
+fn repeated_offers_of_a_key_share_one_get() {
+    let mut wired = Wired::new_at(SECOND / 2);
+    let reads = |wired: &Wired| wired.client.counters().read_rounds.iter().sum::<u64>();
+    let before = reads(&wired);
+    for _ in 0..8 {
+        wired.hear(0, Reply::Offer(vec![id(1)]));
+        wired.run(SECOND / 10);
+    }
+    wired.run(5 * SECOND);
+    assert_eq!(reads(&wired) - before, 1);
+}

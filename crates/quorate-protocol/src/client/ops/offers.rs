@@ -37,7 +37,8 @@ struct Member {
     /// The time up to which its offers have spent their gets.
     spent_until: Micros,
     waiting: BTreeSet<Id>,
-    running: Vec<JobId>,
+    /// Each job with its key, and whether it writes in any case.
+    running: Vec<(JobId, Id, bool)>,
     read: BTreeSet<Id>,
 }
 
@@ -81,7 +82,7 @@ impl<C: Cipher> Client<C> {
     pub(crate) fn start_offers(&mut self) {
         for node in std::mem::take(&mut self.offers.backlogged) {
             let member = self.offers.members.entry(node).or_default();
-            member.running.retain(|job| self.cx.jobs.is_open(*job));
+            member.running.retain(|(job, ..)| self.cx.jobs.is_open(*job));
             while let Some(member) = self.offers.members.get_mut(&node)
                 && let Some(&id) = member.waiting.first()
             {
@@ -89,9 +90,17 @@ impl<C: Cipher> Client<C> {
                     self.offers.backlogged.insert(node);
                     break;
                 }
+                let is_true = self.offers.take(id, self.cx.faults());
+                // Members repeat their offers, and more gets of a key would crowd out its write.
+                let mut running = self.offers.members.values().flat_map(|it| &it.running);
+                if running.any(|&(job, other, writes)| {
+                    other == id && writes >= is_true && self.cx.jobs.is_open(job)
+                }) {
+                    continue;
+                }
                 let job = self.cx.jobs.open(Job::unasked(id, self.cx.now.steady + TIMEOUT));
-                member.running.push(job);
-                match self.offers.take(id, self.cx.faults()) {
+                self.offers.members.entry(node).or_default().running.push((job, id, is_true));
+                match is_true {
                     true => self.decide(job, id),
                     false => self.cx.repeat_get(job, id),
                 }

@@ -331,6 +331,15 @@ impl Acceptor {
         }
     }
 
+    /// Carries the last era's counter no further, if an honest peer admits a ballot of the new one that it refuses.
+    ///
+    /// Its clock may be fast, and no writer believes one member's word that far ahead.
+    pub fn stop_carrying(&mut self, admitted: Ballot) {
+        if admitted.era == self.opening.era && admitted <= self.minimum {
+            self.opening = self.opening.min(self.minimum);
+        }
+    }
+
     /// Refuses everything below `minimum` from now on, as far as the staged ceiling allows.
     pub fn raise_minimum(&mut self, minimum: Ballot) {
         self.minimum = self.minimum.max(minimum.min(self.ceilings.staged()));

@@ -1,6 +1,6 @@
 //! Merges that must end, or say what they need, although no writer has a quorum.
 
-use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
@@ -147,4 +147,21 @@ fn the_horizon_that_a_lost_disk_has_learned_hides_no_write_from_it() {
     bench.each(PEERS, |peer| peer.hold(&put(10), Final));
     assert!(votes_in_the_end(&mut bench));
     assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+#[test]
+fn a_member_with_a_fast_clock_comes_to_admit_the_ballots_that_its_peers_do() {
+    let (mut bench, at) = (Bench::new(), |counter| Ballot::at(Era(2), counter));
+    bench.seal(PEERS, 9000);
+    bench.member.passes.acceptor_mut(&NAMESPACE).unwrap().carry_counter(Era(2), 9000);
+    let mut minimum_under = |peer: usize, ceiling: u64| {
+        let shown = &mut bench.peer(peer).stance.bounds;
+        (shown.minimum, shown.ceiling) = (at(10), at(20));
+        bench.run();
+        bench.raise_ceiling(at(ceiling));
+        bench.member.acceptor().unlisted_bound()
+    };
+    assert_eq!(minimum_under(1, 20), at(20));
+    assert_eq!(minimum_under(1, 30), at(30));
+    assert_eq!(minimum_under(2, 40), at(30));
 }

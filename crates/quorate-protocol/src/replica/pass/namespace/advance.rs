@@ -1,5 +1,7 @@
 //! How a namespace's watermark rises and its merge ends, and what holds them back.
 
+use std::cmp::Reverse;
+
 use super::Pass;
 use crate::formats::ballot::Ballot;
 use crate::formats::pass::Stance;
@@ -113,6 +115,7 @@ impl Pass {
         }
         self.follow_ceilings(view);
         self.follow_horizons(view);
+        self.follow_minimums(view);
         self.follow_head_starts(view);
         match self.books.is_merging() {
             true => self.books.acceptor.raise_minimum(Ballot::MAX),
@@ -209,6 +212,16 @@ impl Pass {
                 acceptor.raise_ceiling(ceiling);
             }
         }
+    }
+
+    /// A peer whose minimum ballot is below its ceiling admits that ballot.
+    fn follow_minimums(&mut self, view: &View) {
+        let shown = (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?.bounds)));
+        let era = self.books.acceptor.staged_ceiling().era;
+        let open = shown.filter(|(_, it)| it.minimum.era == era && it.minimum < it.ceiling);
+        let lowest =
+            view.faults().reached_by_honest(open.map(|(at, it)| (at, Reverse(it.minimum))));
+        lowest.into_iter().for_each(|Reverse(it)| self.books.acceptor.stop_carrying(it));
     }
 
     /// Takes a horizon that f+1 peers show, since it may not know the group that certified it.
