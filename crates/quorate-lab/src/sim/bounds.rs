@@ -26,10 +26,11 @@ use super::world::World;
 const WRITE: usize = 700;
 /// How many keys a run has for its bursts. Other operations leave those alone.
 const BURST_KEYS: usize = 8;
+const STAGED: &str = "staged bytes";
 /// What replicas keep for some seconds, so that only some runs wait for it.
 const REMEMBERED: [&str; 2] = ["entries of acceptors", "entries of passes"];
 /// What liars can refill without end.
-const CHURNED: [&str; 3] = ["entries of acceptors", "staged bytes", "entries of passes"];
+const CHURNED: [&str; 3] = ["entries of acceptors", STAGED, "entries of passes"];
 const LONGEST_DRAIN: Micros = 2 * PATIENCE + 20 * SECOND;
 
 /// Draws limits that a run of a few operations can reach. Each is left alone half of the time.
@@ -216,6 +217,11 @@ impl World {
     fn demand_drained(&mut self, is_patient: bool) {
         let names = self.backlog().into_keys();
         for name in names.filter(|name| is_patient || !REMEMBERED.contains(name)) {
+            // Replicas that drop keys endorse their clocks for as long as those run.
+            let is_empty = |world: &Self| world.backlog().get(name).is_none_or(|size| *size == 0);
+            if name == STAGED && self.plan.drops() && !self.run_until(SECOND, is_empty) {
+                self.stopped_at = Some(self.env.now);
+            }
             let may_churn =
                 CHURNED.contains(&name) && self.servers.values().any(|server| server.liar);
             let mut outcome = self.drain(name, if may_churn { SECOND } else { LONGEST_DRAIN });
@@ -225,6 +231,7 @@ impl World {
                 self.env.count("calm: liars kept some replica staging");
                 outcome = self.drain_without_liars(name);
             }
+            self.stopped_at = None;
             if outcome.is_err() {
                 let left = self.backlog().get(name).copied().unwrap_or(0);
                 let detail = format!("{left} {name} are left at step {}", self.steps);

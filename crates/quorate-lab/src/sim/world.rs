@@ -69,6 +69,8 @@ pub struct World {
     pub oracle: Oracle,
     pub keys: Vec<Key>,
     pub steps: u64,
+    /// The time at which every wall clock stands still, if they do.
+    pub stopped_at: Option<Micros>,
 }
 
 impl World {
@@ -94,6 +96,7 @@ impl World {
             oracle: Oracle::default(),
             keys,
             steps: 0,
+            stopped_at: None,
             env,
             plan,
         };
@@ -108,8 +111,8 @@ impl World {
 
     /// What `host`'s clocks say.
     pub fn clock(&mut self, host: Host) -> Now {
-        let (now, wall) =
-            (self.env.now, EPOCH + self.env.now - self.env.now % self.plan.clock_grain);
+        let (now, shown) = (self.env.now, self.stopped_at.unwrap_or(self.env.now));
+        let wall = EPOCH + shown - shown % self.plan.clock_grain;
         let process = self.process(host);
         let most =
             if process.skew > 0 { &mut process.most_ahead } else { &mut process.most_behind };

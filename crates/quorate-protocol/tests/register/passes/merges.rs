@@ -388,7 +388,7 @@ fn a_merge_makes_an_undecided_old_record_a_copy() {
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
 }
 
-fn enter(bench: &mut Bench, epoch: u64, phase: Phase) {
+pub(super) fn enter(bench: &mut Bench, epoch: u64, phase: Phase) {
     bench.member.regroup(Group { epoch, phase, ..bench.member.group.clone() });
     bench.each(PEERS, |peer| peer.epoch = epoch);
     bench.run();

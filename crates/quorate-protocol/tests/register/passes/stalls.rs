@@ -5,11 +5,11 @@ use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::replica::pass::{Cause, Settings};
+use quorate_protocol::replica::pass::{Cause, Phase, Settings};
 use quorate_protocol::time::MILLISECOND;
 
 use super::bench::{Bench, PEERS, put, rank};
-use super::merges::{merging, restore, votes_in_the_end};
+use super::merges::{enter, merging, restore, votes_in_the_end};
 use super::quick;
 use crate::samples::*;
 
@@ -164,4 +164,19 @@ fn a_member_with_a_fast_clock_comes_to_admit_the_ballots_that_its_peers_do() {
     assert_eq!(minimum_under(1, 20), at(20));
     assert_eq!(minimum_under(1, 30), at(30));
     assert_eq!(minimum_under(2, 40), at(30));
+}
+
+#[test]
+fn a_newcomer_waits_for_no_writer_while_too_few_of_the_old_group_vote() {
+    let mut bench = Bench::with(4, quick());
+    bench.peers.insert(0, Bench::new().peers.remove(&1).unwrap());
+    bench.reconnect(0);
+    bench.seal([0, 1, 2, 3], 50);
+    bench.show_horizon([0, 1, 2, 3], ballot(30), 0);
+    bench.each([0, 1, 2, 3], |peer| peer.hold(&put(10), Copied));
+    bench.each([1, 2], |peer| peer.stance.condition = Unproven);
+    bench.peer(0).epoch = 2;
+    enter(&mut bench, 2, Phase::Switched { staying: vec![NodeId(1), NodeId(2)] });
+    assert!(bench.member.passes.has_merged());
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
 }

@@ -248,8 +248,12 @@ impl Pass {
         let (faults, own) = (view.faults(), self.books.latest());
         // Nobody endorses after a switch. The next group needs only watermarks that back its horizon.
         let must_reach = !view.has_switched();
-        let is_backed = own.watermark >= own.horizon.ballot.min(self.closed_below(view));
         let watermark = if must_reach { own.watermark } else { Ballot::MAX };
+        // With too few voters no writer can help, so it is enough that only its own copies hold it back.
+        let has_voters = faults.is_quorum(merged_voters(covers, Ballot::MAX));
+        let reach = target(faults, Basis::Everyone, covers).filter(|_| !has_voters);
+        let reach = own.watermark.max(reach.unwrap_or_default());
+        let is_backed = reach >= own.horizon.ballot.min(self.closed_below(view));
         // A lost disk waits for a writer only if the others can make a quorum for one.
         let is_intact = |it: &&Cover| {
             it.condition != Condition::Lost && !view.allowances.declared.contains(&it.member)
