@@ -42,6 +42,7 @@
 //! ```
 
 pub mod admin;
+pub mod changes;
 pub mod collections;
 #[doc(hidden)]
 pub mod cut;

@@ -43,6 +43,11 @@ fn send(scan: &mut Sender<Listed>, listed: Listed) -> Result<(), Reason> {
     ready.and_then(|()| scan.start_send(listed)).map_err(|_| Reason::Stopped)
 }
 
+/// The lowest id of a slot.
+pub(crate) fn first_id(slot: usize) -> Id {
+    Id(((slot as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes())
+}
+
 impl Lister {
     /// Dropping the receiver ends the thread.
     pub(crate) fn spawn(self) -> io::Result<Receiver<Listed>> {
@@ -86,9 +91,7 @@ impl Lister {
         listing.members().for_each(|node| endpoint.connect(node, &self.map.nodes[&node]));
         let (mut requests, mut pages, mut now) = (Vec::new(), Vec::new(), 0);
         // A call to the group has the client learn a newer map, from other groups if this one is gone.
-        let in_group =
-            Id(((self.pass.first as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes());
-        let call = Direct(&self.client).start(in_group, Operation::Peek.into());
+        let call = Direct(&self.client).start(first_id(self.pass.first), Operation::Peek.into());
         while !scan.is_closed() {
             let newest = self.client.map();
             if newest.epoch() > self.map.epoch() {

@@ -6,6 +6,7 @@
 mod allowance;
 pub mod audit;
 pub mod certificate;
+pub mod changes;
 pub mod client;
 pub mod composite;
 pub mod credential;

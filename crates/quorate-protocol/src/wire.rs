@@ -90,7 +90,14 @@ pub enum Request {
     Override { request: RequestId, order: Signed<Override> },
     /// From a client: lists its namespace's ids in these slots, a page of the feed at a time. It
     /// starts at `cursor` if the replica's present incarnation issued that, and else at the start.
-    List { request: RequestId, slots: SlotSet, cursor: Cursor, with_fingerprints: bool },
+    /// It may leave out the tops below `since`.
+    List {
+        request: RequestId,
+        slots: SlotSet,
+        cursor: Cursor,
+        with_fingerprints: bool,
+        since: Ballot,
+    },
     /// Has the replica sign what it holds, for keys that it voted on.
     Audit { request: RequestId, challenges: Vec<Challenge> },
     /// The first round of many gets or writes. It also asks for the values of the reads numbered from

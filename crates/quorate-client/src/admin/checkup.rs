@@ -251,7 +251,13 @@ impl Exam<'_> {
         while !asking.is_empty() && began.elapsed() < self.timeout / 2 {
             let list = |node, request| {
                 let (slots, cursor) = (layout.slots_of(node), samplers[&node].cursor());
-                Request::List { request, slots, cursor, with_fingerprints: false }
+                Request::List {
+                    request,
+                    slots,
+                    cursor,
+                    with_fingerprints: false,
+                    since: Default::default(),
+                }
             };
             for (node, (reply, _)) in self.round(std::mem::take(&mut asking), list) {
                 match reply {

@@ -144,7 +144,7 @@ fn sort(
     let (mut roll, mut begun): (_, Witnesses) = (new_roll(), 0);
     for note in notes {
         match note {
-            Note::Page(Page { member, ids, fingerprints, is_first }) => {
+            Note::Page(Page { member, ids, fingerprints, is_first, .. }) => {
                 if is_first {
                     lock(state).lists.begin(member, age.fetch_add(1, Ordering::SeqCst) + 1);
                     begun |= member;

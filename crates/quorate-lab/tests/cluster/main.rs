@@ -4,6 +4,7 @@ mod abandoned;
 mod attacks;
 mod audit;
 mod by_hand;
+mod changes;
 mod chaos;
 mod command;
 mod demo;

@@ -4,14 +4,17 @@
 //! passed.
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 
 use super::call::{Answer, Name};
-use super::executor::Handle;
+use super::executor::{Handle, Spawned, Spawner};
 use super::transaction::read_through;
-use crate::client::Success;
+use crate::changes::Reading;
+use crate::client::{Operation, Success};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::record::{self, Id};
+use crate::time::Micros;
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::seen;
 use crate::transactions::version::{Body, Version};
@@ -60,9 +63,33 @@ pub(super) fn conclude(mut first: Success) -> Result<Result<Answer, Error>, Box<
 }
 
 pub(super) async fn go_on(handle: Handle, id: Id, first: Success) -> Result<Answer, Error> {
-    let bytes_read = first.bytes_read();
-    let (name, seen) = read_through(&handle, id, first).await?;
+    Ok(finish(&handle, id, first).await?.1)
+}
+
+/// The reading has the first read's write, and the answer is of that or a later one.
+async fn finish(handle: &Handle, id: Id, first: Success) -> Result<(Reading, Answer), Error> {
+    let (bytes_read, rank) = (first.bytes_read(), first.source.expect("a get has a source").rank);
+    let (name, seen) = read_through(handle, id, first).await?;
     let name = name.map(|(space, name)| (space, Name::from_slice(&name)));
     let bare = Answer { name, bytes_read, ..Answer::default() };
-    Ok(answer(seen.version.kept(seen.is_live), seen.public(), bare))
+    let is_intent = matches!(seen.source, seen::Source::Intent(..));
+    let reading = Reading { rank, is_intent, stamp: seen.version.stamp, is_live: seen.is_live };
+    Ok((reading, answer(seen.version.kept(seen.is_live), seen.public(), bare)))
+}
+
+impl Spawner {
+    /// Gets each of `ids`, for a [stream of changes](crate::changes).
+    pub fn read_changes(
+        &self,
+        deadline: Micros,
+        ids: Vec<Id>,
+    ) -> Spawned<Vec<Result<(Reading, Answer), Error>>> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            let get = async |id| {
+                let first = handle.start(id, Operation::Get).await?;
+                Box::pin(finish(&handle, id, first)).await
+            };
+            Ok(join_all(ids.into_iter().map(get)).await)
+        })
+    }
 }

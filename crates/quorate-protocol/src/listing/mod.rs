@@ -16,6 +16,7 @@ use std::sync::Arc;
 use crate::allowance::Allowance;
 use crate::client::{Cause, Event, Obstacle};
 use crate::credential::Credential;
+use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Bounds;
 use crate::incarnation::{Condition, Incarnations, Standing};
 use crate::map::{GroupId, Map, MapError, NodeId, SlotSet, slot};
@@ -77,6 +78,8 @@ pub struct Page {
     pub fingerprints: Vec<Fingerprint>,
     /// Whether the list begins here, so that the member's earlier pages no longer count.
     pub is_first: bool,
+    /// If the list has reached the end of its feed, the member's bounds at that moment.
+    pub ended_under: Option<AllBounds>,
 }
 
 /// How a pass ended.
@@ -188,6 +191,7 @@ pub struct Listing {
     attested: u64,
     last_request: RequestId,
     with_fingerprints: bool,
+    since: Ballot,
 }
 
 impl Listing {
@@ -216,6 +220,7 @@ impl Listing {
             attested: 0,
             last_request: 0,
             with_fingerprints: false,
+            since: Ballot::ZERO,
         }
     }
 
@@ -223,6 +228,21 @@ impl Listing {
     #[must_use]
     pub fn with_fingerprints(self) -> Self {
         Self { with_fingerprints: true, ..self }
+    }
+
+    /// Lets the members leave out the tops below this ballot, from their next pages on.
+    pub fn leave_out_below(&mut self, ballot: Ballot) {
+        self.since = ballot;
+    }
+
+    /// Has a member list everything again, and ignores any page that it owes.
+    pub fn begin_again(&mut self, now: Micros, node: NodeId) {
+        self.members.entry(node).and_modify(|member| member.state = State::Start(now));
+    }
+
+    /// The era of the last restore or salvage that a member has shown.
+    pub fn last_recovery(&self) -> Option<Era> {
+        self.eras.last_recovery()
     }
 
     /// Lists what has changed since. From now on, a list is finished only once a request that is
@@ -335,7 +355,8 @@ impl Listing {
                 let goes_on = more || member.is_outdated;
                 member.state = if goes_on { State::Continue(next) } else { State::Finished(next) };
                 let is_first = member.is_at_start;
-                return Some(Page { member: member.bit, ids, fingerprints, is_first });
+                let ended_under = member.bounds.clone().filter(|_| !more);
+                return Some(Page { member: member.bit, ids, fingerprints, is_first, ended_under });
             }
             Event::Reply(..) => {}
         }
@@ -400,8 +421,9 @@ impl Listing {
             let (request, slots) = (self.last_request, self.slots.clone());
             member.is_at_start = matches!(member.state, State::Start(_));
             (member.state, member.is_outdated) = (State::Asked(request), false);
-            let with_fingerprints = self.with_fingerprints;
-            requests.push((node, Request::List { request, slots, cursor, with_fingerprints }));
+            let Self { with_fingerprints, since, .. } = *self;
+            requests
+                .push((node, Request::List { request, slots, cursor, with_fingerprints, since }));
         }
         self.conclude(now, limit)
     }

@@ -135,7 +135,16 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("ping", Request::Ping),
         ("revoked", Request::Revoked { request, keys: vec![writer().public()] }),
         ("override", Request::Override { request, order }),
-        ("list", Request::List { request, slots: slots(), cursor, with_fingerprints: true }),
+        (
+            "list",
+            Request::List {
+                request,
+                slots: slots(),
+                cursor,
+                with_fingerprints: true,
+                since: Default::default(),
+            },
+        ),
     ]
 }
 

@@ -113,7 +113,13 @@ fn a_cold_feed_holds_up_nothing() {
     let slots = SlotSet::from_fn(|_| true);
     group.send(
         caller,
-        Request::List { request: 10, slots, cursor: Default::default(), with_fingerprints: false },
+        Request::List {
+            request: 10,
+            slots,
+            cursor: Default::default(),
+            with_fingerprints: false,
+            since: Default::default(),
+        },
     );
     group.send(caller, writes::lookup(11, vec![id(0)], 0));
     group.run(20 * MILLISECOND);

@@ -62,7 +62,16 @@ fn no_merge_or_listing_passes_over_an_unreadable_top() {
     for namespace in [1, 2] {
         let caller = group.writer(namespace).call(&mut group, 0);
         let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
-        group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: false });
+        group.send(
+            caller,
+            Request::List {
+                request: 1,
+                slots,
+                cursor,
+                with_fingerprints: false,
+                since: Default::default(),
+            },
+        );
         group.run(50 * MILLISECOND);
         let listed = group.answers(caller).pop();
         assert!(

@@ -151,7 +151,13 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         ),
         (
             reader,
-            Request::List { request, slots, cursor: Default::default(), with_fingerprints: false },
+            Request::List {
+                request,
+                slots,
+                cursor: Default::default(),
+                with_fingerprints: false,
+                since: Default::default(),
+            },
         ),
         (reader, Request::Audit { request, challenges: Vec::new() }),
     ] {

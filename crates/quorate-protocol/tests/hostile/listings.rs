@@ -22,7 +22,16 @@ fn put(group: &mut Group, writer: &Writer, key: usize, counter: u64) {
 /// Lists member 0 in a new session, and checks each fingerprint against its disk.
 fn list(group: &mut Group, writer: &Writer, cursor: Cursor) -> (Vec<usize>, Cursor) {
     let (caller, slots) = (writer.call(group, 0), SlotSet::from_fn(|_| true));
-    group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: true });
+    group.send(
+        caller,
+        Request::List {
+            request: 1,
+            slots,
+            cursor,
+            with_fingerprints: true,
+            since: Default::default(),
+        },
+    );
     group.run(SECOND);
     let replies = group.replies(caller);
     let Some(Reply::Listed { ids, fingerprints, next, more: false, .. }) = replies.last() else {
@@ -65,7 +74,16 @@ fn a_replica_lists_nothing_until_it_has_merged() {
     group.run(SECOND);
     let (caller, slots, cursor) =
         (writer.connect(&mut group, 0), SlotSet::from_fn(|_| true), Cursor::default());
-    group.send(caller, Request::List { request: 1, slots, cursor, with_fingerprints: false });
+    group.send(
+        caller,
+        Request::List {
+            request: 1,
+            slots,
+            cursor,
+            with_fingerprints: false,
+            since: Default::default(),
+        },
+    );
     group.run(SECOND);
     let refusals = Vec::from_iter(group.answers(caller).iter().map(writes::refused));
     assert_eq!(refusals, [Some(Refusal::CatchingUp)]);

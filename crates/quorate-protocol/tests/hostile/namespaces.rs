@@ -120,6 +120,7 @@ fn a_crowd_of_listings_holds_up_no_other_namespace() {
         slots: SlotSet::from_fn(|_| true),
         cursor: Default::default(),
         with_fingerprints: false,
+        since: Default::default(),
     };
     callers.iter().for_each(|&caller| group.send(caller, list.clone()));
     let mut is_served =

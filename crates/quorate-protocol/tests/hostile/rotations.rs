@@ -178,7 +178,16 @@ fn a_rotation_lists_a_key_whose_write_is_not_decided() {
 
     let caller = eras::owner(&group).connect(&mut group, 0);
     let (slots, cursor) = (SlotSet::from_fn(|_| true), Default::default());
-    group.send(caller, Request::List { request: 9, slots, cursor, with_fingerprints: false });
+    group.send(
+        caller,
+        Request::List {
+            request: 9,
+            slots,
+            cursor,
+            with_fingerprints: false,
+            since: Default::default(),
+        },
+    );
     let listed = group.answers(caller).pop();
     assert!(matches!(&listed, Some(Reply::Listed { ids, .. }) if ids[..] == [id(1)]), "{listed:?}");
 }

@@ -56,6 +56,8 @@ struct Line {
     sorted_set_base64: Option<BTreeMap<String, Score>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at_us: Option<u64>,
+    #[serde(skip_deserializing, skip_serializing_if = "std::ops::Not::not")]
+    deleted: bool,
     #[serde(default, skip_serializing)]
     export_start: bool,
     #[serde(default, skip_serializing)]
@@ -219,6 +221,11 @@ pub(super) fn encode(Entry { name, kind, value, deadline }: Entry) -> Vec<u8> {
 /// A line that has only a key.
 pub(super) fn encode_name(name: Vec<u8>) -> Vec<u8> {
     Line::default().with_key(&name).into_bytes()
+}
+
+/// The line of a key that has been deleted.
+pub(super) fn encode_deletion(name: &[u8]) -> Vec<u8> {
+    Line { deleted: true, ..Line::default().with_key(name) }.into_bytes()
 }
 
 /// What an export writes for an entry that follows `earlier` others. It leaves the line open, since

@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod changes;
 mod check;
 mod checkpoint;
 mod digest;
@@ -36,6 +37,7 @@ const WRITE_FAILED: &str = "a write failed; run the command again to go on";
 pub(crate) enum Command {
     List(list::List),
     Export(export::Export),
+    Changes(changes::Changes),
     Import(import::Import),
     BackupKey(backup::BackupKey),
     Backup(backup::Backup),
@@ -50,6 +52,7 @@ impl Command {
         match self {
             Self::List(list) => list.run(&client()?, global.json),
             Self::Export(export) => export.run(client, global.json),
+            Self::Changes(changes) => changes.run(&client()?),
             Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
             Self::Backup(backup) => backup.run(&client()?, &own_access(global)?, global.json),

@@ -9,12 +9,14 @@ use std::collections::BTreeSet;
 use std::task::Poll;
 
 use super::cold::Stall;
+use crate::formats::ballot::Ballot;
 use crate::map::{SlotSet, slot};
-use crate::record::{Fingerprint, Id, Namespace};
+use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::session::budget::Account;
 use crate::replica::session::round_robin::RoundRobin;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
+use crate::storage::writes::Entry;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, FRAME_BUDGET, Refusal, Reply, RequestId};
 
@@ -37,6 +39,7 @@ struct Asked {
     session: SessionId,
     request: RequestId,
     slots: SlotSet,
+    since: Ballot,
     cursor: Cursor,
     ids: Vec<Id>,
     /// Present if the client wants them.
@@ -64,7 +67,7 @@ impl<S: Storage> Replica<S> {
         session: SessionId,
         request: RequestId,
         namespace: Namespace,
-        slots: SlotSet,
+        (slots, since): (SlotSet, Ballot),
         cursor: Cursor,
         with_fingerprints: bool,
     ) -> Outcome {
@@ -73,7 +76,8 @@ impl<S: Storage> Replica<S> {
         }
         let (ids, fingerprints) = (Vec::new(), with_fingerprints.then(Vec::new));
         let stall = Stall::default();
-        let asked = Asked { session, request, slots, cursor, ids, fingerprints, pages: 0, stall };
+        let asked =
+            Asked { session, request, slots, since, cursor, ids, fingerprints, pages: 0, stall };
         self.serving.lists.waiting.push(namespace, asked);
         Ok(())
     }
@@ -114,14 +118,16 @@ impl<S: Storage> Replica<S> {
         let is_own = asked.cursor.issuer == issuer && asked.cursor.position <= storage.feed_end();
         let from = if is_own { asked.cursor.position } else { 0 };
         asked.cursor = Cursor { issuer, position: from };
-        let Poll::Ready(page) = storage.try_list(&namespace, from, limit)? else {
+        let Poll::Ready(page) =
+            storage.try_entries(&[(namespace, asked.since)].into(), from, limit)?
+        else {
             if asked.stall.go_on(self.now.steady) {
                 self.serving.lists.next_page = self.serving.lists.next_page.min(asked.stall.until);
             }
             return Ok(true);
         };
         (asked.stall, asked.cursor.position) = (Stall::default(), page.next);
-        for (id, fingerprint) in page.entries {
+        for Entry { key: Key { id, .. }, fingerprint, .. } in page.entries {
             if asked.slots.contains(slot(&id)) {
                 asked.ids.push(id);
                 asked.fingerprints.iter_mut().for_each(|column| column.push(fingerprint));

@@ -201,9 +201,14 @@ impl<S: Storage> Replica<S> {
                 self.sessions.reply(session, Reply::Clock { request, time: self.now.wall });
                 Ok(())
             }
-            Request::List { request, slots, cursor, with_fingerprints } => {
-                self.list_ids(session, request, namespace, slots, cursor, with_fingerprints)
-            }
+            Request::List { request, slots, cursor, with_fingerprints, since } => self.list_ids(
+                session,
+                request,
+                namespace,
+                (slots, since),
+                cursor,
+                with_fingerprints,
+            ),
             Request::Hold { request, is_on } => self.set_hold((session, request), holder, is_on),
             Request::Audit { request, challenges } if challenges.len() <= MAX_CHALLENGES => {
                 Ok(self.serving.audits.add((session, request), namespace, challenges)?)

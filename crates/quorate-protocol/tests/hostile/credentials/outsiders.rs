@@ -17,7 +17,13 @@ fn a_dropped_credential_is_served_nothing() {
     let requests = [
         writes::read(1, id(0)),
         writes::lookup(1, vec![id(0)], 1),
-        Request::List { request: 1, slots, cursor, with_fingerprints: true },
+        Request::List {
+            request: 1,
+            slots,
+            cursor,
+            with_fingerprints: true,
+            since: Default::default(),
+        },
         Request::Status { request: 1 },
     ];
 

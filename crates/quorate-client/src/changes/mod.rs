@@ -1,0 +1,127 @@
+//! Follows the changes of a namespace. See [`Client::changes`].
+
+mod follower;
+mod group;
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_channel::mpsc::{self, Receiver};
+use futures_util::{Stream, StreamExt};
+use quorate_protocol::crypto::Cluster;
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::map::SlotSet;
+
+use crate::{Client, Entry, Error, Namespace};
+
+/// What a stream of changes gives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A key has this value.
+    Written(Entry),
+    /// The key of this name has none.
+    Deleted(Vec<u8>),
+    /// A stream that begins at this cursor misses nothing that this one has yet to give. Keep it once the
+    /// earlier events are safe.
+    Cursor(Cursor),
+    /// It has given every write that was saved before it began, or a later one. This comes once.
+    CaughtUp,
+}
+
+/// Where a stream goes on. It holds no secret, and is stored by its [`borsh`] encoding.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    subject: (Cluster, Namespace),
+    /// The era of the last restore or salvage.
+    recovered: Option<Era>,
+    ballots: Vec<(SlotSet, Ballot)>,
+}
+
+/// Why a stream gives no event.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ChangesError {
+    /// A key or a group can't be read at present. The stream goes on, and tries it again.
+    #[error("{0}")]
+    Delayed(Error),
+    /// The stream has ended for this reason. Another may begin at its last cursor.
+    #[error("{0}")]
+    Failed(Error),
+    /// Deletes that the stream has not given may have been dropped.
+    #[error(
+        "the cursor is older than the servers' grace; discard the copy, and begin with no cursor"
+    )]
+    TooOld,
+    /// Writes that the stream has given may have been erased.
+    #[error("a group has been restored or salvaged; discard the copy, and begin with no cursor")]
+    Restored,
+    /// The cursor is not this namespace's.
+    #[error("the cursor is of another namespace")]
+    Foreign,
+}
+
+impl From<std::io::Error> for ChangesError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Failed(Error::NotApplied(error.into()))
+    }
+}
+
+type Item = Result<Event, ChangesError>;
+
+/// The stream of [`Client::changes`]. It has a thread and sessions of its own, which end when it is dropped.
+#[must_use = "only the stream gives the changes"]
+pub struct Changes {
+    chunks: Receiver<Vec<Item>>,
+    chunk: std::vec::IntoIter<Item>,
+}
+
+impl Client {
+    /// Streams each saved write or a later one of its key, from `cursor` on. With none, it first gives every key.
+    ///
+    /// No key goes backward, but an event may repeat.
+    ///
+    /// ```
+    /// # #[allow(dead_code)]
+    /// # mod fixture { include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/cluster.rs")); }
+    /// # let cluster = fixture::TestCluster::start(1);
+    /// # let client = cluster.client();
+    /// use quorate_client::changes::Event;
+    ///
+    /// let mut changes = client.changes(None);
+    /// while changes.wait_next().expect("it has not failed")? != Event::CaughtUp {}
+    /// client.delete("session").wait()?;
+    /// while changes.wait_next().expect("it has not failed")? != Event::Deleted(b"session".into()) {}
+    /// # anyhow::Ok(())
+    /// ```
+    pub fn changes(&self, cursor: Option<Cursor>) -> Changes {
+        let ((sender, chunks), client) = (mpsc::channel(2), self.clone());
+        let thread = std::thread::Builder::new().name("quorate-changes".into());
+        let refusal = thread.spawn(move || follower::run(&client, cursor, sender)).err();
+        Changes { chunks, chunk: Vec::from_iter(refusal.map(|it| Err(it.into()))).into_iter() }
+    }
+}
+
+impl Changes {
+    /// Blocks this thread for the next event.
+    pub fn wait_next(&mut self) -> Option<Result<Event, ChangesError>> {
+        self.chunk.next().or_else(|| pollster::block_on(self.next()))
+    }
+
+    /// Whether the next event has come already. A consumer that buffers its output should flush it if not.
+    pub fn has_more(&self) -> bool {
+        self.chunk.len() > 0
+    }
+}
+
+impl Stream for Changes {
+    type Item = Result<Event, ChangesError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Item>> {
+        while !self.has_more() {
+            let Some(chunk) = ready!(self.chunks.poll_next_unpin(context)) else { break };
+            self.chunk = chunk.into_iter();
+        }
+        Poll::Ready(self.chunk.next())
+    }
+}

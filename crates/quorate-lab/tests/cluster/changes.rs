@@ -1,0 +1,141 @@
+//! A copy that is kept by the stream of changes.
+
+use std::collections::BTreeMap;
+use std::process::{Command, Output};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use quorate_client::changes::{Changes, ChangesError, Cursor, Event};
+use quorate_client::{Client, Error};
+
+use crate::fixture::{Fixture, PROGRAMS, name, put_all};
+
+#[derive(Default)]
+struct Copy {
+    keys: BTreeMap<Vec<u8>, Vec<u8>>,
+    cursor: Option<Cursor>,
+}
+
+impl Copy {
+    fn follow(&mut self, changes: &mut Changes, is_enough: impl Fn(&Self, &Event) -> bool) {
+        loop {
+            let event = match changes.wait_next().unwrap() {
+                Err(ChangesError::Delayed(_)) => continue,
+                event => event.unwrap(),
+            };
+            match event.clone() {
+                Event::Written(it) => {
+                    let (is_counter, last) =
+                        (it.name.len() == 1, self.keys.insert(it.name, it.value.clone()));
+                    assert!(!is_counter || last <= Some(it.value), "a key went backward");
+                }
+                Event::Deleted(name) => _ = self.keys.remove(&name),
+                Event::Cursor(cursor) => self.cursor = Some(cursor),
+                Event::CaughtUp => {}
+            }
+            if is_enough(self, &event) {
+                return;
+            }
+        }
+    }
+
+    fn catch_up(&mut self, client: &Client) -> Changes {
+        let mut changes = client.changes(self.cursor.clone());
+        self.follow(&mut changes, |_, event| *event == Event::CaughtUp);
+        changes
+    }
+}
+
+fn stored(client: &Client) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    let mut scan = client.scan();
+    std::iter::from_fn(|| scan.wait_next())
+        .map(Result::unwrap)
+        .map(|it| (it.name, it.value))
+        .collect()
+}
+
+fn quorate(cluster: &Fixture, arguments: &str) -> Output {
+    let mut command = Command::new(&PROGRAMS.quorate);
+    command.env("QUORATE_CONFIG", cluster.manifest().client_config).current_dir(cluster.dir.path());
+    command.args(arguments.split(' ')).output().unwrap()
+}
+
+fn start(attack: &str, tuning: &[&str]) -> Fixture {
+    let cluster = Fixture::start(1, |args| {
+        (args.liars, args.attack) = (1, Some(attack.into()));
+        args.dev.replica_tuning.extend(tuning.iter().map(|it| (*it).into()));
+    });
+    cluster.once_liars_vote()
+}
+
+#[test]
+fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() {
+    let mut cluster = start("omitting-feed", &[]);
+    let (client, mut copy, is_over) = (cluster.client(), Copy::default(), AtomicBool::new(false));
+    put_all(&client, 0..500, 0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in (1..3000).take_while(|_| !is_over.load(Relaxed)) {
+                let both = client.transact(async move |transaction| {
+                    ["a", "b"]
+                        .into_iter()
+                        .for_each(|it| transaction.put(it, format!("{round:09}")));
+                    transaction.delete(name(round * 7 % 500));
+                    Ok::<_, Error>(())
+                });
+                _ = pollster::block_on(both);
+                _ = client.put(name(round * 3 % 600), round.to_string()).wait();
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        });
+        drop(copy.catch_up(&client));
+        let victim = cluster.honest_nodes().remove(0).name;
+        cluster.kill(&[&victim]).unwrap();
+        drop(copy.catch_up(&client));
+        cluster.revive(&victim).unwrap();
+        let mut changes = copy.catch_up(&client);
+        let grown = quorate(&cluster, "dev grow --dir .");
+        client.put("grown", "yes").wait().unwrap();
+        copy.follow(&mut changes, |copy, _| copy.keys.contains_key(&b"grown"[..]));
+        is_over.store(true, Relaxed);
+        assert!(grown.status.success(), "{grown:?}");
+    });
+    drop(copy.catch_up(&cluster.client()));
+    assert!(copy.keys == stored(&client) && copy.keys[&b"a"[..]] == copy.keys[&b"b"[..]]);
+}
+
+#[test]
+fn a_stream_outlasts_drops_and_an_old_cursor_is_refused() {
+    let mut cluster = start("stale", &["grace_seconds=10", "drop_dead_keys=true"]);
+    let (client, mut copy) = (cluster.client(), Copy::default());
+    let run = |cluster: &Fixture| quorate(cluster, "changes --cursor cursor --until-now");
+    client.put("gone", "1").wait().unwrap();
+    assert!(run(&cluster).stdout.starts_with(b"{\"key\":\"gone\",\"value\":\"1\"}\n"));
+    let mut changes = copy.catch_up(&client);
+    client.delete("gone").wait().unwrap();
+    let second = run(&cluster);
+    assert_eq!(
+        str::from_utf8(&second.stdout),
+        Ok("{\"key\":\"gone\",\"deleted\":true}\n"),
+        "{second:?}"
+    );
+
+    let old = copy.cursor.clone();
+    cluster.eventually("the old cursor is refused", |_| {
+        let value = copy.keys.get(&b"later"[..]).map_or(vec![0], |it| [it, &[0][..]].concat());
+        client.put("later", &value).wait().unwrap();
+        copy.follow(&mut changes, |copy, _| copy.keys.get(&b"later"[..]) == Some(&value));
+        let (mut again, mut has_delete) = (client.changes(old.clone()), false);
+        loop {
+            match again.wait_next().unwrap() {
+                Err(ChangesError::TooOld) => return true,
+                Ok(Event::CaughtUp) => break,
+                event => has_delete |= event == Ok(Event::Deleted(b"gone".into())),
+            }
+        }
+        assert!(has_delete, "the stream has a gap");
+        false
+    });
+    drop(copy.catch_up(&client));
+    assert!(copy.keys == stored(&client));
+}

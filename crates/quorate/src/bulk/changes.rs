@@ -1,0 +1,70 @@
+//! `quorate changes`.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use quorate_client::changes::{ChangesError, Event};
+use quorate_client::{Client, Reason};
+use quorate_commands::is_sound;
+
+use super::lines;
+
+const CURSOR_FILE: &str = "changes-cursor";
+
+/// Print the namespace's changes as unencrypted JSON Lines
+#[derive(Debug, clap::Args)]
+pub(crate) struct Changes {
+    /// Where to keep its place. If there is no such file, it begins with every key
+    #[arg(long, value_name = "FILE")]
+    cursor: PathBuf,
+    /// Exit once it has printed all that was saved before it began
+    #[arg(long)]
+    until_now: bool,
+}
+
+impl Changes {
+    pub(super) fn run(self, client: &Client) -> Result<()> {
+        let cursor = match quorate_files::read_public(&self.cursor, CURSOR_FILE) {
+            Err(error) if error.is_not_found() => None,
+            read => Some(read?),
+        };
+        let directory = std::path::absolute(&self.cursor)?.with_file_name("");
+        ensure!(directory.is_dir(), "the directory {directory:?} does not exist");
+        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let is_file = stdout.metadata()?.is_file();
+        let (mut output, mut changes) =
+            (BufWriter::with_capacity(1 << 16, stdout), client.changes(cursor));
+        while let Some(event) = changes.wait_next() {
+            match event {
+                Ok(Event::Written(entry)) => {
+                    ensure!(is_sound(entry.kind, &entry.value), Reason::Malformed);
+                    output.write_all(&lines::encode(entry))?;
+                }
+                Ok(Event::Deleted(name)) => output.write_all(&lines::encode_deletion(&name))?,
+                Ok(Event::Cursor(cursor)) => {
+                    output.flush()?;
+                    if is_file {
+                        output.get_ref().sync_data()?;
+                    }
+                    quorate_files::write_unshared(&self.cursor, CURSOR_FILE, &cursor)?;
+                }
+                Ok(Event::CaughtUp) if self.until_now => return Ok(output.flush()?),
+                Ok(Event::CaughtUp) => {}
+                Err(ChangesError::Delayed(error)) if !self.until_now => {
+                    eprintln!("Trying again: {error}")
+                }
+                Err(ChangesError::Delayed(error) | ChangesError::Failed(error)) => {
+                    return Err(error.into());
+                }
+                Err(error) => return Err(error.into()),
+            }
+            if !changes.has_more() {
+                output.flush()?;
+            }
+        }
+        Err(Reason::Stopped.into())
+    }
+}
