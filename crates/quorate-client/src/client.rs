@@ -101,7 +101,7 @@ impl Client {
 
     /// Like [`Client::open`], for a configuration that is already loaded.
     pub fn from_config(config: &ClientConfig) -> Result<Self, OpenError> {
-        Self::new(config.newest_map()?, &Access::load(&config.credential_file)?, config.options())
+        Self::new(config.newest_map()?, &config.access()?, config.options())
     }
 
     /// Like [`Client::open`], with no files.

@@ -9,6 +9,8 @@ use quorate_protocol::formats::batch::MAX_ITEMS;
 use quorate_protocol::map::Map;
 use serde::{Deserialize, Serialize};
 
+use crate::keys::Access;
+
 /// Five seconds. The odd nanosecond tells it from five seconds that a caller has set, which are exact.
 const DEFAULT_TIMEOUT: Duration = Duration::new(5, 1);
 /// The longest that an update waits in a line that keeps moving.
@@ -30,7 +32,11 @@ pub struct ClientConfig {
     /// Any map of the cluster. The client learns newer ones from the replicas.
     pub map_file: PathBuf,
     /// Holds the client's key, its credential and the namespace's secrets.
+    #[serde(default)]
     pub credential_file: PathBuf,
+    /// A program that prints the contents of that file, and its arguments. It stands in place of the file.
+    #[serde(default, deserialize_with = "words", skip_serializing_if = "Vec::is_empty")]
+    pub credential_command: Vec<String>,
     /// How long an operation may take. Left out, it is 5,000, but an update
     /// [may wait in line](Options::waits_in_line) for longer.
     pub timeout_ms: Option<NonZeroU64>,
@@ -46,12 +52,26 @@ pub struct ClientConfig {
     pub provider: Option<String>,
 }
 
+fn words<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a program, or a list of a program and its arguments")]
+    enum Words {
+        One(String),
+        Many(Vec<String>),
+    }
+    Ok(match Words::deserialize(deserializer)? {
+        Words::One(program) => vec![program],
+        Words::Many(words) => words,
+    })
+}
+
 impl ClientConfig {
     /// A configuration with every default.
     pub fn new(map_file: impl Into<PathBuf>, credential_file: impl Into<PathBuf>) -> Self {
         Self {
             map_file: map_file.into(),
             credential_file: credential_file.into(),
+            credential_command: Vec::new(),
             timeout_ms: None,
             tuning: Tuning::default(),
             map_cache_file: None,
@@ -62,8 +82,20 @@ impl ClientConfig {
 
     /// Reads a configuration file, and resolves its paths against its directory.
     pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
-        let config: Self = quorate_files::load_toml(path)?;
+        let mut config: Self = quorate_files::load_toml(path)?;
+        if config.credential_file.as_os_str().is_empty() == config.credential_command.is_empty() {
+            let problem =
+                "expected exactly one of `credential_file` and `credential_command`".into();
+            return Err(quorate_files::Error {
+                path: path.into(),
+                line: None,
+                cause: quorate_files::Cause::Toml(problem),
+            });
+        }
         let resolve = |named: &Path| quorate_files::relative_to(path, named);
+        if let Some(program) = config.credential_command.first_mut().filter(|it| it.contains('/')) {
+            *program = resolve(Path::new(program)).display().to_string();
+        }
         let cache = config.map_cache_file.as_deref().map(resolve);
         Ok(Self {
             map_file: resolve(&config.map_file),
@@ -72,6 +104,14 @@ impl ClientConfig {
             certificate_log: config.certificate_log.as_deref().map(resolve),
             ..config
         })
+    }
+
+    /// Reads the credential's file, or runs its command.
+    pub fn access(&self) -> Result<Access, quorate_files::Error> {
+        match &self.credential_command[..] {
+            [] => Access::load(&self.credential_file),
+            [program, arguments @ ..] => Access::printed_by(Path::new(program), arguments),
+        }
     }
 
     /// Reads the map file, and returns the cached map instead if that descends from it.

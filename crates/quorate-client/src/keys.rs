@@ -195,9 +195,21 @@ pub struct Access {
 impl Access {
     /// Reads a credential file.
     pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
-        let (cluster, credential, seed, secrets) =
-            quorate_files::read_secret(path, CREDENTIAL_FILE)?;
-        Ok(Self { cluster, credential, key: SecretKey::from_seed(*Zeroizing::new(seed)), secrets })
+        quorate_files::read_secret(path, CREDENTIAL_FILE).map(Self::of)
+    }
+
+    /// Runs a program that prints the contents of a credential file.
+    pub(crate) fn printed_by(
+        program: &Path,
+        arguments: &[String],
+    ) -> Result<Self, quorate_files::Error> {
+        quorate_files::read_printed_secret(program, arguments, CREDENTIAL_FILE).map(Self::of)
+    }
+
+    fn of(
+        (cluster, credential, seed, secrets): (Cluster, Credential, [u8; 32], NamespaceSecrets),
+    ) -> Self {
+        Self { cluster, credential, key: SecretKey::from_seed(*Zeroizing::new(seed)), secrets }
     }
 
     /// Creates a credential file with mode 0600. Fails if `path` exists.

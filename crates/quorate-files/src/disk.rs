@@ -18,17 +18,18 @@ pub(crate) const ALLOW_EXPOSED: &str = "QUORATE_ALLOW_EXPOSED_SECRETS";
 
 /// The file's text, without a byte order mark.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
-    let read = || {
-        // Room for any secret, so that growing the buffer leaves no copy behind.
-        let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
-        File::open(path)?.take(MAX_FILE + 1).read_to_end(&mut bytes)?;
-        if bytes.len() as u64 > MAX_FILE {
-            return Err(Cause::TooLarge);
-        }
-        let text = str::from_utf8(&bytes).map_err(|_| Cause::NotText)?;
-        Ok(Zeroizing::new(text.trim_start_matches('\u{feff}').to_owned()))
-    };
-    read().map_err(|cause| cause.at(path))
+    File::open(path).map_err(Cause::from).and_then(text_of).map_err(|cause| cause.at(path))
+}
+
+pub(crate) fn text_of(source: impl Read) -> Result<Zeroizing<String>, Cause> {
+    // Room for any secret, so that growing the buffer leaves no copy behind.
+    let mut bytes = Zeroizing::new(Vec::with_capacity(4096));
+    source.take(MAX_FILE + 1).read_to_end(&mut bytes)?;
+    if bytes.len() as u64 > MAX_FILE {
+        return Err(Cause::TooLarge);
+    }
+    let text = str::from_utf8(&bytes).map_err(|_| Cause::NotText)?;
+    Ok(Zeroizing::new(text.trim_start_matches('\u{feff}').to_owned()))
 }
 
 /// Fails if the secret file `path` is open to every user, unless `QUORATE_ALLOW_EXPOSED_SECRETS` is 1.

@@ -11,7 +11,9 @@ mod lock;
 mod map;
 mod secrets;
 
+use std::io;
 use std::path::Path;
+use std::process::{Command, Stdio};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::crypto::SecretKey;
@@ -45,6 +47,25 @@ pub fn read_secret<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Er
     let secret = line::decode(Secrecy::Secret, kind, &disk::read_text(path)?);
     let secret = secret.map_err(|cause| cause.at(path))?;
     ensure_private(path).map(|()| secret)
+}
+
+/// Runs a program that prints what [`write_secret`] wrote. The secret is never on a disk.
+pub fn read_printed_secret<T: BorshDeserialize>(
+    program: &Path,
+    arguments: &[String],
+    kind: &str,
+) -> Result<T, Error> {
+    let read = || {
+        let mut command = Command::new(program);
+        let mut child =
+            command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+        let text = disk::text_of(child.stdout.take().expect("it is piped"));
+        match (child.wait()?, text?) {
+            (status, text) if status.success() => line::decode(Secrecy::Secret, kind, &text),
+            (status, _) => Err(io::Error::other(format!("the program failed ({status})")).into()),
+        }
+    };
+    read().map_err(|cause: Cause| cause.at(program))
 }
 
 /// [`write_secret`] for a signing key.

@@ -71,7 +71,7 @@ impl Files<'_> {
         let new = load_config(path)?;
         ensure!(
             new.options() == config.options(),
-            "a setting other than map_file and credential_file has changed, which needs a restart"
+            "a setting other than map_file, credential_file and credential_command has changed, which needs a restart"
         );
         *config = new;
         Ok(())
@@ -100,7 +100,8 @@ fn logged(what: &str, reload: anyhow::Result<()>) {
 /// The clients of the credential that is in the file now, unless that is the old one. While neither
 /// credential can read, as in an outage, it keeps trying both.
 async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<Clients>> {
-    let access = Access::load(&config.credential_file)?;
+    let own = config.clone();
+    let access = tokio::task::spawn_blocking(move || own.access()).await??;
     if access.credential == old.access.credential {
         return Ok(None);
     }

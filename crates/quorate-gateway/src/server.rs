@@ -91,7 +91,7 @@ async fn serve(
 
     let hangups = signal(SignalKind::hangup())?;
 
-    let (map, access) = (config.newest_map()?, Access::load(&config.credential_file)?);
+    let (map, access) = (config.newest_map()?, config.access()?);
     let first = Clients::open(&map, &access, &config.options(), args.client_threads.get())?;
     let (renewals, clients) = watch::channel(Arc::new(first));
     let stopping = CancellationToken::new();

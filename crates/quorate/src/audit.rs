@@ -96,7 +96,7 @@ impl Args {
         )?;
         quorate_files::create_dir(&self.proofs, 0o777)
             .with_context(|| format!("can't create {:?}", self.proofs))?;
-        let (trusted, access) = (config.newest_map()?, Access::load(&config.credential_file)?);
+        let (trusted, access) = (config.newest_map()?, config.access()?);
         let known = logged.maps.into_iter().filter_map(|map| map_in_history(map, &trusted).ok());
         let maps: BTreeMap<Epoch, Map> = known.map(|map| (map.epoch(), map)).collect();
 

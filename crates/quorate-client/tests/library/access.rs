@@ -197,3 +197,32 @@ fn an_override_ends_one_wait_of_one_replica() -> Result<(), Error> {
     }
     Ok(())
 }
+
+#[test]
+fn a_credential_comes_from_a_command_each_time_and_no_error_shows_it() {
+    let cluster = TestCluster::start(1);
+    let (plain, dir) =
+        (ClientConfig::load(&cluster.config()).unwrap(), tempfile::tempdir().unwrap());
+    let (path, vault) = (dir.path().join("client.toml"), dir.path().join("vault"));
+    let load = |settings: String| {
+        std::fs::write(&path, format!("map_file = {:?}\n{settings}", plain.map_file)).unwrap();
+        ClientConfig::load(&path)
+    };
+    let secret = std::fs::read_to_string(&plain.credential_file).unwrap();
+    let config = load(format!("credential_command = ['cat', {vault:?}]")).unwrap();
+    assert!(config.access().is_err());
+    std::fs::write(&vault, &secret).unwrap();
+    assert_eq!(config.access().unwrap().credential, plain.access().unwrap().credential);
+    Client::open(&path).unwrap().with_timeout(PATIENCE).put("k", "v").wait().unwrap();
+
+    for (settings, expected) in [
+        (format!("credential_command = ['cat', {vault:?}, '/']"), "the program failed"),
+        (format!("credential_command = ['cut', '-c-99', {vault:?}]"), "damaged"),
+        ("credential_command = 'yes'".into(), "larger than"),
+        ("credential_command = 'cat'\ncredential_file = 'too'".into(), "exactly one"),
+        (String::new(), "exactly one"),
+    ] {
+        let error = load(settings).and_then(|it| it.access()).err().unwrap().to_string();
+        assert!(error.contains(expected) && !error.contains(&secret[50..70]), "{error}");
+    }
+}

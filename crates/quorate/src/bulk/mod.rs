@@ -64,7 +64,7 @@ impl Command {
 
 /// The credential in `--config`.
 fn own_access(global: &Global) -> anyhow::Result<Access> {
-    Ok(Access::load(&ClientConfig::load(global.config()?)?.credential_file)?)
+    Ok(ClientConfig::load(global.config()?)?.access()?)
 }
 
 /// A container's first process gets no signal that it has no handler for.

@@ -164,7 +164,7 @@ fn signer(home: &Home, global: &Global) -> anyhow::Result<Signer> {
             home.key_file().display()
         )
     })?;
-    Ok(Signer::Elsewhere(Box::new(Access::load(&ClientConfig::load(config)?.credential_file)?)))
+    Ok(Signer::Elsewhere(Box::new(ClientConfig::load(config)?.access()?)))
 }
 
 fn admin(home: &Home, global: &Global) -> anyhow::Result<Admin> {

@@ -98,7 +98,7 @@ fn every_stuck_watermark(operator: &mut Admin, report: &Report) -> Vec<watermark
 
 fn client_admin(global: &Global) -> anyhow::Result<Admin> {
     let config = ClientConfig::load(global.config()?)?;
-    Ok(Admin::as_client(config.newest_map()?, &Access::load(&config.credential_file)?)?)
+    Ok(Admin::as_client(config.newest_map()?, &config.access()?)?)
 }
 
 fn examine(admin: &mut Admin) -> anyhow::Result<Report> {
