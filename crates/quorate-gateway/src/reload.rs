@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use quorate_client::ClientConfig;
-use quorate_client::keys::Access;
 use quorate_protocol::map::MapError;
 use tokio::signal::unix::Signal;
 use tokio::sync::watch;

@@ -10,7 +10,7 @@ use anyhow::Context;
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
-use quorate_client::keys::{Access, Role};
+use quorate_client::keys::Role;
 use quorate_protocol::time::Now;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;

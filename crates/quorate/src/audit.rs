@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use borsh::BorshSerialize;
 use quorate_client::admin::{Admin, Problem};
-use quorate_client::keys::Access;
 use quorate_client::{Certificate, ClientConfig, read_certificate_log};
 use quorate_protocol::audit::records::weigh_logged;
 use quorate_protocol::audit::{Challenge, Finding, MAX_CHALLENGES, Testimony, weigh};

@@ -1,7 +1,7 @@
 //! A copy that is kept by the stream of changes.
 
 use std::collections::BTreeMap;
-use std::process::{Command, Output};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -54,10 +54,11 @@ fn stored(client: &Client) -> BTreeMap<Vec<u8>, Vec<u8>> {
         .collect()
 }
 
-fn quorate(cluster: &Fixture, arguments: &str) -> Output {
+fn quorate(cluster: &Fixture, arguments: &str) -> Command {
     let mut command = Command::new(&PROGRAMS.quorate);
     command.env("QUORATE_CONFIG", cluster.manifest().client_config).current_dir(cluster.dir.path());
-    command.args(arguments.split(' ')).output().unwrap()
+    command.args(arguments.split(' '));
+    command
 }
 
 fn start(attack: &str, tuning: &[&str]) -> Fixture {
@@ -79,11 +80,11 @@ fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() 
                 let both = client.transact(async move |transaction| {
                     ["a", "b"]
                         .into_iter()
-                        .for_each(|it| transaction.put(it, format!("{round:09}")));
+                        .for_each(|it| transaction.set(it, format!("{round:09}")));
                     transaction.delete(name(round * 7 % 500));
                     Ok::<_, Error>(())
                 });
-                _ = pollster::block_on(both);
+                _ = futures_executor::block_on(both);
                 _ = client.put(name(round * 3 % 600), round.to_string()).wait();
                 std::thread::sleep(Duration::from_millis(10));
             }
@@ -94,11 +95,12 @@ fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() 
         drop(copy.catch_up(&client));
         cluster.revive(&victim).unwrap();
         let mut changes = copy.catch_up(&client);
-        let grown = quorate(&cluster, "dev grow --dir .");
+        let mut grow = quorate(&cluster, "dev grow --dir .").spawn().unwrap();
+        cluster.eventually("the group is added", |_| grow.try_wait().unwrap().is_some());
         client.put("grown", "yes").wait().unwrap();
         copy.follow(&mut changes, |copy, _| copy.keys.contains_key(&b"grown"[..]));
         is_over.store(true, Relaxed);
-        assert!(grown.status.success(), "{grown:?}");
+        assert!(grow.wait().unwrap().success());
     });
     drop(copy.catch_up(&cluster.client()));
     assert!(copy.keys == stored(&client) && copy.keys[&b"a"[..]] == copy.keys[&b"b"[..]]);
@@ -108,7 +110,9 @@ fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() 
 fn a_stream_outlasts_drops_and_an_old_cursor_is_refused() {
     let mut cluster = start("stale", &["grace_seconds=10", "drop_dead_keys=true"]);
     let (client, mut copy) = (cluster.client(), Copy::default());
-    let run = |cluster: &Fixture| quorate(cluster, "changes --cursor cursor --until-now");
+    let run = |cluster: &Fixture| {
+        quorate(cluster, "changes --cursor cursor --until-now").output().unwrap()
+    };
     client.put("gone", "1").wait().unwrap();
     assert!(run(&cluster).stdout.starts_with(b"{\"key\":\"gone\",\"value\":\"1\"}\n"));
     let mut changes = copy.catch_up(&client);

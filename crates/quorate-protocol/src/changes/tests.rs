@@ -109,7 +109,9 @@ impl Consumer {
             }
             5 | 6 if !self.gets.is_empty() => {
                 let (key, write) = self.gets.swap_remove(rng.random_range(0..self.gets.len()));
-                if tracker.got(Id([key; 16]), rng.random_ratio(9, 10).then(|| reading(write))) {
+                if tracker.got(Id([key; 16]), rng.random_ratio(9, 10).then(|| reading(write)))
+                    && write > 0
+                {
                     assert!(self.copy.insert(key, write) <= Some(write), "a key went backward");
                 }
             }

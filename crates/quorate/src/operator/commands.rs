@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use quorate_client::ClientConfig;
 use quorate_client::admin::Admin;
-use quorate_client::keys::Access;
 use quorate_protocol::crypto::{Cluster, PublicKey};
 use quorate_protocol::map::{Map, MapBody, Node, Phase};
 use quorate_protocol::placement;

@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::bail;
 use quorate_client::ClientConfig;
 use quorate_client::admin::{Admin, Answers, Problem};
-use quorate_client::keys::{Access, Owner, Role};
+use quorate_client::keys::{Owner, Role};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
