@@ -150,7 +150,9 @@ impl Cluster<'_> {
                 client::Output::Done(_, result) => self.result = Some(result),
                 client::Output::Disconnect(_)
                 | client::Output::NewMap(_)
-                | client::Output::NewEras(_) => {}
+                | client::Output::NewEras(_)
+                | client::Output::NewGrace(_)
+                | client::Output::Rival(_) => {}
             }
         }
     }

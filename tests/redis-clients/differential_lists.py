@@ -21,14 +21,46 @@ WALK = b"""
     for _ = 1, 70 do redis.call('LMOVE', KEYS[1], KEYS[2], 'LEFT', 'RIGHT') end
     return table.concat(seen)"""
 # K is a key, E an element, M many, I an index, N a count, S a small number and D an end.
-COMMON = (
-    "RPUSH K E,LPUSH K E,RPUSH K M,LPUSH K M,RPUSHX K M,LPUSHX K M,LPOP K,RPOP K,LPOP K N,"
-    "RPOP K N,LSET K I E,LINSERT K BEFORE E E,LINSERT K AFTER E E,LREM K S E,LINDEX K I,"
-    "LRANGE K I I,LLEN K,LPOS K E RANK S COUNT N,LPOS K E RANK S MAXLEN N,LTRIM K N -1,"
-    "LTRIM K 0 -70,LMOVE K K D D,RPOPLPUSH K K,LMPOP 2 K K D COUNT N,TYPE K,EXISTS K K,"
-    "PEXPIREAT K 4000000000000,PERSIST K,PEXPIRETIME K,MGET K K"
-).split(",")
-RARE = "COPY K K REPLACE,COPY K K REPLACE,RENAME K K,RENAMENX K K,DEL K,LTRIM K I I".split(",")
+COMMON = [
+    "RPUSH K E",
+    "LPUSH K E",
+    "RPUSH K M",
+    "LPUSH K M",
+    "RPUSHX K M",
+    "LPUSHX K M",
+    "LPOP K",
+    "RPOP K",
+    "LPOP K N",
+    "RPOP K N",
+    "LSET K I E",
+    "LINSERT K BEFORE E E",
+    "LINSERT K AFTER E E",
+    "LREM K S E",
+    "LINDEX K I",
+    "LRANGE K I I",
+    "LLEN K",
+    "LPOS K E RANK S COUNT N",
+    "LPOS K E RANK S MAXLEN N",
+    "LTRIM K N -1",
+    "LTRIM K 0 -70",
+    "LMOVE K K D D",
+    "RPOPLPUSH K K",
+    "LMPOP 2 K K D COUNT N",
+    "TYPE K",
+    "EXISTS K K",
+    "PEXPIREAT K 4000000000000",
+    "PERSIST K",
+    "PEXPIRETIME K",
+    "MGET K K",
+]
+RARE = [
+    "COPY K K REPLACE",
+    "COPY K K REPLACE",
+    "RENAME K K",
+    "RENAMENX K K",
+    "DEL K",
+    "LTRIM K I I",
+]
 
 
 def element(chance: random.Random) -> bytes:
