@@ -21,46 +21,14 @@ WALK = b"""
     for _ = 1, 70 do redis.call('LMOVE', KEYS[1], KEYS[2], 'LEFT', 'RIGHT') end
     return table.concat(seen)"""
 # K is a key, E an element, M many, I an index, N a count, S a small number and D an end.
-COMMON = [
-    "RPUSH K E",
-    "LPUSH K E",
-    "RPUSH K M",
-    "LPUSH K M",
-    "RPUSHX K M",
-    "LPUSHX K M",
-    "LPOP K",
-    "RPOP K",
-    "LPOP K N",
-    "RPOP K N",
-    "LSET K I E",
-    "LINSERT K BEFORE E E",
-    "LINSERT K AFTER E E",
-    "LREM K S E",
-    "LINDEX K I",
-    "LRANGE K I I",
-    "LLEN K",
-    "LPOS K E RANK S COUNT N",
-    "LPOS K E RANK S MAXLEN N",
-    "LTRIM K N -1",
-    "LTRIM K 0 -70",
-    "LMOVE K K D D",
-    "RPOPLPUSH K K",
-    "LMPOP 2 K K D COUNT N",
-    "TYPE K",
-    "EXISTS K K",
-    "PEXPIREAT K 4000000000000",
-    "PERSIST K",
-    "PEXPIRETIME K",
-    "MGET K K",
-]
-RARE = [
-    "COPY K K REPLACE",
-    "COPY K K REPLACE",
-    "RENAME K K",
-    "RENAMENX K K",
-    "DEL K",
-    "LTRIM K I I",
-]
+COMMON = (
+    "RPUSH K E,LPUSH K E,RPUSH K M,LPUSH K M,RPUSHX K M,LPUSHX K M,LPOP K,RPOP K,LPOP K N,"
+    "RPOP K N,LSET K I E,LINSERT K BEFORE E E,LINSERT K AFTER E E,LREM K S E,LINDEX K I,"
+    "LRANGE K I I,LLEN K,LPOS K E RANK S COUNT N,LPOS K E RANK S MAXLEN N,LTRIM K N -1,"
+    "LTRIM K 0 -70,LMOVE K K D D,RPOPLPUSH K K,LMPOP 2 K K D COUNT N,TYPE K,EXISTS K K,"
+    "PEXPIREAT K 4000000000000,PERSIST K,PEXPIRETIME K,MGET K K"
+)
+RARE = "COPY K K REPLACE,COPY K K REPLACE,RENAME K K,RENAMENX K K,DEL K,LTRIM K I I"
 
 
 def element(chance: random.Random) -> bytes:
@@ -80,7 +48,7 @@ def fill(chance: random.Random, word: str, length: int) -> list[bytes]:
 def command(chance: random.Random, length: int) -> list[bytes]:
     if chance.random() < 0.02:
         return [b"EVAL", WALK, b"2", *chance.sample(KEYS, 2), chance.choice([b"1", b"97"])]
-    form = chance.choice(RARE if chance.random() < 0.04 else COMMON)
+    form = chance.choice((RARE if chance.random() < 0.04 else COMMON).split(","))
     words = [filled for word in form.split() for filled in fill(chance, word, length)]
     keys = sorted(set(words) & set(KEYS))
     return [b"EVAL", CALL, b"%d" % len(keys), *keys, *words] if chance.random() < 0.25 else words
