@@ -1,39 +1,51 @@
 # Switching to the core of ballots
 
-The new core's parts were written beside the old one, as modules that own their state. Wiring them in and deleting the old core must land as one change, since there is no flag. This entry lists the parts, and where they meet.
+Wiring in the new core and deleting the old one had to land as one change, since there is no flag. That took two tries.
 
-| Part | Code, under `quorate-protocol/src` | Its entry, which ends with what the switch must do |
-|---|---|---|
-| Formats, rules, acceptor, get and proposer | `formats/`, `rules/{tally,lineage}.rs`, `replica/acceptor/`, `register/` | [ballots](ballots.md) |
-| Passes, merges and horizons | `replica/pass/`, `rules/{pass,endorse}.rs` | [passes](passes.md) |
-| Eras | `formats/era.rs`, `rules/eras.rs` | [eras](eras.md) |
-| The store, which already runs | `storage/writes.rs`, and the crate `quorate-store` | [store-for-ballots](store-for-ballots.md) |
-| Transactions | `transactions/` | [commits](commits.md) |
+## Why the first try was kept out
 
-`tests/register/group/` has the only drivers so far. Its `member.rs` and `client.rs` show the order of calls, without batched first rounds, credentials or flow control.
+It had the client and the replica on ballots, passes, eras, the new transactions, and the ported simulator, liars and manual. Only two of 1,654 Rust tests failed, but those were the simulator's seeds. Five of the 14 stages of `tests/promises` failed too.
+The choice was between excusing those seeds and keeping the change out, as a patch. A fault test is never changed to make it pass, and two of the failures were in the main job itself. So the old core's losses stayed open for longer.
 
-## Not written
-
-- The wire: `Lookup` as a column of prepares, frames for `formats::messages` and `formats::pass`, votes with bitmaps, and `Bounds` and era certificates sent on change.
-- The client's driver: ballots and ceilings, merging a key's calls, the fast path by columns, keeping votes for a replica that asks, offers, and deadlines.
-- The replica's side of those, with quotas, holds, listings, audits and mending.
-- In passes: joining sets of slots, merging in both layouts during a switch, giving up one unreadable top, and saying that a replica is behind.
-- `revoke`, `rotate` and the restore's command on eras, and the upgrade of stored notes.
-- The simulator's oracle and liars, and the hostile tests, whose writes are all built in `hostile/writes.rs`.
-
-## Where the parts disagree
-
-Each of these was noticed by one part's author, and none is settled.
-
-| | |
+| What kept it out | What ended it |
 |---|---|
-| An intent holds two versions, so `MAX_CIPHERTEXT` must rise to about 2 MiB + 5 kB | The store's length field has 21 bits, which is 5 kB short |
-| [The rule for given-up writes](given-up-writes.md) keeps its cutoffs inside the record | A blind put would erase them, so a gateway's `SET` must be an update, and can't be absorbed. That costs a read of the old value. Such tombstones need over 12 hours, even in a hurried era |
-| Passes name the dead tops at every change | The store rereads every due summary each time, so once a minute is enough |
-| Old owners [keep moved keys](bugs/restored-group-drops-moved-keys.md) for a salvage | Once tombstones are dropped, those could bring keys back |
-| A store shows a commit before the acceptor has heard of it | Answer clients through `Passes::top`, never from `Acceptor::durable_top` alone, or a new write reads as final |
-| A pass takes a decided write on its fingerprint | A liar can then attach a useless proof, which this replica would show to others |
-| A resumed import and snapshots need versions that never recur | An absent key's recurs after a drop, so they must heed the horizon |
-| [A put that 0.3.0 never finished](no-blind-puts.md) can outrank later writes | Ballots rank above all records of their era, which ends it. Its known-issue test must then pass |
+| A distant newcomer's copy never ended under load | [Sessions with several requests under way](bugs/distant-copy-never-catches-up.md) |
+| A rebooted member did not vote beside three liars | [Listings that go on in a new session](bugs/merge-restarts-with-a-liars-session.md) |
+| About one seed in 200 stalled | [Many separate fixes](simulator-on-ballots.md). No seed was excused |
+| Rival charters and a liar could lose a write | [Warrants](bugs/rival-charter-loses-a-write.md) |
+| Some fault tests were looser, and mutants were missing | [Further readings](second-reading-of-fault-tests.md), and [a run of the mutants](mutants-on-ballots.md) |
 
-Fixing `watch_misses_a_write_after_a_restore.py` or `update_in_flight_replaces_writes_after_a_restore.py` fails CI until the script is replaced, since both are expected to fail.
+## Costs of the first try
+
+All have three liars. The first six rows are from alternate runs on an idle machine, three of each, on commits before the last fixes.
+
+| | Before | The first try | Target |
+|---|---|---|---|
+| Puts a CPU-second, against 0.3.0 | 19,020 | 7,870 | 0.8 times, where this is 0.41 |
+| Gets a CPU-second just after them, against 0.3.0 | 134,400 | 71,246 | |
+| Lone `SET EX` a second, against 0.3.0 | 362 to 451 | 644 to 680 | |
+| Import of 200,000 keys, against 0.3.0 | 2.3 to 2.5 s | 3.8 to 4.0 s | |
+| Transfers a second with 512 in flight, against the old core | 1,965 to 2,424 | 3,297 to 4,082 | |
+| The same with 16,000 in flight | 0 to 1 | 3,759 to 6,139 | |
+| 5,000 separate clients put one key, in one run | | 1.13 s | 1 s |
+| They increment it, in one run | | 6.64 s | 30 s |
+
+The old core, once its puts were updates, made 6,030 to 6,670 puts a CPU-second in other runs. An earlier build ran the wallet mix at 18,000 to 23,000, beside 30,000 to 37,000 for 0.3.0. Neither the replica's profile nor the client's has one peak.
+A replica's memory under puts doubled. [serving-ballots](serving-ballots.md) and [client-on-ballots](client-on-ballots.md) have the profiles and options.
+
+## What an independent tester found
+
+A tester, a model that had only the brief and the list of bugs, recorded 855,777 operations under faults with no violation. It found four bugs, and none needed a liar.
+
+| Bug | Fix |
+|---|---|
+| A gateway that ran through a restore committed half of a transaction | [gateway-remembers-an-erased-history](bugs/gateway-remembers-an-erased-history.md) |
+| Refused transactions took effect by half after another group was restored | [erased-entry-reads-as-committed](bugs/erased-entry-reads-as-committed.md) |
+| An error cut a transaction's id to the length of an old one, which then resolved as aborted | [cut-id-resolves-as-aborted](bugs/cut-id-resolves-as-aborted.md) |
+| A reader waits for a writer if the group loses power just after a write that a member missed | It now waits only if a voter's disk is lost too |
+
+## Wrong guesses
+
+- **That tested modules would need only wiring.** Their storms had one namespace with calls, and no hostile tenant. The ported hostile tests found eleven faults, and at first 3% of the simulator's seeds stalled.
+- **That a listing ends.** Under steady writes none did, and watermarks stood still. The first benchmark showed that on loopback.
+- **That `tests/promises` could wait until the rest passed.** It found the first two failures above in 20 minutes, too late to mend them. Run it first.
