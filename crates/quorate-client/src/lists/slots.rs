@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use super::{Record, hidden};
 use crate::{Client, Content, Error};
 
-const FEWEST: u32 = 64;
+const FEWEST: u32 = 256;
 /// How many slots it tries at first, and then. About half of a million are taken when they double.
 const PROBES: [usize; 2] = [2, 14];
 

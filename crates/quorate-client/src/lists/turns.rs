@@ -10,15 +10,20 @@ use crate::Client;
 /// A spill holds up a hot key's other writes. So the next waits for this many times as long as it took, unless
 /// the head grows past that size.
 const REST: (Micros, usize) = (8, 32 << 10);
+/// Callers pace their writes as updates, so only this many at once become transactions by choice.
+const MOST_TAKEN: usize = 64;
 
-/// Until when each key rests, or `None` while it is being spilled.
 #[derive(Default)]
-pub(super) struct Turns(HashMap<Vec<u8>, Option<Micros>>);
+pub(super) struct Turns {
+    /// Until when each key rests, or `None` while it is being spilled.
+    keys: HashMap<Vec<u8>, Option<Micros>>,
+    taken: usize,
+}
 
 impl Turns {
     pub(super) fn is_free(&self, name: &[u8], bytes: usize) -> bool {
         let is_over = |until| bytes > REST.1 || until <= Now::read().steady;
-        self.0.get(name).is_none_or(|rest| rest.is_some_and(is_over))
+        self.taken < MOST_TAKEN && self.keys.get(name).is_none_or(|rest| rest.is_some_and(is_over))
     }
 }
 
@@ -32,11 +37,14 @@ pub(super) struct Turn {
 impl Turn {
     /// `None` if another call has it.
     pub(super) fn take(client: &Client, name: &[u8]) -> Option<Self> {
-        let (Turns(turns), began) = (&mut *lock(&client.lists().turns), Now::read().steady);
-        if turns.len() == turns.capacity() {
-            turns.retain(|_, rest| rest.is_none_or(|until| began < until));
+        let (Turns { keys, taken }, began) =
+            (&mut *lock(&client.lists().turns), Now::read().steady);
+        if keys.len() == keys.capacity() {
+            keys.retain(|_, rest| rest.is_none_or(|until| began < until));
+            keys.reserve(keys.len());
         }
-        let is_first = turns.insert(name.into(), None) != Some(None);
+        let is_first = keys.insert(name.into(), None) != Some(None);
+        *taken += usize::from(is_first);
         is_first.then(|| Self { client: client.clone(), name: name.into(), began })
     }
 }
@@ -44,6 +52,8 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let (now, name) = (Now::read().steady, std::mem::take(&mut self.name));
-        lock(&self.client.lists().turns).0.insert(name, Some(now + REST.0 * (now - self.began)));
+        let mut turns = lock(&self.client.lists().turns);
+        turns.taken -= 1;
+        turns.keys.insert(name, Some(now + REST.0 * (now - self.began)));
     }
 }

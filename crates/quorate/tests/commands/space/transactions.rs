@@ -1,6 +1,7 @@
 //! Transactions and batched updates in a namespace that is past its quota.
 
-use quorate_client::{Change, ErrorKind};
+use quorate_client::collections::{Data, List};
+use quorate_client::{Change, ErrorKind, Kind};
 
 use super::{ask_gateway, open};
 use crate::harness::{Dev, eventually};
@@ -33,4 +34,27 @@ fn only_what_grows_a_key_is_refused() {
     assert!(ask_gateway(&dev, &format!("MSET a 1 b {}", "x".repeat(5000))).contains("quota"));
     eventually("a transaction shrinks keys", || ask_gateway(&dev, "MSET a 1 b 2") == "+OK");
     client.settle("never written").wait().unwrap();
+}
+
+#[test]
+fn lists_can_be_trimmed_and_their_pages_are_freed() {
+    let dev = Dev::start("");
+    let (client, elements) = (open(&dev, "cluster/client/client.toml"), vec![vec![1; 100]; 500]);
+    client.execute(List::new("long").push_back(&elements)).wait().unwrap();
+    // Its next write would spill it.
+    client.put_content("due", Data::List(elements).encode().unwrap()).wait().unwrap();
+    let listed = dev.run("namespace usage --json").json();
+    let namespace = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    dev.run(&format!("namespace quota {namespace} 100B")).ok();
+    let is_refused =
+        || ask_gateway(&dev, &format!("SET {} 1", rand::random::<u64>())).contains("quota");
+    eventually("it is full", is_refused);
+
+    eventually("a list is trimmed", || ask_gateway(&dev, "LTRIM due 100 -1") == "+OK");
+    eventually("a long list is deleted", || ask_gateway(&dev, "DEL long").starts_with(':'));
+    eventually("only the number of slots is left", || {
+        let mut scan = client.scan().with_hidden_keys();
+        let entries = std::iter::from_fn(|| scan.wait_next()).flatten();
+        entries.filter(|entry| entry.kind == Kind::Hidden).count() == 1
+    });
 }
