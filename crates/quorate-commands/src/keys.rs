@@ -80,7 +80,7 @@ fn memory_key(_: &str, arguments: &[Bytes]) -> Result<Vec<Bytes>, Reply> {
     }
 }
 
-/// The length of the stored value, which is what its limit applies to, and about that of a list's pages.
+/// The length of the name and the stored value, and about that of a list's pages.
 fn memory_usage(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     for option in arguments[2..].chunks(2) {
         if !matches!(option, [word, samples] if is(word, "samples") && number(samples)? >= 0) {
@@ -89,6 +89,9 @@ fn memory_usage(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     }
     let is_list = cells[0].kind() == Some(Kind::List);
     let paged = if is_list { cells[0].list().map_or(0, List::paged_bytes) } else { 0 };
-    let bytes = cells[0].clone().into_value().map(|value| paged.saturating_add(value.bytes.len()));
+    let bytes = cells[0]
+        .clone()
+        .into_value()
+        .map(|value| paged.saturating_add(arguments[1].len() + value.bytes.len()));
     Ok(bytes.map_or(Reply::Null, Reply::count))
 }

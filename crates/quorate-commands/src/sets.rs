@@ -68,9 +68,9 @@ fn shift(cells: &mut Cells, arguments: &Invocation) -> Outcome {
         return Ok(Reply::Integer(0));
     }
     let is_member = cells[0].collection(Set)?.get(&member[0]).is_some();
-    cells[1].collection(Set)?;
+    let is_new = cells[1].collection(Set)?.get(&member[0]).is_none();
     if is_member && !cells.are_one(0, 1) {
-        add(&mut cells[1], member)?;
+        is_new.then(|| add(&mut cells[1], member)).transpose()?;
         cells[0].change(Set, |set| Ok(set.remove_names(member)))?;
     }
     Ok(Reply::Integer(is_member.into()))

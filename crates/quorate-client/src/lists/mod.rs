@@ -28,6 +28,7 @@ use quorate_protocol::record::Id;
 pub use self::pager::Pager;
 pub(crate) use self::whole::{LARGEST, LARGEST_PUT, join};
 use crate::seal::Namer;
+use crate::{Client, Error};
 
 /// A key that only this module uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -66,6 +67,14 @@ impl Lists {
 
     pub(crate) fn record(&self, name: &[u8]) -> Option<Record> {
         borsh::from_slice(name.strip_prefix(&self.prefix.0)?).ok()
+    }
+}
+
+/// Whether a hidden key holds anything, even rubbish.
+async fn exists(client: &Client, record: Record) -> Result<bool, Error> {
+    match client.get_content(client.lists().name(record)).await {
+        Err(error) if error.reason().is_unreadable_record() => Ok(true),
+        found => Ok(found?.is_some()),
     }
 }
 

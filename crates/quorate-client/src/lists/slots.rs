@@ -4,7 +4,7 @@
 
 use futures_util::future::try_join_all;
 
-use super::{Record, hidden};
+use super::{Record, exists, hidden};
 use crate::{Client, Content, Error};
 
 const FEWEST: u32 = 256;
@@ -22,13 +22,18 @@ pub(super) async fn count(client: &Client) -> Result<u32, Error> {
 
 /// A slot that was free a moment ago, and that every later sweep comes to.
 pub(super) async fn find_free(client: &Client) -> Result<u32, Error> {
-    let mut count = count(client).await?;
+    let mut count = match count(client).await {
+        Err(error) if error.reason().is_unreadable_record() => {
+            client.delete(client.lists().name(Record::Slots)).await.map(|_| 0)?
+        }
+        count => count?,
+    };
     loop {
         for probes in PROBES.into_iter().filter(|_| count > 0) {
             let slots = Vec::from_iter((0..probes).map(|_| rand::random_range(0..count)));
-            let get = |slot: &u32| client.get_content(client.lists().name(Record::Anchor(*slot)));
-            let anchors = try_join_all(slots.iter().map(get)).await?;
-            if let Some(free) = anchors.iter().position(Option::is_none) {
+            let are_taken =
+                try_join_all(slots.iter().map(|it| exists(client, Record::Anchor(*it)))).await?;
+            if let Some(free) = are_taken.iter().position(|is_taken| !is_taken) {
                 return Ok(slots[free]);
             }
         }

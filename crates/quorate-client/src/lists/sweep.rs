@@ -9,7 +9,7 @@ use quorate_commands::{Anchor, List, PageId};
 use quorate_protocol::credential::Role;
 use quorate_protocol::time::{Micros, Now, SECOND};
 
-use super::{Record, hidden, lock, slots};
+use super::{Record, exists, hidden, lock, slots};
 use crate::{Client, Content, Declared, Error, Running};
 
 /// How many slots a step looks at, and how many of those at once.
@@ -44,7 +44,7 @@ fn content_of(anchor: &Anchor) -> Option<Content> {
 
 impl Client {
     /// Frees the space of all that has been removed from [long lists](crate::collections), before it
-    /// returns. [`sweep`](Self::sweep) does the same a little at a time.
+    /// returns, unless another sweep is doing that. [`sweep`](Self::sweep) does the same a little at a time.
     pub fn sweep_lists(&self) -> Running<()> {
         let client = self.clone();
         Running::new(self.spawner().spawn(async move {
@@ -88,13 +88,16 @@ impl Client {
     async fn sweep_slot(&self, slot: u32) -> Result<(), Error> {
         let name = self.lists().name(Record::Anchor(slot));
         let Some(mut unused) = self.unused_pages(slot, &name).await? else { return Ok(()) };
-        while let pages = Vec::from_iter(unused.by_ref().take(8 * DELETES_AT_ONCE))
+        // A sweep that died has deleted one portion at most. Past that, another is ahead or the anchor lies.
+        let mut empty_portions = 0;
+        while empty_portions < 2
+            && let pages = Vec::from_iter(unused.by_ref().take(8 * DELETES_AT_ONCE))
             && !pages.is_empty()
         {
-            let delete = |page| self.delete(self.lists().name(Record::Page(page)));
-            let mut deletes =
-                stream::iter(pages.clone()).map(delete).buffer_unordered(DELETES_AT_ONCE);
-            while deletes.try_next().await?.is_some() {}
+            let deletes = stream::iter(pages.clone()).map(|page| self.delete_page(page));
+            let were_there: Vec<bool> =
+                deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await?;
+            empty_portions += usize::from(!were_there.contains(&true));
             let forget = move |content: &mut Option<Content>| {
                 if let Some(mut anchor) = anchor_of(content) {
                     anchor.forget(&pages);
@@ -104,6 +107,15 @@ impl Client {
             self.update_content(&name, forget).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether it was there.
+    async fn delete_page(&self, page: PageId) -> Result<bool, Error> {
+        let is_there = exists(self, Record::Page(page)).await?;
+        if is_there {
+            self.delete(self.lists().name(Record::Page(page))).await?;
+        }
+        Ok(is_there)
     }
 
     /// The pages of the anchor `name` that no list will use again. It drops the owners that use none.

@@ -1,5 +1,7 @@
 //! Reads and writes all of a list, in the stored form of a short one.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use bytes::Bytes;
 use quorate_commands::{List, Pages};
 use quorate_protocol::composite::{Answer, Call, Runtime};
@@ -86,7 +88,9 @@ impl Client {
             let mut key = writable(&name);
             if let Some(may_replace) = may_replace {
                 let (held, version) = client.get_whole(&name).await?;
-                if held.as_ref() == Some(&content) || !may_replace(held.as_ref()) {
+                let allows = catch_unwind(AssertUnwindSafe(|| may_replace(held.as_ref())));
+                let allows = allows.map_err(|_| Error::NotApplied(Reason::Panicked))?;
+                if held.as_ref() == Some(&content) || !allows {
                     return Ok(held.as_ref() == Some(&content));
                 }
                 key.required = Some(version);

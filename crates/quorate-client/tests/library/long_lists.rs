@@ -191,3 +191,18 @@ fn a_list_that_fits_no_transaction_is_scanned_loaded_and_edited_whole() {
     swept(client);
     assert!(whole(client, "k") == elements);
 }
+
+#[test]
+fn an_anchor_that_names_endless_pages_does_not_hold_up_a_sweep() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    run(client, List::new("k").push_back(lines(0..100)));
+    let mut scan = client.scan().with_hidden_keys();
+    let mut entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+    let mut anchor = entries.find(|it| it.value.starts_with(b"\x01\0\0\0\x01\0\0\0k")).unwrap();
+    // That is the highest byte of the end of its pages' numbers.
+    *anchor.value.last_mut().unwrap() = 1;
+    client.put(anchor.name, anchor.value).wait().unwrap();
+    client.sweep_lists().wait().unwrap();
+    assert_eq!(whole(client, "k"), lines(0..100));
+}

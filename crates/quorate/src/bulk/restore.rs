@@ -2,6 +2,10 @@
 //!
 //! It keeps no checkpoint. What the namespace holds shows how far an earlier run got.
 
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, Entry, Loader};
 use quorate_protocol::record::Id;
@@ -13,6 +17,9 @@ use super::source::Reading;
 use super::{Progress, WRITE_FAILED, digest};
 use crate::cli::Global;
 use crate::output::{count, note};
+
+/// How long it waits for the pages of deleted lists to be freed.
+const LONGEST_SWEEP: Duration = Duration::from_secs(60);
 
 const FOREIGN: &str = "the namespace holds keys or values that are not this backup's. Use a new \
     one, or pass --overwrite to be left with the backup's keys alone, or --merge to keep the other \
@@ -97,7 +104,10 @@ fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(u
         }
     }
     loader.drain().context(WRITE_FAILED)?;
-    client.sweep_lists().wait().context(WRITE_FAILED)?;
+    // The sweep only makes room, and a thief may have left records that fail it or make it endless.
+    let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
+    thread::spawn(move || ended.send(sweep.wait()));
+    _ = has_ended.recv_timeout(LONGEST_SWEEP);
     Ok((deleted, scan.skipped() > 0))
 }
 
