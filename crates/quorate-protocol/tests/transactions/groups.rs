@@ -4,8 +4,9 @@ use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{SLOTS, slot};
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::transactions::status::Status;
 
-use crate::world::{Fate, World, declare, id, names};
+use crate::world::{Fate, World, declare, id, is_status, names};
 
 /// Group 1 has the keys that begin with `s`, and half of the status records.
 fn two_groups() -> World {
@@ -93,4 +94,45 @@ fn a_stalled_groups_transactions_do_not_keep_every_place() {
     stall(&mut world);
     (0..1000).for_each(|key| drop(world.set(&client, &format!("s{key}"), (1, None))));
     world.wait(world.set(&client, "a b", (1, None))).unwrap();
+}
+
+/// Each of 64 clients has written a key in each group, and has had time to finish.
+fn after_transfers() -> (World, Vec<Vec<u8>>) {
+    let mut world = two_groups();
+    let names = Vec::from_iter((0..64).map(|number| format!("hot{number}")));
+    for name in &names {
+        assert_eq!(slot(&id(Space::User, name.as_bytes())) % 2, 0);
+        let client = world.client(true, PATIENCE);
+        world.wait(world.set(&client, &format!("{name} sad{name}"), (1, None))).unwrap();
+    }
+    world.pass(SECOND);
+    (world, names.into_iter().map(Vec::from).collect())
+}
+
+/// How many of the keys a new client reads as present.
+fn found(world: &mut World, names: Vec<Vec<u8>>) -> usize {
+    let reader = world.client(false, PATIENCE);
+    let reads =
+        Vec::from_iter(names.into_iter().map(|it| reader.snapshot(world.deadline(), vec![it])));
+    reads.into_iter().filter_map(|read| world.wait(read).ok()?.pop()?.content).count()
+}
+
+#[test]
+fn what_transactions_have_written_is_read_while_their_other_group_stalls() {
+    let (mut world, names) = after_transfers();
+    stall(&mut world);
+    assert_eq!(found(&mut world, names), 64);
+}
+
+#[test]
+fn what_transactions_have_written_outlasts_their_other_groups_status_records() {
+    let (mut world, names) = after_transfers();
+    let records = world.registers.tops().map(|(id, top)| (id, top.ballot));
+    for (id, ballot) in
+        Vec::from_iter(records.filter(|(id, _)| is_status(*id) && slot(id) % 2 == 1))
+    {
+        let empty = Status::default().plaintext(id.0[1], ballot).encode(ballot);
+        world.registers.plant(id, ballot, empty.into());
+    }
+    assert_eq!(found(&mut world, names), 64);
 }
