@@ -196,16 +196,10 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     };
     let consent = judge.guest().map(Guest::consent);
     let mut running = pager.transact((MAX_HELD, consent), keys, run);
-    let left = async {
-        match judge.caller() {
-            Some(caller) => caller.has_left().await,
-            None => std::future::pending().await,
-        }
-    };
     let ended = tokio::select! {
         biased;
         ended = &mut running => ended,
-        _ = timeout_at(latest, left) => match running.give_up() {
+        _ = timeout_at(latest, judge.is_unwanted()) => match running.give_up() {
             Ok(error) => Err(error),
             Err(running) => running.await,
         },
@@ -215,10 +209,14 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         Ok(Some(committed)) if committed.certificates.is_empty() => {}
         Ok(Some(_)) => judge.guest().iter().for_each(|guest| guest.note_commit()),
         Err(error) => {
-            let caller = judge.caller().filter(|_| must_resolve);
+            let caller = judge.caller().filter(|_| must_resolve || judge.is_recalled());
             let (id, caller) = error.transaction().zip(caller).ok_or_else(|| error.clone())?;
-            let resolved = caller.sender.leaving.run_until_cancelled(resolve(client.clone(), id));
-            if !resolved.await.flatten().ok_or(error)? {
+            let outcome = resolve(client.clone(), id);
+            let outcome = match judge.is_recalled() {
+                true => caller.wait_for(outcome, (!must_resolve).then_some(latest)).await,
+                false => caller.sender.leaving.run_until_cancelled(outcome).await.flatten(),
+            };
+            if !outcome.ok_or(error)? {
                 return Err(Failure::not_applied(OVERDUE));
             }
         }

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::time::Micros;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::arrivals::{Arrivals, Sender};
 pub(crate) use self::cutoffs::{Cutoffs, Reach, Write};
@@ -37,6 +38,8 @@ pub(crate) struct Received {
 #[derive(Clone)]
 pub(crate) enum Judge {
     Own(Caller),
+    /// The same, for a transaction that stops once the token is cancelled, so that it can go to a home.
+    Recallable(Caller, CancellationToken),
     Guest(Arc<Guest>),
 }
 
@@ -52,7 +55,7 @@ impl Judge {
     /// Whether a write may follow the record that has these `cutoffs`.
     pub(crate) fn admits(&self, received: Received, cutoffs: &Cutoffs) -> bool {
         match self {
-            Self::Own(caller) => caller.admits(received, cutoffs),
+            Self::Own(caller) | Self::Recallable(caller, _) => caller.admits(received, cutoffs),
             Self::Guest(guest) => guest.admits(received, cutoffs),
         }
     }
@@ -60,14 +63,29 @@ impl Judge {
     /// Leaves the cutoff of a command that is being applied.
     pub(crate) fn raise(&self, received: Received, reach: Reach, cutoffs: &mut Cutoffs) {
         let write = match self {
-            Self::Own(caller) => caller.sender.write(received),
+            Self::Own(caller) | Self::Recallable(caller, _) => caller.sender.write(received),
             Self::Guest(guest) => guest.write(received),
         };
         cutoffs.raise(&write, reach);
     }
 
     pub(crate) fn caller(&self) -> Option<&Caller> {
-        if let Self::Own(caller) = self { Some(caller) } else { None }
+        if let Self::Own(caller) | Self::Recallable(caller, _) = self { Some(caller) } else { None }
+    }
+
+    /// Ends once nobody waits for the operation to run here.
+    pub(crate) async fn is_unwanted(&self) {
+        match self {
+            Self::Own(caller) => caller.has_left().await,
+            Self::Recallable(caller, recall) => {
+                _ = recall.run_until_cancelled(caller.has_left()).await
+            }
+            Self::Guest(_) => std::future::pending().await,
+        }
+    }
+
+    pub(crate) fn is_recalled(&self) -> bool {
+        matches!(self, Self::Recallable(_, recall) if recall.is_cancelled())
     }
 
     pub(crate) fn guest(&self) -> Option<Arc<Guest>> {
@@ -90,6 +108,20 @@ impl Caller {
     /// What a home must know of it.
     pub(crate) fn describe(&self) -> Write {
         self.sender.write(Received::default())
+    }
+
+    /// Waits for an attempt's outcome until it has left, or until `latest`.
+    pub(crate) async fn wait_for(
+        &self,
+        outcome: impl Future<Output = Option<bool>>,
+        latest: Option<Instant>,
+    ) -> Option<bool> {
+        tokio::select! {
+            biased;
+            outcome = outcome => outcome,
+            () = self.has_left() => None,
+            () = sleep_until(latest.unwrap_or(self.due)), if latest.is_some() => None,
+        }
     }
 
     /// Ends once its timeout and an eighth have passed, and its peer has left.

@@ -4,11 +4,15 @@
 //! first can't commit. So if the home falls silent, the last such attempt alone is in doubt. The origin
 //! resolves it, and then gives the replies that it was shown, or has the write run again.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use quorate_client::{Id, TransactionId};
 use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::homes::Route;
 use super::link::Sent;
@@ -17,7 +21,7 @@ use crate::budget::Reservation;
 use crate::call::{self, Call};
 use crate::guest::Proposal;
 use crate::lanes::{NO_ROOM, OVERDUE};
-use crate::order::{Caller, Cutoffs};
+use crate::order::{Caller, Cutoffs, Judge};
 use crate::steps::{Outcome, size};
 use crate::store::{Done, Failure, Found, Operation};
 
@@ -71,11 +75,51 @@ impl Errand {
     pub(super) fn send(
         self,
         homes: &Arc<Homes>,
-    ) -> Result<impl Future<Output = Result<Found, Self>> + use<>, Self> {
-        let Some(route) = self.route(homes) else { return Err(self) };
+    ) -> Result<BoxFuture<'static, Result<Found, Self>>, Self> {
         let latest = call::latest(self.deadline);
-        let Some(trip) = self.set_out(homes, route, latest) else { return Err(self) };
-        Ok(self.follow(homes.clone(), trip, latest))
+        match (
+            self.route(homes).and_then(|route| self.set_out(homes, route, latest)),
+            &self.operation,
+        ) {
+            (Some(trip), _) => Ok(self.follow(homes.clone(), trip, latest).boxed()),
+            (None, Operation::Call(Call::Transact(it), _))
+                if it.may_write() && !it.may_update() =>
+            {
+                Ok(self.stay(homes.clone(), latest).boxed())
+            }
+            _ => Err(self),
+        }
+    }
+
+    /// Runs a transaction here, and recalls it if it waits for a key that has turned out to have a home. The
+    /// first transactions of a crowd would otherwise take turns until their timeouts.
+    async fn stay(self, homes: Arc<Homes>, latest: Instant) -> Result<Found, Self> {
+        let Operation::Call(Call::Transact(transaction), room) = &self.operation else {
+            return Err(self);
+        };
+        let Some((Judge::Own(caller), received)) = transaction.order.clone() else {
+            return Err(self);
+        };
+        let (recall, mut own) = (CancellationToken::new(), transaction.clone());
+        own.order = Some((Judge::Recallable(caller, recall.clone()), received));
+        let mut run =
+            pin!(Call::Transact(own).run(homes.settings.client(), self.deadline, room.another()));
+        let (timeout, mut moved) = (homes.settings.timeout, None);
+        while moved.is_none() && Instant::now() + timeout / 2 < self.deadline {
+            if let Ok(found) = timeout_at(Instant::now() + timeout / 8, &mut run).await {
+                return Ok(found);
+            }
+            moved = self.route(&homes).filter(|route| route.is_hot && transaction.pack().is_some());
+        }
+        let Some(route) = moved else { return Ok(run.await) };
+        recall.cancel();
+        match run.await {
+            Err(failure) if !failure.outcome_unknown => match self.set_out(&homes, route, latest) {
+                Some(trip) => Box::pin(self.follow(homes, trip, latest)).await,
+                None => Err(self),
+            },
+            found => Ok(found),
+        }
     }
 
     fn route(&self, homes: &Homes) -> Option<Route> {
@@ -149,7 +193,8 @@ impl Errand {
                 }
                 (Finish::Unknown, Some((attempt, replies))) => {
                     let resolving = resolve(&homes, key, attempt);
-                    match self.wait_for(resolving, &caller, latest).await {
+                    match caller.wait_for(resolving, (!self.must_resolve()).then_some(latest)).await
+                    {
                         Some(true) => return Ok(self.succeed(replies, assent.room)),
                         Some(false) => {}
                         None => return Ok(Err(self.unknown(attempt))),
@@ -168,21 +213,8 @@ impl Errand {
         }
     }
 
-    /// Waits for an attempt's outcome for as long as its caller would.
-    async fn wait_for(
-        &self,
-        outcome: impl Future<Output = Option<bool>>,
-        caller: &Caller,
-        latest: Instant,
-    ) -> Option<bool> {
-        let must_resolve =
-            matches!(&self.operation, Operation::Call(Call::Transact(it), _) if it.must_resolve);
-        tokio::select! {
-            biased;
-            outcome = outcome => outcome,
-            () = caller.has_left() => None,
-            () = sleep_until(latest), if !must_resolve => None,
-        }
+    fn must_resolve(&self) -> bool {
+        matches!(&self.operation, Operation::Call(Call::Transact(it), _) if it.must_resolve)
     }
 
     fn succeed(self, mut replies: Vec<Outcome>, room: Reservation) -> Found {

@@ -1,11 +1,9 @@
 //! Chooses each hot key's home. Gateways that choose differently lose only speed.
 //!
-//! Rendezvous hashing ranks the roster's gateways for each group of servers, and the first that answers is
-//! the home of that group's hot keys. A gateway that has met no rival reads no roster, and dials nobody.
+//! The groups of servers are dealt to the roster's gateways in turn. Each is the home of its groups' hot keys,
+//! and the next stands in while it does not answer. A gateway that has met no rival reads no roster, and dials nobody.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,13 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::quality::FixedState;
 use futures_util::StreamExt;
 use futures_util::stream::select_all;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use quorate_client::{Client, GroupId, Id, Map};
+use quorate_client::{Client, Id, Map};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -71,8 +68,8 @@ struct Routes {
     /// Only turns names into ids.
     namer: Client,
     map: Map,
-    /// For each group, the gateways that rank above this one, best first.
-    links: BTreeMap<GroupId, Vec<Arc<Link>>>,
+    /// The link to each gateway in the roster's order, or `None` for this one.
+    gateways: Vec<Option<Arc<Link>>>,
 }
 
 /// The link to each other gateway, by its nonce.
@@ -80,7 +77,18 @@ pub(super) type Links = BTreeMap<u64, (Arc<Link>, AbortOnDropHandle<()>)>;
 
 impl Routes {
     fn home_of(&self, key: Id) -> Option<Arc<Link>> {
-        self.links[&self.map.layout.group_of(&key)].iter().find(|link| link.want()).cloned()
+        let layout = &self.map.layout;
+        self.first_from(layout.groups.range(..layout.group_of(&key)).count())
+    }
+
+    /// The first gateway from this place on that takes jobs, unless that is this one.
+    fn first_from(&self, place: usize) -> Option<Arc<Link>> {
+        let ranked = self.gateways.iter().cycle().skip(place).take(self.gateways.len());
+        let mut links = ranked.map_while(Option::as_ref).enumerate();
+        let (passed, home) = links.find(|(_, link)| link.want())?;
+        // After many have died, each would otherwise be dialled only once the last had timed out.
+        links.take(4 * passed.saturating_sub(1)).for_each(|(_, link)| _ = link.want());
+        Some(home.clone())
     }
 }
 
@@ -139,9 +147,10 @@ impl Homes {
         Some(Route { key: id, is_hot: true, link: home? })
     }
 
-    /// Whether it has a link to a gateway that ranks above it, and so does the work that only one need do.
+    /// Whether it has a link to a gateway that is listed before it, and so does the work that only one need do.
     pub(crate) fn has_senior(&self) -> bool {
-        self.home_of(Id([0; 16])).is_some_and(|link| link.is_answering())
+        let senior = self.state().routes.as_ref().and_then(|routes| routes.first_from(0));
+        senior.is_some_and(|link| link.is_answering())
     }
 
     /// The link to a key's home, unless that is this gateway.
@@ -212,16 +221,9 @@ impl Homes {
             };
             links.insert(nonce, old.remove(&nonce).unwrap_or_else(dial));
         }
-        let is_listed = entries.iter().any(|(nonce, _)| *nonce == own);
-        let ranked = |&group: &GroupId| {
-            let rank = |nonce: u64| Reverse(FixedState::default().hash_one((nonce, group)));
-            let mut above =
-                Vec::from_iter(links.iter().filter(|(it, _)| !is_listed || rank(**it) < rank(own)));
-            above.sort_unstable_by_key(|(nonce, _)| rank(**nonce));
-            (group, above.into_iter().map(|(_, (link, _))| link.clone()).collect())
-        };
+        let gateways = entries.iter().map(|(nonce, _)| links.get(nonce).map(|it| it.0.clone()));
         let (namer, map) = (self.settings.client(), self.settings.clients.borrow().newest_map());
-        let routes = Routes { namer, links: map.layout.groups.keys().map(ranked).collect(), map };
+        let routes = Routes { namer, map, gateways: gateways.collect() };
         self.state().routes = Some(routes);
         self.others.store(links.len(), Relaxed);
     }

@@ -144,7 +144,9 @@ impl Queue for OriginQueue {
         {
             routes.forwarded.inc();
             self.forwarded.insert((tag, key.clone(), *group, deadline));
-        } else if matches!(operation, Operation::Get) || self.homes.is_alone() {
+        } else if matches!(operation, Operation::Get)
+            || self.homes.is_alone() && !matches!(operation, Operation::Call(..))
+        {
             self.direct.push(tag, key, operation, deadline);
         } else {
             match (Errand { key: key.clone(), operation, deadline }).send(&self.homes) {

@@ -1,4 +1,4 @@
-//! The gateways that have lately met rivals. Each lists itself in a hidden key of the namespace.
+//! The gateways that have lately met rivals, in the order in which they listed themselves in a hidden key.
 
 use std::io;
 use std::net::SocketAddr;
@@ -86,8 +86,10 @@ fn amend(roster: &[u8], own: Entry) -> Option<Bytes> {
     if entries.iter().any(is_fresh) {
         return None;
     }
-    entries.retain(|entry| entry.nonce != own.nonce);
-    entries.push(own);
+    match entries.iter_mut().find(|entry| entry.nonce == own.nonce) {
+        Some(entry) => *entry = own,
+        None => entries.push(own),
+    }
     (entries.len() <= MAX_ENTRIES).then(|| encode(&entries).into())
 }
 
@@ -100,7 +102,7 @@ fn a_gateway_writes_only_to_join_or_renew_and_then_drops_those_that_have_left() 
     let both = amend(&first, entry(2, 1)).unwrap();
     assert_eq!(amend(&both, entry(1, RENEWED_AFTER - 1)), None);
     let renewed = amend(&both, entry(1, RENEWED_AFTER)).unwrap();
-    assert_eq!(current(&renewed, 0), [entry(2, 1), entry(1, RENEWED_AFTER)]);
+    assert_eq!(current(&renewed, 0), [entry(1, RENEWED_AFTER), entry(2, 1)]);
     let alone = amend(&renewed, entry(1, LIFETIME + 1)).unwrap();
     assert_eq!(alone, encode(&vec![entry(1, LIFETIME + 1)]));
 }

@@ -69,7 +69,7 @@ fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
     // It is dated ahead, so that it lasts however busy the machine is.
     lease.renew(&access, Some(Instant::now() + PATIENCE));
     let settings = Settings { clients, lease, timeout: PATIENCE, nonce: 0 };
-    (Homes::new(settings, &mut Registry::default()), renewals)
+    (Homes::new(settings, &mut Registry::default()), (renewals, silent))
 }
 
 /// An origin whose agent has the same credential.

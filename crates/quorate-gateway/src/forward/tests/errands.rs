@@ -43,14 +43,25 @@ fn attempt(number: u8) -> TransactionId {
 }
 
 impl Scene {
-    /// The key `k` is hot, and some of the other gateways rank above the origin.
     async fn new() -> (Self, impl Sized) {
+        let (scene, kept) = Self::cold().await;
+        scene.heat();
+        (scene, kept)
+    }
+
+    fn heat(&self) {
+        let key = self.homes.settings.client().id("k");
+        self.homes.with_hot(|hot| hot.mark(key, Instant::now() + PATIENCE));
+    }
+
+    /// The roster lists two other gateways.
+    async fn cold() -> (Self, impl Sized) {
         let ((homes, cluster), (sender, dialled)) =
             (gateway(Role::Writer), mpsc::unbounded_channel());
         let key = homes.settings.clients.borrow().access.key.clone();
         let tls = TlsAcceptor::from(quorate_net::twin_tls(&key, PROTOCOL).unwrap().1);
         let (mut roster, mut links) = (Vec::new(), Links::new());
-        for nonce in 1..32 {
+        for nonce in [1, 2] {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             roster.push((nonce, listener.local_addr().unwrap()));
             let (tls, sender) = (tls.clone(), sender.clone());
@@ -62,7 +73,6 @@ impl Scene {
             });
         }
         homes.draw_routes(&roster, &mut links);
-        homes.with_hot(|hot| hot.mark(homes.settings.client().id("k"), Instant::now() + PATIENCE));
         let arrivals = Arrivals::new(PATIENCE, || Now::read().wall, || u64::MAX).unwrap();
         (Self { homes, arrivals, dialled }, (cluster, links))
     }
@@ -203,4 +213,20 @@ async fn a_write_that_a_busy_home_refuses_does_not_contend_with_it() {
         home.finish(number, Finish::Failed(refusal.clone())).await;
         assert_eq!(reply.await.unwrap(), refusal.into_reply());
     }
+}
+
+#[tokio::test]
+async fn a_transaction_that_waits_at_its_origin_goes_home_once_its_key_is_hot() {
+    let (mut scene, _kept) = Scene::cold().await;
+    let (received, reply) = scene.write();
+    tokio::task::yield_now().await;
+    scene.heat();
+    tokio::time::pause();
+    tokio::time::advance(PATIENCE / 4).await;
+    tokio::time::resume();
+    let mut home = scene.home().await;
+    let (number, _) = home.job().await;
+    assert!(home.ask(number, 1, (received, Vec::new()), Reply::OK).await);
+    home.finish(number, Finish::Committed).await;
+    assert_eq!(reply.await.unwrap(), Reply::OK);
 }
