@@ -154,7 +154,7 @@ fn an_accept_that_a_merge_overtakes_is_of_no_incarnation() {
     bench.each(PEERS, |peer| peer.incarnations.extend([(NodeId(0), 2)]));
     bench.each([1, 2], |peer| {
         peer.hold(&put(10), Accepted);
-        peer.accepted_in = peer.incarnations.clone().into_iter().collect();
+        peer.accepted_in = peer.incarnations.clone().into_iter().take(4).collect();
     });
     bench.seal(PEERS, 20);
     assert!(votes_in_the_end(&mut bench));
