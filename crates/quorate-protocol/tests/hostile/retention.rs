@@ -1,9 +1,10 @@
 //! What a liar can make a client keep while its reads wait for a quorum.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use bytes::Bytes;
-use quorate_protocol::client::{Client, Event, Operation, Output, Tuning};
+use quorate_protocol::client::{Client, Decision, Event, Operation, Output, Tuning, Write};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
@@ -242,4 +243,32 @@ fn a_get_leaves_its_room_to_the_write_that_decides_its_key() {
     let mut steps =
         std::iter::repeat_with(|| exchange(&mut group, &mut client, &callers, |_, _| {}));
     steps.find_map(|ended| ended).unwrap().unwrap();
+}
+
+/// A transaction's keys wait in this way. Neither top is decided, so each call goes on alone.
+#[test]
+fn a_call_that_waits_with_its_turn_leaves_its_room_to_others() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    group.set_script(|_, _, _| NEVER);
+    let limits = Limits { retained_reply_bytes: 1, ..Limits::default() };
+    let mut client = tuned_client(&group, &writer, 0, Tuning { limits, ..Tuning::default() });
+    let turns = Arc::new(AtomicU8::new(0));
+    for key in 0..2 {
+        (0..2).for_each(|member| assert!(write(&mut group, &writer, member, put(key, 1))));
+        let turns = turns.clone();
+        let wait = Write::new(move |_| {
+            turns.fetch_or(1 << key, Relaxed);
+            Decision::Pending
+        });
+        client.submit(group.clock(), key as u64, id(key), wait.into(), group.now + 5 * SECOND);
+    }
+    let callers = [0, 1, 2, 3].map(|member| {
+        client.handle(group.clock(), Event::Connected(group.node(member)));
+        writer.connect(&mut group, member)
+    });
+    while turns.load(Relaxed) != 0b11 {
+        let ended = exchange(&mut group, &mut client, &callers, |_, _| {});
+        assert!(ended.is_none(), "one call has never had its turn");
+    }
 }

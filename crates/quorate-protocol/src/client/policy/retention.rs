@@ -43,6 +43,9 @@ impl<C: Cipher> Client<C> {
         holders.sort_unstable();
         let (mut kept, most) = (0, self.cx.tuning.limits.retained_reply_bytes / 2);
         for (_, request, key, bytes) in holders {
+            if key.and_then(|id| self.writes.get_mut(&id)).is_some_and(|it| it.lighten(place)) {
+                continue;
+            }
             if kept == 0 || kept + bytes <= most {
                 kept += bytes;
             } else if let Some(writes) = key.and_then(|id| self.writes.get_mut(&id)) {

@@ -266,6 +266,11 @@ impl Proposer {
         self.end(outcome, kept, out);
     }
 
+    /// Frees the writes that a member has shown. An offer needs none of them, and it can ask for them again.
+    pub fn forget_writes(&mut self, member: usize) {
+        self.known.forget(member);
+    }
+
     /// Drops a member's answers.
     pub fn forget(&mut self, member: usize, out: &mut Vec<WriteStep>) {
         self.known.forget(member);

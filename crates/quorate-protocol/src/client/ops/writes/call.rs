@@ -190,6 +190,17 @@ impl Call {
         self.alone.iter_mut().for_each(|alone| alone.copies.answered(place));
     }
 
+    /// If it has its turn, frees all that a member has shown but its promise. Returns whether it did.
+    ///
+    /// A transaction keeps such a call waiting until its other keys have their turns, and those need the room.
+    pub(super) fn lighten(&mut self, place: usize) -> bool {
+        if let Some(alone) = self.alone.as_mut().filter(|_| self.offer.is_some()) {
+            alone.round.members[place].bytes = 0;
+            self.proposer.forget_writes(place);
+        }
+        self.offer.is_some()
+    }
+
     /// Drops a member's answers for lack of room, as if it had never been asked.
     pub(super) fn discard(&mut self, place: usize) {
         self.forget(place);

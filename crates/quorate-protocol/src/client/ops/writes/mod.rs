@@ -86,6 +86,10 @@ impl Writes {
         self.running.as_ref()?.call.round()
     }
 
+    pub(crate) fn lighten(&mut self, place: usize) -> bool {
+        self.call().is_some_and(|call| call.lighten(place))
+    }
+
     pub(crate) fn discard(&mut self, place: usize) {
         self.call().into_iter().for_each(|call| call.discard(place));
     }
