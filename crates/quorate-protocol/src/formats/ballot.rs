@@ -151,6 +151,12 @@ pub struct Rank {
 }
 
 impl Rank {
+    /// The highest that the write with this fingerprint can have.
+    pub fn at_most(fingerprint: Fingerprint) -> Self {
+        let ballot = if fingerprint == Fingerprint::ABSENT { Ballot::ZERO } else { Ballot::MAX };
+        Self { ballot, fingerprint }
+    }
+
     /// The rank of a key that holds no write.
     pub const ABSENT: Self = Self { ballot: Ballot::ZERO, fingerprint: Fingerprint::ABSENT };
 

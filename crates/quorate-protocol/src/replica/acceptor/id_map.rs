@@ -23,8 +23,18 @@ struct Bucket {
 
 const EMPTY: Bucket = Bucket { hash: 0, place: u32::MAX };
 
-/// The id comes first, so that prefetches can count from it.
-#[repr(C)]
+/// A hint that all of `value` is about to be used.
+#[inline]
+pub(super) fn prefetch<T>(value: &T) {
+    // The library counts from the start of a slice, and never reads that.
+    let origin: &[u8] = &[];
+    let start = std::ptr::from_ref(value).addr().wrapping_sub(origin.as_ptr().addr());
+    for offset in (0..size_of::<T>()).step_by(CACHE_LINE) {
+        prefetch_index(origin, start + offset);
+    }
+    prefetch_index(origin, start + size_of::<T>() - 1);
+}
+
 struct Entry<V> {
     id: Id,
     value: Option<V>,
@@ -57,7 +67,7 @@ impl<V> IdMap<V> {
         self.entries.len() - self.vacant.len()
     }
 
-    fn hash(&self, id: &Id) -> u32 {
+    pub(super) fn hash(&self, id: &Id) -> u32 {
         self.hasher.hash_one(u128::from_le_bytes(id.0)) as u32
     }
 
@@ -103,9 +113,7 @@ impl<V> IdMap<V> {
     }
 
     fn prefetch_place(&self, place: u32) {
-        let (start, length) = (&self.entries[place as usize].id.0, size_of::<Entry<V>>());
-        (0..length).step_by(CACHE_LINE).for_each(|offset| prefetch_index(start, offset));
-        prefetch_index(start, length - 1);
+        prefetch(&self.entries[place as usize]);
     }
 
     #[inline]

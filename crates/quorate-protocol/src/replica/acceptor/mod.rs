@@ -10,9 +10,10 @@
 //! | `tops` | The tops that are open or recent |
 //! | `id_map` | The hash table under `tops` and the active keys |
 //! | `queue` | One key's promises and waiting prepares |
-//! | `recent` | Batches, replaced headers and certificates, for callers that race with writes |
+//! | `recent`, `headers` | Batches, replaced headers and certificates, for callers that race with writes |
 
 mod api;
+mod headers;
 mod id_map;
 mod minimum;
 mod queue;
@@ -27,7 +28,7 @@ pub use api::*;
 use id_map::IdMap;
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
-use recent::{Recent, Watches};
+use recent::{Place, Recent, Watches};
 use tops::Tops;
 
 use crate::crypto::Digest;
@@ -121,6 +122,8 @@ pub struct Acceptor {
     offered: BTreeSet<Id>,
     last_recall: Recall,
     recent: Recent,
+    /// The tops that a batch is replacing. Their headers are fetched together.
+    replacing: Option<Vec<Place>>,
     changes: Changes,
     landed_at: Micros,
     staged: Pending,
@@ -162,6 +165,7 @@ impl Acceptor {
             offered: BTreeSet::new(),
             last_recall: Recall(0),
             recent: Recent::new(seed),
+            replacing: None,
             changes: Changes::default(),
             landed_at: 0,
             staged: Pending::default(),
@@ -203,7 +207,20 @@ impl Acceptor {
         }
     }
 
-    /// A hint that these keys are about to be used.
+    /// If so, the store shows the key's latest top, and that is final. It is so for most keys that are at rest,
+    /// and needs no trip to memory.
+    #[inline]
+    pub fn is_surely_at_rest(&self, id: &Id) -> bool {
+        !self.tops.may_be_open(id) && (self.active.len() == 0 || self.active.get(id).is_none())
+    }
+
+    /// A hint that these keys' tops are about to be used.
+    pub fn prefetch_tops(&self, ids: impl Iterator<Item = Id> + Clone) {
+        ids.clone().for_each(|id| self.tops.entries.prefetch_bucket(&id));
+        ids.for_each(|id| self.tops.entries.prefetch_entry(&id));
+    }
+
+    /// The same for their promises too.
     pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
         if self.tops.len() + self.active.len() == 0 {
             return;
@@ -285,7 +302,7 @@ impl Acceptor {
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
     /// is below `until`.
     pub fn headers(&self, from: &Fingerprint, until: Ballot) -> Vec<Link> {
-        self.recent.headers(from, until)
+        self.recent.replaced.trail(from, until)
     }
 
     /// How many entries it holds in memory. They all go once writers are idle and no top is open.
@@ -419,10 +436,14 @@ impl Acceptor {
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
         let mut accepted = Bitmap::EMPTY;
+        self.staged.tops.reserve(wanted.len());
+        self.changes.keys.reserve(wanted.len());
         for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
             self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
+            self.replacing = Some(Vec::with_capacity(indexes.len()));
             let admitted = indexes.iter().filter(|index| self.admit(session, batch, **index));
             admitted.for_each(|index| accepted.insert(*index));
+            self.recent.keep_headers(now, &self.replacing.take().unwrap_or_default());
         }
         self.vote(session, batch, accepted);
         accepted
@@ -495,12 +516,9 @@ impl Acceptor {
 
     /// Notes that a write was chosen. Returns whether it is the key's latest top, and was open.
     pub fn make_final(&mut self, id: Id, fingerprint: Fingerprint) -> bool {
-        let is_open = |top: Top| top.rank.fingerprint == fingerprint && top.state != State::Final;
-        let is_news = self.tops.get(&id).is_some_and(is_open);
-        if is_news {
-            self.set_state(id, fingerprint, State::Final);
-        }
-        is_news
+        let is_open = |top: &Top| top.rank.fingerprint == fingerprint && top.state != State::Final;
+        let open = self.tops.get(&id).filter(is_open);
+        open.inspect(|top| self.set_state(id, top.rank, State::Final)).is_some()
     }
 
     /// Turns every accepted top into a copy, for a merge. The disk may be old, so a promise that
@@ -508,7 +526,7 @@ impl Acceptor {
     pub fn disown_accepts(&mut self) {
         for id in self.tops.in_state(State::Accepted) {
             let top = self.tops.get(&id).expect("it was just listed");
-            self.set_state(id, top.rank.fingerprint, State::Copied);
+            self.set_state(id, top.rank, State::Copied);
         }
     }
 
@@ -599,7 +617,7 @@ impl Acceptor {
         let mut passed = self.by_ballot.range(forced..due);
         let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
         self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
-        self.tops.entries.shrink();
+        self.tops.shrink();
         if self.by_ballot.is_empty() {
             self.active.shrink();
         }
@@ -719,18 +737,20 @@ impl Acceptor {
         active.staged += 1;
         // The old top stood in for the promises up to its ballot, and the new one may be lower.
         active.queue.bind(old.map_or(Ballot::ZERO, |old| old.rank.ballot));
-        if let Some(replaced) = replaced.flatten() {
-            self.recent.keep_header(self.now, replaced);
+        match &mut self.replacing {
+            Some(places) => places.extend(replaced.flatten()),
+            None => self.recent.keep_headers(self.now, replaced.flatten().as_slice()),
         }
         self.staged.tops.push((id, top));
         self.changes.keys.push((id, Change::Top(write, state)));
     }
 
-    fn set_state(&mut self, id: Id, fingerprint: Fingerprint, state: State) {
+    fn set_state(&mut self, id: Id, Rank { ballot, fingerprint }: Rank, state: State) {
         self.tops.set_state(id, state);
         self.changes.keys.push((id, Change::State(fingerprint, state)));
-        let is_durable = self.active.get(&id).is_none_or(|active| active.staged == 0);
-        self.tops.review(id, self.minimum, is_durable);
+        if ballot < self.minimum {
+            self.tops.review(id, self.minimum, self.staged_tops(&id) == 0);
+        }
     }
 
     fn review(&mut self, id: Id) {

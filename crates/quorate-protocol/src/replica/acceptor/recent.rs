@@ -6,13 +6,13 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use super::api::{CheckedBatch, Notice, Settings};
+use super::headers::Headers;
+use super::id_map::prefetch;
 use crate::crypto::Digest;
 use crate::formats::ballot::Ballot;
 use crate::formats::batch::Held;
 use crate::formats::certificate::Certificate;
-use crate::formats::messages::{Certified, MAX_LINKS};
-use crate::formats::write::Link;
-use crate::record::Fingerprint;
+use crate::formats::messages::Certified;
 use crate::replica::SessionId;
 use crate::table::{Table, table};
 use crate::time::Micros;
@@ -39,8 +39,7 @@ pub(super) struct Recent {
     /// Each one's number, by its root.
     numbers: Table<Digest, NonZeroU64>,
     batch_bytes: usize,
-    replaced: Table<Fingerprint, Link>,
-    replaced_order: VecDeque<(Micros, Fingerprint)>,
+    pub(super) replaced: Headers,
 }
 
 impl Recent {
@@ -50,8 +49,7 @@ impl Recent {
             expired: 0,
             numbers: table(seed),
             batch_bytes: 0,
-            replaced: table(seed),
-            replaced_order: VecDeque::new(),
+            replaced: Headers::new(seed),
         }
     }
 
@@ -60,7 +58,7 @@ impl Recent {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.batch_bytes + self.replaced.len() * size_of::<(Link, [Fingerprint; 2])>()
+        self.batch_bytes + self.replaced.bytes()
     }
 
     /// Forgets the older half of the batches, and of the headers.
@@ -116,22 +114,15 @@ impl Recent {
         Some(Notice::WantVotes(self.kept_mut(*self.numbers.get(&root)?)?.unasked.take()?, root))
     }
 
-    pub(super) fn keep_header(&mut self, now: Micros, place: Place) {
-        let Some(kept) = self.kept(place.batch) else { return };
-        let write = &kept.batch.writes()[usize::from(place.index)];
-        let (fingerprint, link) = (write.rank().fingerprint, write.link().clone());
-        if self.replaced.insert(fingerprint, link).is_none() {
-            self.replaced_order.push_back((now, fingerprint));
-        }
-    }
-
-    /// The header of `from` and those to which its trail leads, down to the first that is below `until`.
-    pub(super) fn headers(&self, from: &Fingerprint, until: Ballot) -> Vec<Link> {
-        let older = |link: &&Link| {
-            let last = link.header.trail.last().filter(|_| link.header.ballot >= until)?;
-            self.replaced.get(last)
+    /// Keeps the headers of the writes at these places.
+    pub(super) fn keep_headers(&mut self, now: Micros, places: &[Place]) {
+        let write = |place: &Place| {
+            let kept =
+                self.batches.get(place.batch.get().checked_sub(self.expired + 1)? as usize)?;
+            Some(&kept.batch.writes()[usize::from(place.index)])
         };
-        std::iter::successors(self.replaced.get(from), older).take(MAX_LINKS).cloned().collect()
+        places.iter().filter_map(write).for_each(prefetch);
+        places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write));
     }
 
     pub(super) fn expire(&mut self, now: Micros, settings: &Settings) {
@@ -144,18 +135,13 @@ impl Recent {
             (self.expired, self.batch_bytes) =
                 (self.expired + 1, self.batch_bytes - batch.weight());
         }
-        while let Some((_, fingerprint)) = self
-            .replaced_order
-            .pop_front_if(|(at, _)| is_old(*at) || self.replaced.len() > settings.headers)
-        {
-            self.replaced.remove(&fingerprint);
-        }
+        self.replaced.expire(is_old, settings.headers);
     }
 
     /// When something was last kept that has not yet expired.
     pub(super) fn oldest(&self) -> Option<Micros> {
         let batch = self.batches.front().map(|kept| kept.arrival);
-        batch.into_iter().chain(self.replaced_order.front().map(|(at, _)| *at)).min()
+        batch.into_iter().chain(self.replaced.oldest()).min()
     }
 }
 

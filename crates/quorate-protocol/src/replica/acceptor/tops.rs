@@ -11,17 +11,27 @@ use crate::formats::ballot::Ballot;
 use crate::formats::bounds::State;
 use crate::record::Id;
 
+/// At most one in so many hashes has an open top.
+const SPREAD: usize = 8;
+
 /// It holds each key's latest top, which may still be on its way to the disk.
 pub(super) struct Tops {
     pub(super) entries: IdMap<(Top, Option<Place>)>,
     open: usize,
+    /// How many open tops have each hash. It is small enough to stay in the processor's cache.
+    open_by_hash: Vec<u16>,
     /// The open tops below the minimum. They hold the watermark back.
     overdue: BTreeSet<(Ballot, Id)>,
 }
 
 impl Tops {
     pub(super) fn new(seed: u64) -> Self {
-        Self { entries: IdMap::new(seed), open: 0, overdue: BTreeSet::new() }
+        Self {
+            entries: IdMap::new(seed),
+            open: 0,
+            open_by_hash: vec![0; SPREAD],
+            overdue: BTreeSet::new(),
+        }
     }
 
     pub(super) fn get(&self, id: &Id) -> Option<Top> {
@@ -39,6 +49,45 @@ impl Tops {
 
     pub(super) fn open(&self) -> usize {
         self.open
+    }
+
+    fn counter(&self, id: &Id) -> usize {
+        self.entries.hash(id) as usize & (self.open_by_hash.len() - 1)
+    }
+
+    /// It is `false` for most keys whose tops are final.
+    #[inline]
+    pub(super) fn may_be_open(&self, id: &Id) -> bool {
+        self.open > 0 && self.open_by_hash[self.counter(id)] > 0
+    }
+
+    /// Counts a top that the table is about to take.
+    fn count(&mut self, id: Id, state: State) {
+        if state != State::Final {
+            self.open += 1;
+            if self.open * SPREAD > self.open_by_hash.len() {
+                self.recount(4 * self.open_by_hash.len());
+            }
+            let counter = self.counter(&id);
+            self.open_by_hash[counter] += 1;
+        }
+    }
+
+    fn recount(&mut self, counters: usize) {
+        self.open_by_hash = vec![0; counters];
+        for (id, _) in self.entries.iter().filter(|(_, (top, _))| top.state != State::Final) {
+            let counter = self.counter(&id);
+            self.open_by_hash[counter] += 1;
+        }
+    }
+
+    /// Gives back the memory that a burst has left unused.
+    pub(super) fn shrink(&mut self) {
+        self.entries.shrink();
+        let enough = SPREAD * self.len().next_power_of_two();
+        if enough < self.open_by_hash.len() / 16 {
+            self.recount(enough);
+        }
     }
 
     pub(super) fn overdue(&self) -> impl Iterator<Item = (Ballot, Id)> {
@@ -60,7 +109,7 @@ impl Tops {
         top: Top,
         place: Option<Place>,
     ) -> Option<(Top, Option<Place>)> {
-        self.open += usize::from(top.state != State::Final);
+        self.count(id, top.state);
         let mut new = Some((top, place));
         let entry = self.entries.get_or_insert_with(id, || new.take().expect("it is called once"));
         let old = std::mem::replace(entry, new?);
@@ -69,16 +118,18 @@ impl Tops {
     }
 
     pub(super) fn set_state(&mut self, id: Id, state: State) {
+        self.count(id, state);
         let (top, _) = self.entries.get_mut(&id).expect("only a listed top changes its state");
         let old = *top;
         top.state = state;
-        self.open += usize::from(state != State::Final);
         self.close(id, old);
     }
 
     fn close(&mut self, id: Id, old: Top) {
         if old.state != State::Final {
+            let counter = self.counter(&id);
             self.open -= 1;
+            self.open_by_hash[counter] -= 1;
             self.overdue.remove(&(old.rank.ballot, id));
         }
     }

@@ -38,6 +38,7 @@ mod source;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
@@ -192,9 +193,18 @@ impl Passes {
     /// The same with a looser bound, from the fingerprint that the store has just shown.
     #[inline]
     pub fn top_by_fingerprint(&self, key: &Key, fingerprint: Fingerprint) -> Option<Top> {
-        let ballot = if fingerprint == Fingerprint::ABSENT { Ballot::ZERO } else { Ballot::MAX };
-        let stored = || Rank { ballot, fingerprint };
+        let stored = || Rank::at_most(fingerprint);
         Some(self.namespaces.get(&key.namespace)?.books().top_over(key.id, stored))
+    }
+
+    /// Those of these keys of which an answer may show more than that the store's top is final.
+    pub fn restless(&self, namespace: &Namespace, ids: &[Id]) -> Bitmap {
+        match self.namespaces.get(namespace).map(Pass::books) {
+            Some(books) if !books.durable().is_suspect() => {
+                (0..ids.len()).filter(|at| !books.acceptor.is_surely_at_rest(&ids[*at])).collect()
+            }
+            _ => Bitmap::all(ids.len()),
+        }
     }
 
     /// Takes in a ceiling whose signature has been checked, and whose signer may write.
@@ -223,10 +233,20 @@ impl Passes {
         }
     }
 
-    /// Takes in the votes that a writer forwards. Each counts as a receipt that its member can't withhold.
-    pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+    /// Takes in the votes that a writer forwards. Watchers get them unchecked, and the replica needs them only
+    /// once the batch's receipts are late.
+    pub fn hear_votes(&mut self, namespace: &Namespace, votes: &Arc<BatchVotes>) {
         let Some(pass) = self.namespaces.get_mut(namespace) else { return };
         pass.books_mut().acceptor.learn_votes(votes);
+        match pass.receipts().is_late(&votes.root) {
+            true => self.learn_votes(namespace, votes),
+            false => self.keep_votes(namespace, votes),
+        }
+    }
+
+    /// Checks forwarded votes. Each counts as a receipt that its member can't withhold.
+    pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+        let Some(pass) = self.namespaces.get_mut(namespace) else { return };
         let (view, known) = (&self.view, self.view.numbers());
         let undecided = pass.receipts().undecided(&votes.root);
         let Some((tree, counted)) = undecided.filter(|_| votes.epoch == view.group().epoch) else {
@@ -257,14 +277,14 @@ impl Passes {
         }
     }
 
-    /// Keeps votes that a writer has sent unasked, in case it is gone by the time that they are wanted.
-    pub fn keep_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+    /// Keeps a writer's votes, in case it is gone by the time that they are wanted.
+    pub fn keep_votes(&mut self, namespace: &Namespace, votes: &Arc<BatchVotes>) {
         let most = self.view.size() * (512 + 4 * self.view.size());
         let fits = borsh::object_length(votes).is_ok_and(|length| length <= most);
         if let Some(pass) = self.namespaces.get_mut(namespace).filter(|_| fits)
             && let Some(spare) = pass.receipts_mut().spare(&votes.root)
         {
-            *spare = Some(Box::new(votes.clone()));
+            *spare = Some(votes.clone());
         }
     }
 
@@ -272,7 +292,7 @@ impl Passes {
     pub fn use_kept_votes(&mut self, namespace: &Namespace, root: &crate::crypto::Digest) {
         let pass = self.namespaces.get_mut(namespace);
         if let Some(votes) = pass.and_then(|it| it.receipts_mut().spare(root)?.take()) {
-            self.learn_votes(namespace, &votes);
+            self.hear_votes(namespace, &votes);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Tallies what each member has accepted of a namespace's recent batches. No key is compared for that.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use super::view::View;
 use crate::crypto::Digest;
@@ -22,8 +23,9 @@ struct Tallied {
     /// By member.
     accepted: Vec<Bitmap>,
     chosen: Bitmap,
-    /// Votes that its writer sent unasked. They are checked only if they come to be wanted.
-    spare: Option<Box<BatchVotes>>,
+    /// Votes that its writer has sent. They are checked only once its receipts are late.
+    spare: Option<Arc<BatchVotes>>,
+    is_late: bool,
 }
 
 impl Tallied {
@@ -76,6 +78,7 @@ impl Receipts {
                 accepted: vec![Bitmap::EMPTY; view.size()],
                 chosen: Bitmap::EMPTY,
                 spare: None,
+                is_late: false,
             }
         });
     }
@@ -127,8 +130,12 @@ impl Receipts {
     }
 
     /// The place for the spare votes of a batch that is not known to be wholly chosen.
-    pub(super) fn spare(&mut self, root: &Digest) -> Option<&mut Option<Box<BatchVotes>>> {
+    pub(super) fn spare(&mut self, root: &Digest) -> Option<&mut Option<Arc<BatchVotes>>> {
         self.batches.get_mut(root).filter(|it| !it.writes.is_empty()).map(|it| &mut it.spare)
+    }
+
+    pub(super) fn is_late(&self, root: &Digest) -> bool {
+        self.batches.get(root).is_some_and(|batch| batch.is_late)
     }
 
     pub(super) fn note_vote(&mut self, now: Micros, root: Digest, writer: SessionId) {
@@ -142,10 +149,9 @@ impl Receipts {
         while let Some((_, root, writer)) =
             self.voted.pop_front_if(|(at, ..)| *at + settings.lateness <= now)
         {
-            let is_late = |it: &Tallied| {
-                view.me().is_some_and(|me| !(it.accepted[me] - it.chosen).is_empty())
-            };
-            late.extend(self.batches.get(&root).is_some_and(is_late).then_some((writer, root)));
+            let Some((batch, me)) = self.batches.get_mut(&root).zip(view.me()) else { continue };
+            batch.is_late = !(batch.accepted[me] - batch.chosen).is_empty();
+            late.extend(batch.is_late.then_some((writer, root)));
         }
         while let Some((_, root)) = self.order.pop_front_if(|(at, _)| {
             *at + Self::memory(view) <= now || self.weight > settings.tallied_writes

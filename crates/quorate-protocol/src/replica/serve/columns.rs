@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use smallvec::SmallVec;
+
 use super::UNASKED_BYTES;
 use super::reads::{Load, Query, Wanted};
 use crate::credential::Holder;
-use crate::formats::ballot::Ballot;
+use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::formats::messages::Verdict;
+use crate::formats::votes::Bitmap;
 use crate::formats::write::Write;
 use crate::record::{Fingerprint, Key};
 use crate::replica::acceptor::{PREFETCHED, Top};
@@ -132,24 +135,35 @@ impl<S: Storage> Replica<S> {
         draft.found.fingerprints.reserve_exact(reads.len());
         let mut keys = Vec::with_capacity(PREFETCHED.min(reads.len()));
         let mut stored = Vec::with_capacity(keys.capacity());
+        let voters = self.sets.voters(&namespace, reads.iter().copied());
         for chunk in reads.chunks(PREFETCHED) {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
             stored.clear();
             self.store.fingerprints(&keys, &mut stored);
             let acceptors = self.sets.ids().filter_map(|set| self.sets[set].acceptor(&namespace));
-            acceptors.for_each(|acceptor| acceptor.prefetch(chunk.iter().copied()));
+            let restless = self.sets.ids().map(|set| self.sets[set].restless(&namespace, chunk));
+            let restless = restless.fold(Bitmap::EMPTY, |all, more| all | more);
+            let visited = asked.lookup.prepare.map_or(restless, |_| Bitmap::all(chunk.len()));
+            let visited: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
+            acceptors.for_each(|acceptor| acceptor.prefetch(visited.iter().copied()));
             let first = draft.found.fingerprints.len() as u16;
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
             self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
             for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
-                let Some(set) = self.promise_in_column(asked, key, draft) else {
+                let Some(set) =
+                    self.promise_in_column(asked, (voters[usize::from(number)], key), draft)
+                else {
                     draft.found.fingerprints.push(Fingerprint::NO_ANSWER);
                     continue;
                 };
                 // An unreadable top is still known by its fingerprint, so a put can replace it.
                 let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
-                let top = readable.and_then(|it| self.sets[set].top_by_fingerprint(key, it));
+                let top =
+                    readable.and_then(|it| match restless.contains((number - first).into()) {
+                        true => self.sets[set].top_by_fingerprint(key, it),
+                        false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
+                    });
                 let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
                 draft.found.fingerprints.push(rank.fingerprint);
                 if state != State::Final {
@@ -164,8 +178,13 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The set that answers for `key`, unless none votes on it, or the column's prepare gets no promise.
-    fn promise_in_column(&mut self, asked: &Asked, key: &Key, draft: &mut Draft) -> Option<SetId> {
-        let set = self.sets.voter(key).inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
+    fn promise_in_column(
+        &mut self,
+        asked: &Asked,
+        (voter, key): (Result<SetId, Refusal>, &Key),
+        draft: &mut Draft,
+    ) -> Option<SetId> {
+        let set = voter.inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
         let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else {
             return Some(set);
         };

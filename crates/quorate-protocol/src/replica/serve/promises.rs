@@ -21,6 +21,8 @@ use crate::wire::{Denial, Refusal, Reply};
 
 /// A ceiling that is no higher is worth a check and a commit only if its clock is this much later.
 const CLOCK_STEP: Micros = SECOND;
+/// Looking for headers can take as long as showing so many bytes.
+const HEADER_SEARCH_BYTES: usize = 16 << 10;
 
 impl<S: Storage> Replica<S> {
     pub(super) fn acceptor_mut(&mut self, set: SetId, key: &Key) -> &mut Acceptor {
@@ -121,6 +123,7 @@ impl<S: Storage> Replica<S> {
             }
             Ask::Headers { from, until } => {
                 self.serving.meter.check(account, 1)?;
+                self.serving.meter.charge(account, HEADER_SEARCH_BYTES);
                 let headers = self.acceptor(set, &key).headers(&from, until);
                 self.tell(session, key, Tell::Headers(headers));
             }

@@ -109,7 +109,7 @@ impl<S: Storage> Replica<S> {
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());
         }
-        let mut voters = Vec::from_iter(writes.iter().map(|write| self.sets.voter(write.key())));
+        let mut voters = self.sets.voters(&namespace, writes.iter().map(|write| write.key().id));
         self.admit_batch(&batch, &mut voters)?;
         let (now, mut stored) = (self.now.steady, 0);
         for set in self.sets.ids() {
@@ -135,7 +135,7 @@ impl<S: Storage> Replica<S> {
         {
             return Err(why.into());
         }
-        for (write, voter) in writes.iter().zip(voters) {
+        for (write, voter) in writes.iter().zip(voters).filter(|(_, voter)| voter.is_err()) {
             let (id, ballot) = (write.key().id, Some(write.header().ballot));
             self.decline(session, id, ballot, voter.map(drop).map_err(Into::into));
         }
@@ -170,12 +170,17 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Takes in the votes that it has asked a writer for. Each costs a check, so it takes no others.
-    pub(crate) fn learn_votes(&mut self, session: SessionId, of: Namespace, votes: &BatchVotes) {
+    pub(crate) fn learn_votes(
+        &mut self,
+        session: SessionId,
+        of: Namespace,
+        votes: &Arc<BatchVotes>,
+    ) {
         if let Some(open) = self.sessions.get(session).filter(|open| open.votes_wanted > 0)
             && votes.votes.len() <= MAX_FORWARDED
         {
             open.votes_wanted -= 1;
-            self.sets.ids().for_each(|set| self.sets[set].learn_votes(&of, votes));
+            self.sets.ids().for_each(|set| self.sets[set].hear_votes(&of, votes));
         } else {
             self.sets.ids().for_each(|set| self.sets[set].keep_votes(&of, votes));
         }

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut, Range};
 
+use smallvec::SmallVec;
+
 use super::drops::Drops;
 use super::duties::{Duty, Role};
 use crate::map::{NodeId, SlotSet, slot};
@@ -88,6 +90,17 @@ impl Sets {
     pub(crate) fn voter(&self, key: &Key) -> Result<SetId, Refusal> {
         let set = self.keeper(&key.id).ok_or(Refusal::Moved)?;
         self.check_set(set, &key.namespace).map(|()| set)
+    }
+
+    /// The same for many keys of one namespace.
+    pub(crate) fn voters(
+        &self,
+        namespace: &Namespace,
+        ids: impl Iterator<Item = Id>,
+    ) -> Vec<Result<SetId, Refusal>> {
+        let of_set = |set| self.check_set(set, namespace).map(|()| set);
+        let sets: SmallVec<[_; 4]> = self.ids().map(of_set).collect();
+        ids.map(|id| self.keeper(&id).map_or(Err(Refusal::Moved), |set| sets[set])).collect()
     }
 
     /// Whether the replica votes on a set's keys of one namespace.

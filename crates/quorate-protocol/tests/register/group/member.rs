@@ -205,7 +205,7 @@ impl Member {
                     wanted,
                 );
             }
-            Request::Votes(votes) => self.passes.learn_votes(&NAMESPACE, &votes),
+            Request::Votes(votes) => self.passes.hear_votes(&NAMESPACE, &votes.into()),
             Request::Ask(id, ask) if self.votes() => self.answer(now, session, id, ask),
             Request::Ask(..) => {}
         }

@@ -136,7 +136,7 @@ impl Pass {
     fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
-        self.books.acceptor.prefetch(chosen.iter().map(|(_, id, _)| *id));
+        self.books.acceptor.prefetch_tops(chosen.iter().map(|(_, id, _)| *id));
         for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
             if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
                 self.catch_up(cx, root, chosen);
