@@ -95,6 +95,7 @@ impl<V> IdMap<V> {
 
     #[inline]
     fn place(&self, id: &Id) -> Option<usize> {
+        (self.len() > 0).then_some(())?;
         Some(self.buckets[self.find(self.hash(id), id).ok()?].place as usize)
     }
 

@@ -51,6 +51,8 @@ const TICK: Micros = 100 * MILLISECOND;
 const STATES_WAIT: Micros = 50 * MILLISECOND;
 /// How many keys are worth [prefetching](Acceptor::prefetch) together.
 pub const PREFETCHED: usize = 64;
+/// How many final tops leave the table in one poll.
+const FORGOTTEN_AT_ONCE: usize = 1024;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
@@ -114,6 +116,8 @@ pub struct Acceptor {
     load: Load,
     /// The keys to look at again once the minimum passes each ballot.
     by_ballot: BTreeMap<Ballot, Vec<Id>>,
+    /// Those that it has passed while they were at rest. Their tops have yet to leave the table.
+    passed: Vec<Id>,
     /// When to look whether a key's turn has lapsed.
     lapses: BTreeSet<(Micros, Id)>,
     /// The keys with a prepare that waits for a ceiling to land.
@@ -127,6 +131,8 @@ pub struct Acceptor {
     changes: Changes,
     landed_at: Micros,
     staged: Pending,
+    /// How many tops and changes the last commit had. The next is likely to need as much room.
+    last_sizes: (usize, usize),
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
     next_tick: Micros,
@@ -160,6 +166,7 @@ impl Acceptor {
             active: IdMap::new(seed),
             load: Load::default(),
             by_ballot: BTreeMap::new(),
+            passed: Vec::new(),
             lapses: BTreeSet::new(),
             under_staged_ceiling: Vec::new(),
             offered: BTreeSet::new(),
@@ -169,6 +176,7 @@ impl Acceptor {
             changes: Changes::default(),
             landed_at: 0,
             staged: Pending::default(),
+            last_sizes: (0, 0),
             in_flight: None,
             notices: Vec::new(),
             next_tick: 0,
@@ -211,7 +219,8 @@ impl Acceptor {
     /// and needs no trip to memory.
     #[inline]
     pub fn is_surely_at_rest(&self, id: &Id) -> bool {
-        !self.tops.may_be_open(id) && (self.active.len() == 0 || self.active.get(id).is_none())
+        let is_idle = self.in_flight.iter().chain([&self.staged]).all(|it| it.tops.is_empty());
+        !self.tops.may_be_open(id) && (is_idle || self.staged_tops(id) == 0)
     }
 
     /// A hint that these keys' tops are about to be used.
@@ -363,10 +372,27 @@ impl Acceptor {
         self.ceilings.forget_up_to(self.minimum);
         while let Some(passed) = self.by_ballot.first_entry().filter(|it| *it.key() < self.minimum)
         {
-            for ids in passed.remove().chunks(PREFETCHED) {
+            let mut ids = passed.remove();
+            let may_be_busy =
+                |id: &mut Id| self.tops.may_be_open(id) || self.active.get(id).is_some();
+            for ids in Vec::from_iter(ids.extract_if(.., may_be_busy)).chunks(PREFETCHED) {
                 self.prefetch(ids.iter().copied());
                 ids.iter().for_each(|id| self.review(*id));
             }
+            self.passed.append(&mut ids);
+        }
+        self.forget_passed();
+    }
+
+    /// Takes some final tops out of the table. A second's writes at once would hold up requests.
+    fn forget_passed(&mut self) {
+        let due = self.passed.split_off(self.passed.len().saturating_sub(FORGOTTEN_AT_ONCE));
+        for ids in due.chunks(PREFETCHED) {
+            self.prefetch_tops(ids.iter().copied());
+            ids.iter().for_each(|id| self.review(*id));
+        }
+        if self.passed.is_empty() {
+            self.passed.shrink_to_fit();
         }
     }
 
@@ -436,8 +462,9 @@ impl Acceptor {
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
         let mut accepted = Bitmap::EMPTY;
-        self.staged.tops.reserve(wanted.len());
-        self.changes.keys.reserve(wanted.len());
+        let (tops, changes) = take(&mut self.last_sizes);
+        self.staged.tops.reserve(tops.max(wanted.len()));
+        self.changes.keys.reserve(changes.max(wanted.len()));
         for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
             self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
             self.replacing = Some(Vec::with_capacity(indexes.len()));
@@ -544,8 +571,10 @@ impl Acceptor {
     /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
     pub fn take_changes(&mut self) -> Changes {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
-        self.in_flight = Some(take(&mut self.staged));
-        take(&mut self.changes)
+        let (staged, changes) = (take(&mut self.staged), take(&mut self.changes));
+        self.last_sizes = (staged.tops.len(), changes.keys.len());
+        self.in_flight = Some(staged);
+        changes
     }
 
     /// The commit is durable, and the store shows it. Returns the votes and receipts that are now due.
@@ -583,6 +612,7 @@ impl Acceptor {
             self.lapses.remove(&(at, id));
             self.review(id);
         }
+        self.forget_passed();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.follow_ceiling();
@@ -603,7 +633,8 @@ impl Acceptor {
         let tick = ceiling.into_iter().chain(memory).min().map(|due| due.max(self.next_tick));
         let said = (!self.notices.is_empty()).then_some(0);
         let lapse = self.lapses.first().map(|(at, _)| *at);
-        [tick, said, lapse].into_iter().flatten().min().unwrap_or(Micros::MAX)
+        let passed = (!self.passed.is_empty()).then_some(self.now + MILLISECOND);
+        [tick, said, lapse, passed].into_iter().flatten().min().unwrap_or(Micros::MAX)
     }
 
     /// Raises the minimum to an old ceiling. It waits a while for a writer that still has its turn.

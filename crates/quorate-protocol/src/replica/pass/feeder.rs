@@ -23,7 +23,7 @@ use crate::record::{Id, Key, Namespace};
 use crate::replica::acceptor::PREFETCHED;
 use crate::storage::writes::Entry;
 use crate::storage::{Damaged, Position};
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
 use crate::wire::Cursor;
 
 /// The part of its time that a replica which serves clients gives to its followers is one in this.
@@ -32,6 +32,10 @@ const SHARE: Micros = 7;
 const MOST_SHOWN: usize = 1 << 20;
 /// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
 const STRETCHES: usize = 32;
+/// While it serves clients, a follower may begin so many sessions at once, and then one in each gap. Each has a
+/// listing of its own, so a follower that kept starting again would always take the whole share.
+const SESSIONS_AT_ONCE: Micros = 8;
+const SESSION_GAP: Micros = 4 * SECOND;
 
 struct Listing {
     wanted: BTreeMap<Namespace, Ballot>,
@@ -76,6 +80,8 @@ pub(super) struct Feeder {
     feeds: BTreeMap<NodeId, Feed>,
     /// The followers take turns, and each one's requests are served in order.
     requests: VecDeque<(NodeId, VecDeque<Request>)>,
+    /// The time up to which each follower has used up its new sessions.
+    opened_until: BTreeMap<NodeId, Micros>,
     /// Marks its cursors. Another's may be of a feed that has since been rolled back.
     issuer: u64,
     /// Until then, those that are left wait for the disk.
@@ -103,8 +109,8 @@ fn is_paced(request: &Request) -> bool {
 
 impl Feeder {
     pub(super) fn new(issuer: u64) -> Self {
-        let (feeds, requests) = Default::default();
-        Self { feeds, requests, issuer, stalled_until: 0, pace: Pace::new(SHARE) }
+        let (feeds, requests, opened_until) = Default::default();
+        Self { feeds, requests, opened_until, issuer, stalled_until: 0, pace: Pace::new(SHARE) }
     }
 
     pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
@@ -183,6 +189,19 @@ impl Feeder {
         Ok(())
     }
 
+    fn may_open(&mut self, now: Micros, follower: NodeId) -> bool {
+        if !self.pace.has_clients(now) {
+            return true;
+        }
+        let used = self.opened_until.entry(follower).or_default();
+        let until = now.max(*used) + SESSION_GAP;
+        let is_allowed = until <= now + SESSIONS_AT_ONCE * SESSION_GAP;
+        if is_allowed {
+            *used = until;
+        }
+        is_allowed
+    }
+
     fn serve(
         &mut self,
         cx: Context,
@@ -193,7 +212,10 @@ impl Feeder {
         if let Request::Open(slots) = request {
             self.feeds.remove(&follower);
             // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
-            if cx.view.me().is_some() && cx.view.group().scope.slots.covers(slots) {
+            if cx.view.me().is_some()
+                && cx.view.group().scope.slots.covers(slots)
+                && self.may_open(cx.now, follower)
+            {
                 self.feeds.insert(follower, Feed::new(self.issuer, slots.clone(), namespaces));
             }
         }

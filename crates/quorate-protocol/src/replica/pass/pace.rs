@@ -45,13 +45,17 @@ impl Pace {
         self.live_until = now + LIVE_FOR;
     }
 
+    pub(super) fn has_clients(&self, now: Micros) -> bool {
+        now < self.live_until
+    }
+
     /// When more work may begin.
     pub(super) fn ready(&self) -> Micros {
         self.spent.min(self.live_until)
     }
 
     pub(super) fn spend(&mut self, now: Micros, effort: Micros) {
-        if now < self.live_until {
+        if self.has_clients(now) {
             self.spent = self.spent.max(now.saturating_sub(SAVED)) + effort * self.parts;
         }
     }

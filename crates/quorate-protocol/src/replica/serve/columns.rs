@@ -144,10 +144,15 @@ impl<S: Storage> Replica<S> {
             let acceptors = self.sets.ids().filter_map(|set| self.sets[set].acceptor(&namespace));
             let restless = self.sets.ids().map(|set| self.sets[set].restless(&namespace, chunk));
             let restless = restless.fold(Bitmap::EMPTY, |all, more| all | more);
-            let visited = asked.lookup.prepare.map_or(restless, |_| Bitmap::all(chunk.len()));
+            let first = draft.found.fingerprints.len() as u16;
+            let valued = Bitmap::all(asked.values.1.saturating_sub(first).into())
+                - Bitmap::all(asked.values.0.saturating_sub(first).into());
+            let visited = asked
+                .lookup
+                .prepare
+                .map_or(restless | valued & Bitmap::all(chunk.len()), |_| Bitmap::all(chunk.len()));
             let visited: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
             acceptors.for_each(|acceptor| acceptor.prefetch(visited.iter().copied()));
-            let first = draft.found.fingerprints.len() as u16;
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
             self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
             for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
@@ -242,14 +247,19 @@ impl<S: Storage> Replica<S> {
         held: Fingerprint,
         draft: &Draft,
     ) -> Result<Option<Write>, Damaged> {
-        let acceptor = self.acceptor(set, key);
-        let recent = || Some(acceptor.durable_write(&key.id)?.write());
-        let at_hand = self.serving.value_cache.get(&held).or_else(recent);
-        if at_hand.is_some() || self.serving.cold.load_after(draft.cold.len()) == Load::Never {
-            return Ok(at_hand);
+        if let Some(cached) = self.serving.value_cache.get(&held) {
+            return Ok(Some(cached));
         }
-        let Some(Poll::Ready(Some(write))) = Damaged::tolerate(self.store.try_value(key))? else {
-            return Ok(None);
+        let acceptor = self.acceptor(set, key);
+        let write = match acceptor.durable_write(&key.id) {
+            Some(recent) => recent.write(),
+            None if self.serving.cold.load_after(draft.cold.len()) == Load::Never => {
+                return Ok(None);
+            }
+            None => match Damaged::tolerate(self.store.try_value(key))? {
+                Some(Poll::Ready(Some(write))) => write,
+                _ => return Ok(None),
+            },
         };
         // The store shows another write only if one is on its way there.
         if acceptor.staged_tops(&key.id) > 0 {

@@ -117,7 +117,7 @@ fn an_earlier_charter_warrants_no_write_of_a_later_era() {
             }
             _ => {}
         }
-        if to == LIAR || (from, to) == (1, 0) { NEVER } else { MILLISECOND }
+        if to == LIAR { NEVER } else { MILLISECOND }
     });
     eras::tell(&mut group, 0..LIAR, &Request::Era(revoked));
     eras::tell(&mut group, LIAR..4, &Request::Era(pretext));

@@ -305,6 +305,7 @@ impl Member {
                     self.tell(session, it.certificate.key.id, Tell::Certified(it))
                 }
                 Output::Notice(_, Notice::WantVotes(session, root)) => {
+                    self.passes.use_kept_votes(&NAMESPACE, &root);
                     self.replies.push((session, Reply::WantVotes(root)))
                 }
                 other => rest.push(other),

@@ -141,3 +141,18 @@ fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
     assert_eq!(served(false), 250_000);
     assert!((30_000..37_000).contains(&served(true)));
 }
+
+#[test]
+fn a_follower_that_keeps_starting_again_waits_while_there_are_clients() {
+    let mut bench = feeding(quick(), true);
+    let opens = |bench: &mut Bench, has_clients: bool| {
+        if has_clients {
+            bench.member.passes.note_clients(bench.now, 0);
+        }
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true))).body != Body::Closed
+    };
+    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 8);
+    bench.run_for(4 * SECOND);
+    assert_eq!((0..20).filter(|_| opens(&mut bench, false)).count(), 20);
+    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 1);
+}
