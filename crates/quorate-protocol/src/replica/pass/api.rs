@@ -9,7 +9,7 @@ use crate::formats::pass::{Reply, Request};
 use crate::formats::write::HashedWrite;
 use crate::map::{Epoch, NodeId};
 use crate::offence::Offence;
-use crate::record::{Id, Key, Namespace};
+use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::acceptor::{self, Notice, Top};
 pub use crate::status::Cause;
 use crate::storage::Position;
@@ -20,6 +20,12 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 pub trait Host {
     /// Its store.
     fn store(&self) -> &dyn WriteStore;
+
+    /// What [`Storage::fingerprints`](crate::storage::Storage::fingerprints) gives.
+    fn fingerprints(&self, keys: &[Key]) -> Vec<Fingerprint> {
+        let entries = keys.iter().map(|key| self.store().entry(key));
+        entries.map(|it| it.map_or(Fingerprint::ABSENT, |it| it.fingerprint)).collect()
+    }
 
     /// Whether it knows that `era` has begun, and that `signer` may sign the namespace's writes and ceilings in it.
     fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool;

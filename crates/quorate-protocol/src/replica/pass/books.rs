@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::task::Poll;
 
-use super::api::{Part, Stored};
+use super::api::{Host, Part, Stored};
 use super::view::View;
 use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Era, Rank};
@@ -15,7 +15,7 @@ use crate::formats::horizon::{Certificates, HorizonCertificate};
 use crate::formats::ledger::Ledger;
 use crate::incarnation::Condition;
 use crate::map::NodeId;
-use crate::record::{Id, Key, Namespace};
+use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
 use crate::storage::writes::{Change, Dead, Entry, Update, WriteStore};
 use crate::time::Micros;
@@ -117,6 +117,23 @@ impl Books {
     pub(super) fn prefetch(&self, store: &dyn WriteStore, ids: impl Iterator<Item = Id> + Clone) {
         store.prefetch(&Vec::from_iter(ids.clone().map(|id| self.key(id))));
         self.acceptor.prefetch(ids);
+    }
+
+    /// Leaves out most of the writes that are their keys' tops already, which is cheaper than asking for each top.
+    pub(super) fn unless_stored(
+        &self,
+        host: &dyn Host,
+        writes: &[(Id, Fingerprint)],
+    ) -> Vec<(Id, Fingerprint)> {
+        let stored = host.fingerprints(&Vec::from_iter(writes.iter().map(|it| self.key(it.0))));
+        let each = writes.iter().copied().zip(stored);
+        each.filter(|((id, shown), stored)| {
+            shown != stored
+                || *stored == Fingerprint::NO_ANSWER
+                || !self.acceptor.is_surely_at_rest(id)
+        })
+        .map(|it| it.0)
+        .collect()
     }
 
     /// What it may say of a key. The ballot may be an upper bound.

@@ -8,7 +8,7 @@ use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
 use crate::formats::write::HashedWrite;
 use crate::map::NodeId;
-use crate::record::Namespace;
+use crate::record::{Fingerprint, Key, Namespace};
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
 use crate::replica::serve::space::Source;
@@ -23,6 +23,12 @@ use crate::wire::{Refusal, Reply, Request};
 impl<S: Storage> Host for Replica<S> {
     fn store(&self) -> &dyn WriteStore {
         &self.store
+    }
+
+    fn fingerprints(&self, keys: &[Key]) -> Vec<Fingerprint> {
+        let mut found = Vec::with_capacity(keys.len());
+        self.store.fingerprints(keys, &mut found);
+        found
     }
 
     fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {

@@ -131,8 +131,9 @@ impl Listing {
             let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
             let (unsettled, mut news) = (pass.unsettled_keys(), 0);
             for tops in tops.chunks(PREFETCHED) {
-                pass.books().prefetch(cx.host.store(), tops.iter().map(|it| it.0));
-                for &(id, fingerprint) in tops {
+                let tops = pass.books().unless_stored(cx.host, tops);
+                pass.books().acceptor.prefetch_tops(tops.iter().map(|it| it.0));
+                for (id, fingerprint) in tops {
                     let top = (id, Rank { ballot: bound, fingerprint });
                     news += usize::from(pass.listed(cx, member, top, most_hints));
                 }

@@ -87,6 +87,10 @@ impl Pass {
         most_hints: usize,
     ) -> bool {
         let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
+        if !self.votes(cx.view) && !self.session(member).is_following() {
+            return true;
+        }
+        self.books.acceptor.prefetch_tops(missed.iter().map(|it| it.1));
         missed.retain(|&(_, id, rank)| {
             self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
         });
@@ -267,7 +271,9 @@ impl Pass {
                 .iter()
                 .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
             self.count(cx, me, batch.root(), *accepted);
-            accepted.iter().for_each(|index| self.dismiss_held(cx, batch.writes()[index].key().id));
+            if self.agenda.len() > 0 {
+                accepted.iter().for_each(|at| self.dismiss_held(cx, batch.writes()[at].key().id));
+            }
         }
         acceptances
     }
