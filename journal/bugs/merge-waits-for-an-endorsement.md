@@ -11,3 +11,14 @@ Both tests failed before. The member still takes the highest endorsement as its 
 
 To check the second, the model's variant `AsBuilt` was run with no lost disk ever waiting in a merge from everyone. All of 300,000 histories at f = 1 passed its checks of safety, and 540 merges took that path.
 That run excused stalls, since the rule is there to prevent one.
+
+## Horizons
+
+Later sweeps found two more of the kind.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A restored group rebooted during a switch | A newcomer waited for its watermark to back the horizon, which an undecided key prevented | It does not wait while too few of the old group vote | `a_newcomer_waits_for_no_writer_while_too_few_of_the_old_group_vote` |
+| A lost disk merged from everyone, under a horizon that few watermarks backed | It had learned that horizon, so its own "absent" disagreed with the write that all the others held | A lost member's horizon does not count, as was already so in a salvage | `the_horizon_that_a_lost_disk_has_learned_hides_no_write_from_it` |
+
+With the last rule, `AsBuilt` passed 400,000 histories at f = 1, with no stall.

@@ -12,7 +12,7 @@ use crate::passes::{held, put, write};
 
 const GAINED: Id = Id([u8::MAX; 16]);
 
-fn install(group: &mut Group, body: MapBody) {
+pub fn install(group: &mut Group, body: MapBody) {
     group.map = Map::sign(body, &key(OPERATOR)).unwrap();
     for member in 0..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);

@@ -27,6 +27,7 @@ mod lines;
 mod listings;
 mod lookups;
 mod memory;
+mod merged_facts;
 mod mutual_merges;
 mod namespaces;
 mod open_writes;
