@@ -110,7 +110,10 @@ pub fn liar_wants_a_higher_horizon(world: &mut World, attack: &str) {
 pub fn liar_shows_a_dropped_value(world: &mut World) {
     world.shorten_grace(BRIEF);
     world.perform(0, Put, 0, ALL);
-    let disk = world.snapshot(L);
+    // It shows its writer's signature only for a write that it does not call final.
+    let mut disks = world.servers[&L].snapshots.iter();
+    let disk =
+        disks.position(|(it, _)| !it.rank(&world.keys[0]).is_absent()).expect("it has the put");
     world.perform(0, Delete, 0, ALL);
     world.expect_drop(ALL);
     world.plan.holds_passes = true;
