@@ -23,6 +23,8 @@ from typing import NamedTuple
 from rig import Cluster, Command, Link, Replica, directory, require, running, wait_until
 
 ACCOUNTS = {f"account/{n}": str(n).encode() * 100 for n in range(2000)}
+# The gateways' roster is a record too.
+LIVE_RECORDS = len(ACCOUNTS) + 1
 SESSION = b"s" * 1000
 GRACES = 10
 # A store keeps a segment or two of garbage, and an allocator some free pages.
@@ -121,7 +123,7 @@ def check(cluster: Cluster, dead: list[str]) -> None:
 
 
 def wait_until_dropped(cluster: Cluster) -> float:
-    return wait_until("only live keys are left", lambda: records(cluster) == len(ACCOUNTS), 180)
+    return wait_until("only live keys are left", lambda: records(cluster) == LIVE_RECORDS, 180)
 
 
 def level_off(cluster: Cluster, grace: int, rate: int) -> list[str]:
@@ -207,9 +209,9 @@ def move(cluster: Cluster) -> None:
 def survive(cluster: Cluster, fault: Callable[[Cluster], None], earlier: list[str]) -> None:
     """Strikes when some of a new wave of keys have been dropped, and the others are about to be."""
     dead = visit(Link(cluster.gateways[0]), 2000)
-    most = len(ACCOUNTS) + len(dead) * 3 // 4
+    most = LIVE_RECORDS + len(dead) * 3 // 4
     wait_until("drops begin", lambda: (records(cluster) or most) < most, 180)
-    left = (records(cluster) or 0) - len(ACCOUNTS)
+    left = (records(cluster) or 0) - LIVE_RECORDS
     fault(cluster)
     cluster.wait_until_voting()
     check(cluster, earlier + dead)

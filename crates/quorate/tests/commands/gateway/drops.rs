@@ -4,10 +4,16 @@ use super::{Gateway, Peer};
 use crate::drops::{SHORT_GRACE, await_records};
 use crate::harness::Dev;
 
+/// With homes, their roster would be one more record.
+fn start() -> (Dev, Gateway) {
+    let dev = Dev::start(&format!("--gateways 0 {SHORT_GRACE}"));
+    let gateway = Gateway::with(&dev, "gateway.log", "--no-homes");
+    (dev, gateway)
+}
+
 #[test]
 fn a_watch_notices_a_key_that_was_written_deleted_and_dropped() {
-    let dev = Dev::start(&format!("--gateways 0 {SHORT_GRACE}"));
-    let gateway = Gateway::start(&dev);
+    let (dev, gateway) = start();
     let [mut of_absent, mut of_present, mut other] =
         [(); 3].map(|()| Peer::connect(gateway.address));
     assert_eq!([other.ask("SET kept 1"), other.ask("SET present 1")], ["+OK"; 2]);
