@@ -1,5 +1,7 @@
 //! What a caller can do to one key, and what it gets back. Plaintexts are opaque here.
 
+use std::sync::Weak;
+
 use bytes::Bytes;
 
 use crate::certificate::Certificate;
@@ -96,6 +98,8 @@ pub struct Write {
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
     pub turn: Option<Micros>,
+    /// Once this is dropped, it fails rather than wait behind a rival.
+    pub waiter: Option<Weak<()>>,
 }
 
 impl Write {
@@ -111,6 +115,7 @@ impl Write {
             keeps_promise: false,
             longest_hold: 100 * MILLISECOND,
             turn: None,
+            waiter: None,
         }
     }
 }

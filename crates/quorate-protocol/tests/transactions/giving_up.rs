@@ -3,10 +3,10 @@
 use std::task::{Context, Poll};
 
 use quorate_protocol::composite::PATIENCE;
-use quorate_protocol::envelope::Content;
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, Fate, World, declare, names, put};
+use crate::world::{Ask, Fate, World, declare, id, names, put};
 
 #[test]
 fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
@@ -93,4 +93,16 @@ fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline() {
         world.pass(rounds * MILLISECOND);
         assert_eq!(commitment.give_up().and_then(|error| error.transaction()), None, "{rounds}");
     }
+}
+
+#[test]
+fn an_attempt_that_all_have_given_up_frees_its_other_keys_while_it_waits_for_one() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    world.hold(|key, _| key == id(Space::User, b"hot"));
+    let read = |_: &mut Context, _: &mut [_], _: &mut [_], _: &mut [_]| Poll::Ready(());
+    let (_call, commitment) = client.transact_revocably(world.deadline(), declare("hot a"), read);
+    world.pass(10 * MILLISECOND);
+    assert!(commitment.give_up().is_some());
+    world.wait(world.set(&client, "a", (1, None))).unwrap();
 }

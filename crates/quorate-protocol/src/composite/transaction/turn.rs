@@ -83,6 +83,7 @@ pub(super) struct Turn {
     handle: Handle,
     key: Id,
     exchange: Arc<Mutex<Exchange>>,
+    _waiter: Arc<()>,
     /// Absent once the write has ended.
     call: Option<LocalBoxFuture<'static, Result<Success, Error>>>,
 }
@@ -92,9 +93,10 @@ impl Turn {
     pub(super) fn start(handle: &Handle, key: Id, terms: impl FnOnce(Write) -> Operation) -> Self {
         let exchange = Arc::<Mutex<Exchange>>::default();
         let own = exchange.clone();
-        let write = Write::new(move |turn| lock(&own).decide(turn));
+        let (write, waiter) = (Write::new(move |turn| lock(&own).decide(turn)), Arc::new(()));
+        let write = Write { waiter: Some(Arc::downgrade(&waiter)), ..write };
         let call = Some(handle.start(key, terms(write)).boxed_local());
-        Self { handle: handle.clone(), key, exchange, call }
+        Self { handle: handle.clone(), key, exchange, call, _waiter: waiter }
     }
 
     pub(super) async fn next(&mut self) -> Result<Event, Error> {

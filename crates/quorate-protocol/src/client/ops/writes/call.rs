@@ -149,6 +149,10 @@ impl Call {
         }
     }
 
+    pub(super) fn is_queued(&self) -> bool {
+        self.alone.is_some() && self.proposer.is_queued()
+    }
+
     pub(super) fn is_in_doubt(&self) -> bool {
         self.proposer.is_in_doubt()
     }

@@ -30,6 +30,10 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    pub(super) fn is_left(&self) -> bool {
+        self.write.iter().flat_map(|write| &write.waiter).any(|it| it.strong_count() == 0)
+    }
+
     pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
         let (arrival, wrote, pending_since) = Default::default();
         Self {

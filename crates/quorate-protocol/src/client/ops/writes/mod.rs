@@ -204,6 +204,10 @@ impl Writes {
                 }
                 continue;
             };
+            if running.call.is_queued() {
+                let left = self.merged.iter().filter(|entry| entry.is_left());
+                left.for_each(|entry| cx.jobs.fail(entry.job, Cause::Locked));
+            }
             if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
                 self.end(cx);
                 self.merged.clear();

@@ -3,7 +3,7 @@
 
 use std::pin::pin;
 
-use futures_util::future::{Either, pending, select};
+use futures_util::future::{Either, select};
 
 use super::{Halt, Owner, Part};
 use crate::certificate::Certificate;
@@ -62,13 +62,18 @@ impl Owner {
         }
     }
 
-    /// Ends once one of the attempt's groups does not answer, and others wait for its other keys.
+    /// Ends once one of the attempt's groups does not answer and others wait for its other keys, or once
+    /// all of its members have been given up.
     pub(super) async fn stall(&self) -> Halt {
-        if self.groups.len() < 2 || self.members.iter().any(|(member, _)| member.is_patient()) {
-            return pending().await;
-        }
+        let waits =
+            self.groups.len() < 2 || self.members.iter().any(|(member, _)| member.is_patient());
         loop {
             self.handle.sleep_until(self.handle.now().steady + 1 + self.longest_silence / 4).await;
+            if self.members.iter().all(|(member, _)| member.commitment.is_given_up()) {
+                return Halt::Conflict;
+            } else if waits {
+                continue;
+            }
             let claims = || self.keys.values().map(|key| &key.claim);
             let Some(group) = claims().find_map(|claim| self.silent_group(claim)) else { continue };
             let is_elsewhere = |claim: &Claim| self.silent_group(claim).is_none();
