@@ -64,7 +64,7 @@ impl Host {
         }
         let guest = Guest::new(number, caller, self.questions.clone());
         match self.write(work, Judge::Guest(guest.clone()), &client, deadline).await {
-            Ok(_) if guest.has_written() => Finish::Committed,
+            _ if guest.has_written() => Finish::Committed,
             Ok(replies) if replies.is_empty() => Finish::Declined,
             Ok(replies) => Finish::Read(replies),
             Err(failure) if failure.outcome_unknown => Finish::Unknown,
