@@ -1,7 +1,7 @@
 //! The operations that span several keys, and how the library runs them.
 
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::order::Judge;
-use crate::reading::Reading;
+use crate::reading::EarlyReading;
 use crate::resp::Reply;
 use crate::scripts;
 use crate::steps::Outcome;
@@ -137,18 +137,24 @@ pub(crate) async fn run_transaction(
     } else if keys.is_empty() {
         transaction.run(&mut [], &mut [], (&mut [], &Pages::default()), fits)
     } else {
-        if transaction.lacks_time() {
-            let timed = client.with_timeout(deadline - Instant::now());
-            let reading = Reading::take(timed, keys[0].name.clone().into());
-            transaction.set_time(by(deadlines.1, reading).await??);
-        }
+        let timed = client.with_timeout(deadline - Instant::now());
+        let begin = || EarlyReading::begin(timed.clone(), keys[0].name.clone().into());
+        let mut reading = transaction.lacks_time().then(begin);
         let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
-        let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+        let pager = Pager::new(&timed);
         let pages = pager.pages().clone();
-        let run =
-            move |_: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
-                Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
-            };
+        let run = move |cx: &mut Context,
+                        contents: &mut [_],
+                        annotations: &mut [_],
+                        written: &mut [_]| {
+            if let Some(reading) = &mut reading {
+                match ready!(reading.poll(cx)) {
+                    Ok(reading) => transaction.set_time(reading),
+                    Err(error) => return Poll::Ready(Some(Failure::from(error).into_reply())),
+                }
+            }
+            Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
+        };
         let ended = transact((client, pager), (&judge, must_resolve), keys, deadlines.1, run);
         ended.await?.unwrap_or(Some(Reply::NullArray))
     };

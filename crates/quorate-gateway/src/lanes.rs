@@ -166,9 +166,6 @@ impl<S: Store> Lanes<S> {
                     is_written.then(|| self.sender.enter(&step.key, step.received).into());
             }
         }
-        // It keeps its place in the line while it reads the time. A script's runs read that themselves.
-        self.steps[first].needs_time =
-            matches!(&call, Call::Transact(it) if it.needs_time() && it.scripts().next().is_none());
         self.barriers.extend(call.is_likely_to_stray().then_some(first));
         let (call, (riders, carried)) = (Some(call), Default::default());
         self.joins.insert(first, Join { call, may_write, end, missing, riders, carried });
@@ -463,9 +460,6 @@ impl<S: Store> Lanes<S> {
                         kept.get_or_insert_with(|| Call::Transact(transaction.clone()));
                     }
                     self.load(id, transaction);
-                    // A merged one may have commands that came after the reading.
-                    let reading = reading.filter(|_| !transaction.is_merged);
-                    reading.into_iter().for_each(|reading| transaction.set_time(reading));
                     transaction.order = Some((judge(), received));
                     transaction.must_write = must_write;
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));

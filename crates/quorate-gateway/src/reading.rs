@@ -1,9 +1,13 @@
 //! A reading of the clocks, for commands that take effect some time after it.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use quorate_client::{Client, Error};
 use quorate_protocol::client::Times;
 use quorate_protocol::time::{Micros, Now};
@@ -29,6 +33,22 @@ impl Reading {
     /// machine's clock alone must not expire a key.
     pub(crate) fn now(&self) -> Times {
         Times { later: self.times.later + self.at.elapsed().as_micros() as Micros, ..self.times }
+    }
+}
+
+/// A reading that is taken beside a transaction's first round, and so costs none.
+pub(crate) struct EarlyReading(MaybeDone<BoxFuture<'static, Result<Reading, Error>>>);
+
+impl EarlyReading {
+    pub(crate) fn begin(client: Client, key: Bytes) -> Self {
+        let mut reading = Self(maybe_done(Reading::take(client, key).boxed()));
+        _ = reading.poll(&mut Context::from_waker(Waker::noop()));
+        reading
+    }
+
+    pub(crate) fn poll(&mut self, context: &mut Context) -> Poll<Result<Reading, Error>> {
+        ready!(self.0.poll_unpin(context));
+        Poll::Ready(Pin::new(&mut self.0).output_mut().expect("it is never taken").clone())
     }
 }
 

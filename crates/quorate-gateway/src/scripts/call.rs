@@ -18,7 +18,7 @@ use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
 use crate::call::{Fits, Proposed, by, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::order::SUPERSEDED;
-use crate::reading::Reading;
+use crate::reading::{EarlyReading, Reading};
 use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
@@ -34,6 +34,8 @@ pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
 /// What the client's thread needs for the runs on one set of keys.
 struct Function {
     runner: Runner,
+    /// Present until the runner has been given it.
+    reading: Option<EarlyReading>,
     pager: Pager,
     transaction: Arc<Transaction>,
     keys: Vec<Declared>,
@@ -59,15 +61,20 @@ pub(crate) async fn run(
         Runner::new(scope.into(), clock, deadline.into())
     };
     let read_clock = async |keys: &[Declared]| {
-        let key = keys.first().map(|key| Bytes::copy_from_slice(&key.name)).unwrap_or_default();
-        let reading = Reading::take(client.with_timeout(deadline - Instant::now()), key);
+        let reading =
+            Reading::take(client.with_timeout(deadline - Instant::now()), first_name(keys));
         Ok::<_, Failure>(Clock::Read(by(latest, reading).await??))
     };
     let needs_time =
         transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
-    let mut clock = if needs_time { read_clock(&keys).await? } else { Clock::Unread };
+    // Only a transaction can wait for an origin's consent, or for the time.
+    let may_update = transaction.may_update() && transaction.judge().caller().is_some();
+    let mut clock = if needs_time && may_update { read_clock(&keys).await? } else { Clock::Unread };
+    let begin =
+        || EarlyReading::begin(client.with_timeout(deadline - Instant::now()), first_name(&keys));
     let function = Arc::new(Mutex::new(Function {
         runner: runner(&keys, clock),
+        reading: (needs_time && !may_update).then(begin),
         pager: pager.clone(),
         transaction: transaction.clone(),
         keys: Vec::new(),
@@ -75,8 +82,6 @@ pub(crate) async fn run(
     }));
     while Instant::now() < deadline {
         lock(&function).keys.clone_from(&keys);
-        // Only a transaction can wait for an origin's consent.
-        let may_update = transaction.may_update() && transaction.judge().caller().is_some();
         match commit(&function, may_update, client, (deadline, latest)).await? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
@@ -94,12 +99,16 @@ pub(crate) async fn run(
                 if next[declared..].iter().any(|key| is_taken(&key.name)) {
                     return Err(Failure::not_applied(OUT_OF_ORDER));
                 }
-                (keys, clock) = (next, frozen.map_or(clock, Clock::Frozen));
+                (keys, clock) = (next, frozen.map_or(lock(&function).runner.clock, Clock::Frozen));
             }
         }
         lock(&function).runner = runner(&keys, clock);
     }
     Err(Failure::not_applied(OVERDUE))
+}
+
+fn first_name(keys: &[Declared]) -> Bytes {
+    keys.first().map(|key| Bytes::copy_from_slice(&key.name)).unwrap_or_default()
 }
 
 impl Proposed for Ran {
@@ -186,6 +195,12 @@ impl Function {
         annotations: &mut [Vec<u8>],
         marks: &mut [bool],
     ) -> Poll<Ran> {
+        if let Some(reading) = &mut self.reading {
+            match ready!(reading.poll(context)) {
+                Ok(reading) => (self.runner.clock, self.reading) = (Clock::Read(reading), None),
+                Err(error) => return Poll::Ready(Ran::Refused(Failure::from(error).cause)),
+            }
+        }
         let ran = ready!(self.runner.poll(context, &values(contents)));
         Poll::Ready(self.apply(ran, contents, annotations, marks))
     }

@@ -39,7 +39,7 @@ pub(super) enum Clock {
 /// Runs one scope, as often as the client asks.
 pub(super) struct Runner {
     scope: Arc<Scope>,
-    clock: Clock,
+    pub(super) clock: Clock,
     deadline: Instant,
     runtime: Handle,
     /// The last run that was too slow, after what it was given.

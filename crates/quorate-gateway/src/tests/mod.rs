@@ -246,7 +246,7 @@ impl Queue for Calls {
                     }
                     Operation::Clock => return Done::Reading(reading()),
                     Operation::Call(Call::Transact(mut transaction), _) => {
-                        if transaction.is_merged {
+                        if transaction.lacks_time() {
                             transaction.set_time(began);
                         }
                         let read = |key| values.get(key).cloned().flatten().map(convert);
