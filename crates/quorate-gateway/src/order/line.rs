@@ -20,7 +20,8 @@ type Place = (u64, Micros, u64);
 /// It is bounded by what the connections may hold.
 #[derive(Default)]
 pub(super) struct Line {
-    writes: Mutex<BTreeMap<Place, Writes>>,
+    /// Split by key, so that threads seldom wait for each other.
+    shards: [Mutex<BTreeMap<Place, Writes>>; 32],
     hasher: RandomState,
 }
 
@@ -57,8 +58,8 @@ pub(crate) struct Ticket {
 }
 
 impl Line {
-    fn writes(&self) -> MutexGuard<'_, BTreeMap<Place, Writes>> {
-        self.writes.lock().expect("never poisoned")
+    fn writes(&self, key: u64) -> MutexGuard<'_, BTreeMap<Place, Writes>> {
+        self.shards[key as usize % self.shards.len()].lock().expect("never poisoned")
     }
 }
 
@@ -70,7 +71,7 @@ impl Sender {
             let (waiting, transacting, is_held, wakers) = Default::default();
             Writes { sender: self.clone(), received, waiting, transacting, is_held, wakers }
         };
-        line.writes().entry(place).or_insert_with(new).waiting += 1;
+        line.writes(place.0).entry(place).or_insert_with(new).waiting += 1;
         Ticket { sender: self.clone(), place, is_transacting: false }
     }
 
@@ -85,7 +86,7 @@ impl Sender {
             return Some(Blocker::Unread);
         }
         let (key, own) = (self.all.line.hasher.hash_one(key), self.write(received));
-        let mut line = self.all.line.writes();
+        let mut line = self.all.line.writes(key);
         let earlier = line.range_mut((key, 0, 0)..(key, received.at, 0)).map(|(_, writes)| writes);
         let mut blockers = earlier.filter(|it| {
             it.sender.id != self.id
@@ -113,11 +114,16 @@ impl Ticket {
     }
 
     pub(crate) fn hold(&self) {
-        self.sender.all.line.writes().entry(self.place).and_modify(|writes| writes.is_held = true);
+        self.sender
+            .all
+            .line
+            .writes(self.place.0)
+            .entry(self.place)
+            .and_modify(|writes| writes.is_held = true);
     }
 
     fn change(&self, change: impl FnOnce(&mut Writes)) {
-        let mut line = self.sender.all.line.writes();
+        let mut line = self.sender.all.line.writes(self.place.0);
         let writes = line.get_mut(&self.place).expect("it stays while it has a ticket");
         change(writes);
         writes.is_held = false;
