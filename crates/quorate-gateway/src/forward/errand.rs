@@ -106,7 +106,7 @@ impl Errand {
             pin!(Call::Transact(own).run(homes.settings.client(), self.deadline, room.another()));
         let (timeout, mut moved) = (homes.settings.timeout, None);
         while moved.is_none() && Instant::now() + timeout / 2 < self.deadline {
-            if let Ok(found) = timeout_at(Instant::now() + timeout / 8, &mut run).await {
+            if let Ok(found) = timeout_at(Instant::now() + timeout / 4, &mut run).await {
                 return Ok(found);
             }
             moved = self.route(&homes).filter(|route| route.is_hot && transaction.pack().is_some());

@@ -30,9 +30,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// An update takes a round for each rival, and about five at a home. So with fewer gateways than this it
 /// stays at its origin, unless transactions hold its key for longer.
 const CROWD: usize = 5;
-/// For so long after a transaction on a hot key, a gateway's other transactions *follow* it to the homes. Run
+/// While so many of a gateway's last 64 transactions had hot keys, the others *follow* them to the homes. Run
 /// here, they would make small batches, and hold up a home's large attempts on keys that are not yet hot.
-const FOLLOWED_FOR: Duration = Duration::from_secs(2);
+const FOLLOWED: u32 = 8;
 /// A gateway with more jobs than this at one home batches well enough by itself, and keeps the rest.
 const BATCH: usize = 256;
 /// All gateways together send a home no more followers than this at a time.
@@ -53,8 +53,8 @@ pub(crate) struct Homes {
 struct State {
     hot: HotKeys,
     routes: Option<Routes>,
-    /// Until when transactions with no hot key follow those that have one.
-    followed_until: Option<Instant>,
+    /// A bit for each of the last 64 transactions, which is set if that had a hot key.
+    recent: u64,
 }
 
 pub(super) struct Route {
@@ -123,20 +123,22 @@ impl Homes {
         is_transaction: bool,
     ) -> Option<Route> {
         let gateways = self.others.load(Relaxed) + 1;
-        let (State { hot, routes, followed_until }, now) = (&mut *self.state(), Instant::now());
+        let (State { hot, routes, recent }, now) = (&mut *self.state(), Instant::now());
         let routes = routes.as_ref()?;
         let mut ids = names.map(|name| routes.namer.id(name)).peekable();
         let first = *ids.peek()?;
-        let Some(id) = hot.hottest(ids, now) else {
-            let follows = is_transaction && followed_until.is_some_and(|until| now < until);
+        let hottest = hot.hottest(ids, now);
+        if is_transaction {
+            *recent = *recent << 1 | u64::from(hottest.is_some());
+        }
+        let Some(id) = hottest else {
+            let follows = is_transaction && recent.count_ones() >= FOLLOWED;
             let link = follows.then(|| routes.home_of(first))??;
             let room = (FOLLOWERS / gateways).min(BATCH);
             return (link.jobs() < room).then_some(Route { key: first, is_hot: false, link });
         };
         let key = hot.get(id)?;
-        if is_transaction {
-            (key.is_transacted, *followed_until) = (true, Some(now + FOLLOWED_FOR));
-        }
+        key.is_transacted |= is_transaction;
         if !is_transaction && (key.is_declined || !key.is_transacted && gateways < CROWD) {
             return None;
         }

@@ -222,11 +222,23 @@ async fn a_transaction_that_waits_at_its_origin_goes_home_once_its_key_is_hot() 
     tokio::task::yield_now().await;
     scene.heat();
     tokio::time::pause();
-    tokio::time::advance(PATIENCE / 4).await;
+    tokio::time::advance(PATIENCE / 3).await;
     tokio::time::resume();
     let mut home = scene.home().await;
     let (number, _) = home.job().await;
     assert!(home.ask(number, 1, (received, Vec::new()), Reply::OK).await);
     home.finish(number, Finish::Committed).await;
     assert_eq!(reply.await.unwrap(), Reply::OK);
+}
+
+#[tokio::test]
+async fn cold_transactions_follow_only_while_many_are_hot() {
+    let (scene, _kept) = Scene::new().await;
+    let goes = |name: &'static str, is_transaction| {
+        scene.homes.route([&Bytes::from(name)].into_iter(), is_transaction).is_some()
+    };
+    assert!(!goes("k", false), "an update takes its turn among so few gateways");
+    assert!(goes("k", true) && goes("k", false) && !goes("cold", true));
+    assert!((0..8).all(|_| goes("k", true)) && goes("cold", true) && !goes("cold", false));
+    assert!(!(0..64).all(|_| goes("cold", true)));
 }
