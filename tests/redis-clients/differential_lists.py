@@ -27,8 +27,8 @@ COMMON = (
     "LRANGE K I I,LLEN K,LPOS K E RANK S COUNT N,LPOS K E RANK S MAXLEN N,LTRIM K N -1,"
     "LTRIM K 0 -70,LMOVE K K D D,RPOPLPUSH K K,LMPOP 2 K K D COUNT N,TYPE K,EXISTS K K,"
     "PEXPIREAT K 4000000000000,PERSIST K,PEXPIRETIME K,MGET K K"
-).split(",")
-RARE = "COPY K K REPLACE,COPY K K REPLACE,RENAME K K,RENAMENX K K,DEL K,LTRIM K I I".split(",")
+)
+RARE = "COPY K K REPLACE,COPY K K REPLACE,RENAME K K,RENAMENX K K,DEL K,LTRIM K I I"
 
 
 def element(chance: random.Random) -> bytes:
@@ -48,7 +48,7 @@ def fill(chance: random.Random, word: str, length: int) -> list[bytes]:
 def command(chance: random.Random, length: int) -> list[bytes]:
     if chance.random() < 0.02:
         return [b"EVAL", WALK, b"2", *chance.sample(KEYS, 2), chance.choice([b"1", b"97"])]
-    form = chance.choice(RARE if chance.random() < 0.04 else COMMON)
+    form = chance.choice((RARE if chance.random() < 0.04 else COMMON).split(","))
     words = [filled for word in form.split() for filled in fill(chance, word, length)]
     keys = sorted(set(words) & set(KEYS))
     return [b"EVAL", CALL, b"%d" % len(keys), *keys, *words] if chance.random() < 0.25 else words

@@ -63,7 +63,6 @@ fn a_collection_that_would_outgrow_its_record_stays_as_it_was() {
         &format!("RPUSH l {most} b"),
         &format!("SADD s {most}"),
         &format!("ZADD z 1 {most}"),
-        &format!("RPUSH l2 {more}"),
         &format!("SADD s2 {more}"),
         "SET target 1",
     ]);
@@ -73,10 +72,9 @@ fn a_collection_that_would_outgrow_its_record_stays_as_it_was() {
         "HSETNX h c MORE",
         "HINCRBY h MORE 1",
         "HINCRBYFLOAT h b 1e200",
-        "LPUSH l a MORE",
-        "LSET l 1 MORE",
-        "LINSERT l AFTER b MORE",
-        "LMOVE l2 l LEFT LEFT",
+        "LPUSH l a HUGE",
+        "LSET l 1 HUGE",
+        "LINSERT l AFTER b HUGE",
         "SADD s a MORE",
         "SMOVE s2 s MORE",
         "SUNIONSTORE target s s2",
@@ -84,7 +82,9 @@ fn a_collection_that_would_outgrow_its_record_stays_as_it_was() {
         "ZINCRBY z 1 MORE",
         "ZUNIONSTORE target 2 z s2",
     ] {
-        assert_eq!(keys.run(&line.replace("MORE", &more)), Reply::too_large(), "{line}");
+        // A list has no limit, but each of its elements must fit a page.
+        let whole = line.replace("MORE", &more).replace("HUGE", &"z".repeat(MAX_VALUE));
+        assert_eq!(keys.run(&whole), Reply::too_large(), "{line}");
         assert!(keys.has_overflowed && !keys.is_written && keys.values == before, "{line}");
     }
     for line in [

@@ -76,14 +76,15 @@ impl List {
             return Some(Self { slot: None, parts: vec![inline(stored)?] });
         };
         let (slot, parts): (u32, Vec<Stored>) = borsh::from_slice(rest).ok()?;
-        let mut list = Self { slot: Some(slot), parts: Vec::with_capacity(parts.len() + 1) };
+        let count = parts.len();
+        let mut list = Self { slot: Some(slot), parts: Vec::with_capacity(count + 1) };
         for part in parts {
             list.push(match part {
                 Stored::Inline(stored) => inline(stored)?,
                 Stored::Run(run) => Part::Run(Some(run).filter(Run::is_sound)?),
             });
         }
-        Some(list).filter(|list| list.runs().next().is_some())
+        Some(list).filter(|list| list.parts.len() == count && list.runs().next().is_some())
     }
 
     /// The stored form, which may need a [spill](Self::spill) to fit a record. An empty list has none.
