@@ -225,7 +225,7 @@ impl Acceptor {
 
     /// A hint that these keys' tops are about to be used.
     pub fn prefetch_tops(&self, ids: impl Iterator<Item = Id> + Clone) {
-        ids.clone().for_each(|id| self.tops.entries.prefetch_bucket(&id));
+        ids.clone().for_each(|id| self.tops.prefetch_bucket(&id));
         ids.for_each(|id| self.tops.entries.prefetch_entry(&id));
     }
 
@@ -235,7 +235,7 @@ impl Acceptor {
             return;
         }
         for id in ids.clone() {
-            self.tops.entries.prefetch_bucket(&id);
+            self.tops.prefetch_bucket(&id);
             self.active.prefetch_bucket(&id);
         }
         for id in ids {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::api::Top;
-use super::id_map::IdMap;
+use super::id_map::{IdMap, prefetch};
 use super::recent::Place;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::State;
@@ -53,6 +53,13 @@ impl Tops {
 
     fn counter(&self, id: &Id) -> usize {
         self.entries.hash(id) as usize & (self.open_by_hash.len() - 1)
+    }
+
+    /// A hint that the key's top is about to be looked up or changed.
+    #[inline]
+    pub(super) fn prefetch_bucket(&self, id: &Id) {
+        self.entries.prefetch_bucket(id);
+        prefetch(&self.open_by_hash[self.counter(id)]);
     }
 
     /// It is `false` for most keys whose tops are final.

@@ -151,24 +151,26 @@ impl<S: Storage> Replica<S> {
                 .lookup
                 .prepare
                 .map_or(restless | valued & Bitmap::all(chunk.len()), |_| Bitmap::all(chunk.len()));
-            let visited: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
-            acceptors.for_each(|acceptor| acceptor.prefetch(visited.iter().copied()));
+            let ids: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
+            acceptors.for_each(|acceptor| acceptor.prefetch(ids.iter().copied()));
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
             self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
             for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
-                let Some(set) =
-                    self.promise_in_column(asked, (voters[usize::from(number)], key), draft)
-                else {
+                let (at, voter) = (usize::from(number - first), voters[usize::from(number)]);
+                if !visited.contains(at) && voter.is_ok() && stored != Fingerprint::NO_ANSWER {
+                    draft.found.fingerprints.push(stored);
+                    continue;
+                }
+                let Some(set) = self.promise_in_column(asked, (voter, key), draft) else {
                     draft.found.fingerprints.push(Fingerprint::NO_ANSWER);
                     continue;
                 };
                 // An unreadable top is still known by its fingerprint, so a put can replace it.
                 let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
-                let top =
-                    readable.and_then(|it| match restless.contains((number - first).into()) {
-                        true => self.sets[set].top_by_fingerprint(key, it),
-                        false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
-                    });
+                let top = readable.and_then(|it| match restless.contains(at) {
+                    true => self.sets[set].top_by_fingerprint(key, it),
+                    false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
+                });
                 let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
                 draft.found.fingerprints.push(rank.fingerprint);
                 if state != State::Final {
