@@ -83,6 +83,8 @@ pub(super) struct Namespaces {
     lookups: Timers,
     /// By member.
     peers: BTreeMap<usize, Sessions>,
+    /// What those were last told of each namespace. Most polls change none of it.
+    indexed: BTreeMap<Namespace, Vec<(Option<Micros>, usize, bool)>>,
     /// Those that have fresh keys for a lookup that can begin.
     fresh: BTreeSet<Namespace>,
     /// The last to have had a lookup.
@@ -125,6 +127,7 @@ impl Namespaces {
     pub(super) fn remove(&mut self, namespace: &Namespace) {
         self.passes.remove(namespace);
         self.touched.remove(namespace);
+        self.indexed.remove(namespace);
         self.fresh.remove(namespace);
         for timers in [&mut self.polls, &mut self.commits, &mut self.lookups] {
             timers.set(*namespace, Micros::MAX);
@@ -153,11 +156,15 @@ impl Namespaces {
             let lookup = pass.lookup_due(cx.view);
             self.lookups.set(namespace, lookup.unwrap_or(Micros::MAX));
             set_member(&mut self.fresh, namespace, lookup.is_some() && pass.has_fresh_keys());
-            for member in 0..cx.view.size() {
+            let indexed = self.indexed.entry(namespace).or_default();
+            indexed.resize(indexed.len().max(cx.view.size()), Default::default());
+            for (member, indexed) in indexed.iter_mut().enumerate().take(cx.view.size()) {
                 let (due, session) = (pass.listing_due(cx.view, member), pass.session(member));
                 let hints = session.hints.len();
                 let is_congested = session.is_listing() && hints > cx.view.settings.hints / 2;
-                self.peers.entry(member).or_default().set(namespace, due, hints, is_congested);
+                if std::mem::replace(indexed, (due, hints, is_congested)) != *indexed {
+                    self.peers.entry(member).or_default().set(namespace, due, hints, is_congested);
+                }
             }
         }
         Ok(changed)

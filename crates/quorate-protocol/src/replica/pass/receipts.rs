@@ -96,7 +96,9 @@ impl Receipts {
         };
         let all = Bitmap::all(batch.writes.len());
         batch.accepted[member] = batch.accepted[member] | bits & all;
-        let chosen = view.faults().accepted_by_quorum(batch.accepted.iter().copied());
+        let chosen = view
+            .faults()
+            .accepted_by_quorum(batch.accepted.iter().copied().filter(|it| !it.is_empty()));
         let own = view.me().map_or(Bitmap::EMPTY, |me| batch.accepted[me]);
         let told = if view.me() == Some(member) { batch.chosen - bits } else { batch.chosen };
         batch.chosen = batch.chosen | chosen;

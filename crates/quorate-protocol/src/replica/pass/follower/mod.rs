@@ -31,7 +31,7 @@ use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
 
 /// The part of its time that a replica which serves clients spends on lookups is one in this.
-const SHARE: Micros = 4;
+const SHARE: Micros = 2;
 /// How long a peer that has lied is asked nothing, and one that was slow is the last to be asked for writes.
 const PENALTY: Micros = 10 * SECOND;
 /// How long a peer rests for each signature in its reports.
