@@ -39,6 +39,9 @@ pub(super) struct Unchecked {
     pub(super) roots: Vec<(Namespace, Digest)>,
 }
 
+/// The epoch of some votes, and the namespace and root of their batch.
+pub(super) type Voted = (Epoch, Namespace, Digest);
+
 /// A forwarded vote, which is as good as its member's receipt.
 #[derive(Clone, Debug)]
 pub(super) struct Forwarded {
@@ -64,13 +67,13 @@ impl Forwarded {
 #[derive(Debug)]
 pub(super) enum Job {
     Reply(NodeId, u64, Unchecked),
-    Votes(Epoch, Namespace, Digest, Vec<(Forwarded, Claim)>),
+    Votes(Vec<(Voted, Vec<(Forwarded, Claim)>)>),
 }
 
 #[derive(Clone, Debug)]
 pub(super) enum Outcome {
     Reply(NodeId, u64, Result<CheckedReply, Offence>),
-    Votes(Epoch, Namespace, Digest, Vec<Forwarded>),
+    Votes(Vec<(Voted, Vec<Forwarded>)>),
 }
 
 /// Signatures that have yet to be checked.
@@ -98,11 +101,19 @@ impl Check {
                 let signed = |reply| all_hold.then_some(reply).ok_or(Offence::ForgedRecord);
                 Outcome::Reply(peer, serial, reply.and_then(signed))
             }
-            Job::Votes(epoch, namespace, root, votes) => {
-                let (votes, claims): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
-                let checked = votes.into_iter().zip(Claim::check_all(claims, &mut rng));
-                let genuine = checked.filter_map(|(vote, holds)| holds.then_some(vote));
-                Outcome::Votes(epoch, namespace, root, genuine.collect())
+            Job::Votes(batches) => {
+                let mut claims = Vec::new();
+                let split = |(batch, votes): (Voted, Vec<_>)| {
+                    let (votes, own): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
+                    claims.extend(own);
+                    (batch, votes)
+                };
+                let mut batches = Vec::from_iter(batches.into_iter().map(split));
+                let mut holds = Claim::check_all(claims, &mut rng).into_iter();
+                for (_, votes) in &mut batches {
+                    votes.retain(|_| holds.next() == Some(true));
+                }
+                Outcome::Votes(batches)
             }
         })
     }

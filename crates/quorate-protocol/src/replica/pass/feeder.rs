@@ -31,7 +31,7 @@ const SHARE: Micros = 7;
 /// The most words of bits that one listing keeps. Past that it lists what it could have left out.
 const MOST_SHOWN: usize = 1 << 20;
 /// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
-const STRETCHES: usize = 32;
+const STRETCHES: usize = 12;
 /// While it serves clients, a follower may begin so many sessions at once, and then one in each gap. Each has a
 /// listing of its own, so a follower that kept starting again would always take the whole share.
 const SESSIONS_AT_ONCE: Micros = 8;

@@ -85,6 +85,14 @@ impl Hints {
         self.insert(id, new);
     }
 
+    /// The peer has since shown this top. Its earlier ones are lower or can never be chosen, whatever their bounds.
+    pub(super) fn renew(&mut self, id: &Id, top: Rank) {
+        if let Some(hint) = self.by_key.get_mut(id).filter(|_| !top.is_absent()) {
+            let is_tighter = hint.latest.fingerprint == top.fingerprint && hint.latest < top;
+            (hint.latest, hint.earlier) = (if is_tighter { hint.latest } else { top }, None);
+        }
+    }
+
     /// Notes a lookup by which the replica holds every write of the key that can be chosen below `through`.
     pub(super) fn looked_up(&mut self, id: Id, through: Ballot) {
         if let Some(hint) = self.remove(&id).filter(|hint| !hint.is_below(through)) {

@@ -45,7 +45,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use api::*;
 pub use check::{Check, Checked};
-use check::{Forwarded, Job, Outcome};
+use check::{Forwarded, Job, Outcome, Voted};
 use feeder::Feeder;
 use follower::Follower;
 use namespace::Pass;
@@ -104,6 +104,8 @@ pub struct Passes {
     in_flight: Option<BTreeSet<Namespace>>,
     /// Those that have unreadable tops, and when to ask the store again.
     damage: (BTreeSet<Namespace>, Micros),
+    /// They are checked together, which is several times cheaper.
+    unchecked_votes: Vec<(Voted, Vec<(Forwarded, Claim)>)>,
     outputs: Vec<Output>,
 }
 
@@ -122,6 +124,7 @@ impl Passes {
             rng,
             in_flight: None,
             damage: Default::default(),
+            unchecked_votes: Vec::new(),
             outputs: Vec::new(),
         }
     }
@@ -272,8 +275,7 @@ impl Passes {
         };
         let claims = Vec::from_iter(votes.votes.iter().filter_map(claim).take(4 * view.size()));
         if !claims.is_empty() {
-            let check = self.check(Job::Votes(votes.epoch, *namespace, votes.root, claims));
-            self.outputs.push(Output::Check(Box::new(check)));
+            self.unchecked_votes.push(((votes.epoch, *namespace, votes.root), claims));
         }
     }
 
@@ -298,6 +300,10 @@ impl Passes {
 
     /// Notes that it has served clients, with so many writes. Repair then keeps to its share of the time.
     pub fn note_clients(&mut self, now: Micros, writes: u64) {
+        // Those slots' own clients are waiting for the merges.
+        if self.view.has_switched() {
+            return;
+        }
         self.feeder.pace.note_clients(now, writes * CREDIT_PER_WRITE);
         self.follower.pace.note_clients(now, 0);
     }
@@ -512,16 +518,21 @@ impl Passes {
                     self.follower.checked(cx, &mut self.namespaces, (peer, serial), reply).err();
                 self.outputs.extend(offence.map(|offence| Output::Offence(peer, offence)));
             }
-            Outcome::Votes(epoch, namespace, root, votes) => {
-                let pass =
-                    self.namespaces.get_mut(&namespace).filter(|_| epoch == cx.view.group().epoch);
-                let (Some(pass), known) = (pass, cx.view.numbers()) else { return };
-                for vote in
-                    votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
-                {
-                    pass.count(cx, vote.member, root, vote.accepted);
+            Outcome::Votes(batches) => {
+                let known = cx.view.numbers();
+                for ((epoch, namespace, root), votes) in batches {
+                    let pass = self
+                        .namespaces
+                        .get_mut(&namespace)
+                        .filter(|_| epoch == cx.view.group().epoch);
+                    let Some(pass) = pass else { continue };
+                    for vote in
+                        votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
+                    {
+                        pass.count(cx, vote.member, root, vote.accepted);
+                    }
+                    pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
                 }
-                pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
             }
         }
     }
@@ -541,6 +552,10 @@ impl Passes {
                 true => out.push(Output::Check(Box::new(check))),
                 false => self.checked(now.steady, host, check.run()),
             }
+        }
+        if !self.unchecked_votes.is_empty() {
+            let job = Job::Votes(std::mem::take(&mut self.unchecked_votes));
+            out.push(Output::Check(Box::new(self.check(job))));
         }
         self.review_damage(now.steady, host.store());
         let cx = Context { now: now.steady, view: &self.view, host };
@@ -576,7 +591,11 @@ impl Passes {
     pub fn next_wake(&self) -> Micros {
         let parts =
             [self.follower.next_wake(&self.namespaces), self.feeder.next_wake(), self.damage.1];
-        let own = if self.outputs.is_empty() { self.namespaces.next_wake() } else { 0 };
+        let own = if self.outputs.is_empty() && self.unchecked_votes.is_empty() {
+            self.namespaces.next_wake()
+        } else {
+            0
+        };
         parts.into_iter().fold(own, Micros::min)
     }
 

@@ -45,6 +45,8 @@ pub struct Puppet {
     pub ends_listings: bool,
     /// Where they say that they have got to. One that begins there names nothing.
     pub cursor: Option<Cursor>,
+    /// They show no lower bound.
+    pub least_bound: Ballot,
     /// Whether it tells lookups that every key is absent, and the state that it gives "absent".
     pub answers_absent: bool,
     pub absent_state: State,
@@ -86,7 +88,7 @@ impl Puppet {
                     {
                         page.entries.push(Entries {
                             namespace: NAMESPACE,
-                            bound: ballot,
+                            bound: ballot.max(self.least_bound),
                             tops: vec![(id, fingerprint)],
                         });
                     }
@@ -219,6 +221,7 @@ impl Bench {
             lists: true,
             ends_listings: true,
             cursor: None,
+            least_bound: Ballot::ZERO,
             answers_absent: false,
             absent_state: State::Final,
             gives_writes: true,

@@ -112,3 +112,31 @@ fn a_lost_disk_does_not_blame_a_namespace_for_a_lack_of_voters() {
         bench.reconnect(3);
     }
 }
+
+/// The listing's bound is above the write that has since replaced the listed one.
+#[test]
+fn a_key_that_is_written_between_its_listing_and_its_lookup_is_looked_up_once() {
+    let mut bench = Bench::new();
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.each(PEERS, |peer| (peer.ignores, peer.least_bound) = (is_lookup, ballot(30)));
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(40));
+    bench.run_for(50 * MILLISECOND);
+    bench.each(PEERS, |peer| peer.hold(&put(20), Final));
+    bench.each(PEERS, |peer| peer.ignores = |_| false);
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(20)), Final), 1));
+}
+
+#[test]
+fn a_merge_waits_for_a_slow_voter_rather_than_ask_all_again() {
+    let mut bench = Bench::new();
+    bench.start(Some(Lost));
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.peer(3).ignores = is_lookup;
+    bench.seal(PEERS, 20);
+    bench.run_for(300 * MILLISECOND);
+    bench.peer(3).ignores = |_| false;
+    bench.run();
+    assert_eq!((bench.member.votes(), lookups(&mut bench)), (true, 1));
+}

@@ -47,7 +47,7 @@ impl Job {
         if self.fetchers.contains_key(&member) || self.unwanted.contains(&member) {
             return None;
         }
-        let keys = self.lookup.claim(cx.now, member, cx.view.settings.page.div_ceil(2));
+        let keys = self.lookup.claim(cx.now, member, cx.view.settings.page.div_ceil(4));
         let Some(claim) = self.lookup.claims().find(|it| it.0 == member) else {
             self.unwanted.push(member);
             return None;

@@ -268,6 +268,8 @@ impl Follower {
                 let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
                 pass.hear(cx, member, report, false);
                 let head_starts = pass.head_starts_of(member).clone();
+                let hints = &mut pass.session_mut(member).hints;
+                question.surprises(&tops).for_each(|(id, top)| hints.renew(id, top));
                 if let Some(listing) = &mut peer.listing {
                     listing.hear(serial, question, tops.clone());
                 }

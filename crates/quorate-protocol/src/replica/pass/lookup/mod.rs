@@ -41,6 +41,13 @@ pub(super) struct Question {
 }
 
 impl Question {
+    /// The tops in an answer that are not as expected.
+    pub(super) fn surprises(&self, tops: &[(Rank, State)]) -> impl Iterator<Item = (&Id, Rank)> {
+        let differs =
+            |at: &usize| self.expected.as_ref().is_none_or(|it| it[*at] != tops[*at].0.fingerprint);
+        (0..tops.len()).filter(differs).map(|at| (&self.ids[at], tops[at].0))
+    }
+
     /// The tops in an answer that the replica may lack.
     pub(super) fn unstored(&self, tops: &[(Rank, State)]) -> impl Iterator<Item = (Id, Rank)> {
         let is_stored = |index: &usize| {
@@ -327,12 +334,11 @@ impl Lookup {
             self.last_call.get_or_insert(2 * cx.now - self.began + self.patience);
         }
         let is_awaited = |at| pass.would_ask(at) && self.heard.iter().all(|it| it.member != at);
-        self.is_last |= is_late
-            || self.last_call.is_some_and(|at| at <= cx.now)
-            || !(0..view.size()).any(is_awaited);
+        let may_wait = !is_late && (0..view.size()).any(is_awaited);
+        self.is_last |= !may_wait || self.last_call.is_some_and(|at| at <= cx.now);
         self.stale_at = Micros::MAX;
         let (mut keys, mut effort) = (std::mem::take(&mut self.keys), 0);
-        let mut voters = self.voters(cx, pass);
+        let mut voters = self.voters(cx, pass, may_wait);
         for (index, key) in keys.iter_mut().enumerate() {
             let was_ended = matches!(key.stage, Stage::Ended);
             if matches!(key.stage, Stage::Asking) && (self.is_last || self.last_call.is_some()) {

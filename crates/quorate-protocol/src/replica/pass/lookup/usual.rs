@@ -21,13 +21,13 @@ pub(super) struct Voters {
     places: Vec<Option<usize>>,
     /// Their answers for the key in hand.
     answers: Vec<Answer>,
-    /// Whether any key could be judged by the voters that have answered.
-    are_enough: bool,
+    /// Whether they are too few, and more may answer. A second lookup would have every peer read its disk.
+    are_awaited: bool,
 }
 
 impl Lookup {
     /// There are none if the lookup can have no usual key.
-    pub(super) fn voters(&self, cx: Context, pass: &Pass) -> Option<Voters> {
+    pub(super) fn voters(&self, cx: Context, pass: &Pass, may_wait: bool) -> Option<Voters> {
         let view = cx.view;
         let is_usual = !view.is_overridden && view.allowances == Allowances::default();
         self.question.expected.as_ref().filter(|_| is_usual)?;
@@ -41,7 +41,7 @@ impl Lookup {
                 && pass.floor() <= it.bounds.minimum
         };
         let mut all = Vec::from_iter(peers.chain(own).filter(|it| counts(&it.2)));
-        let are_enough = view.faults().is_quorum(all.iter().map(|it| it.1));
+        let are_awaited = may_wait && !view.faults().is_quorum(all.iter().map(|it| it.1));
         // The bounds of the others differ from key to key.
         all.retain(|(.., head_starts)| head_starts.is_empty());
         all.sort_unstable_by_key(|it| Reverse(it.2.bounds.minimum));
@@ -49,19 +49,19 @@ impl Lookup {
             (place, Answer { member, top: Rank::ABSENT, state: State::Copied, bounds })
         };
         let (places, answers) = all.into_iter().map(blank).unzip();
-        Some(Voters { places, answers, are_enough })
+        Some(Voters { places, answers, are_awaited })
     }
 
     pub(super) fn judge_usual(
         &self,
         cx: Context,
         pass: &mut Pass,
-        Voters { places, answers, are_enough }: &mut Voters,
+        Voters { places, answers, are_awaited }: &mut Voters,
         (index, key): (usize, &mut Wanted),
     ) -> Option<Stage> {
         let (faults, expected) = (cx.view.faults(), self.question.expected.as_ref()?[index]);
         let before = key.before.filter(|it| !it.is_open && !pass.is_unreadable(&key.id))?;
-        if !self.is_last && !*are_enough {
+        if *are_awaited {
             return Some(Stage::Asking);
         }
         for (answer, place) in answers.iter_mut().zip(places) {

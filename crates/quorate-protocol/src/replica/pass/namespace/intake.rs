@@ -107,7 +107,9 @@ impl Pass {
         // A listing shows all that the peer accepts before it ends.
         if self.session(member).is_following() {
             for (_, id, rank) in missed {
-                let due = cx.now + cx.view.settings.lateness;
+                // A merge gets no forwarded votes, so it waits until its peers have had theirs.
+                let waits = if self.books.is_merging() { 2 } else { 1 };
+                let due = cx.now + waits * cx.view.settings.lateness;
                 self.hint(cx, member, (id, Hint::of_receipt(rank)), Some(due), most_hints);
             }
         }
