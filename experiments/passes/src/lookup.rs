@@ -34,6 +34,11 @@ impl Replica {
         for &(key, answer) in answers {
             self.hear(answer.from, cx);
             self.pass.lookup.entry(key).and_modify(|tally| tally.add(answer));
+            // The peer's earlier tops are lower, or can never be chosen.
+            let hint = self.pass.sessions.get_mut(&peer).and_then(|it| it.hints.get_mut(&key));
+            if let Some((hint, top)) = hint.zip(answer.top) {
+                hint.write = top;
+            }
             if let Some(write) = answer.top.filter(|_| is_listing && !cx.is(AnswersAreNotHints)) {
                 self.hint(peer, write, cx);
             }

@@ -42,10 +42,6 @@ impl Agenda {
         self.tries.len()
     }
 
-    pub(super) fn contains(&self, id: &Id) -> bool {
-        self.tries.contains_key(id)
-    }
-
     pub(super) fn has_fresh(&self) -> bool {
         !self.fresh.is_empty()
     }
@@ -57,7 +53,9 @@ impl Agenda {
 
     /// Adds a key that is due at once, or else `at` some time.
     pub(super) fn add(&mut self, id: Id, at: Option<Micros>) {
-        let is_new = !self.contains(&id);
+        let known = self.tries.len();
+        self.tries.entry(id).or_insert(0);
+        let is_new = self.tries.len() > known;
         match at {
             Some(at) if is_new => {
                 self.later.insert((at, id));
@@ -69,9 +67,6 @@ impl Agenda {
                 self.fresh.push_back(id);
             }
             _ => {}
-        }
-        if is_new {
-            self.tries.insert(id, 0);
         }
     }
 

@@ -561,6 +561,8 @@ impl Passes {
         let cx = Context { now: now.steady, view: &self.view, host };
         let mut changed = self.namespaces.poll(now, cx, out)?;
         self.follower.poll_lookups(cx, &mut self.namespaces, out)?;
+        // Listings must know whether those have left any fresh keys.
+        changed.extend(self.namespaces.poll(now, cx, out)?);
         self.follower.ask(cx, &mut self.namespaces, out);
         changed.extend(self.namespaces.poll(now, cx, out)?);
         changed.into_iter().for_each(|namespace| self.feeder.report(namespace));

@@ -140,3 +140,20 @@ fn a_merge_waits_for_a_slow_voter_rather_than_ask_all_again() {
     bench.run();
     assert_eq!((bench.member.votes(), lookups(&mut bench)), (true, 1));
 }
+
+/// Peer 2 hides a saved write. Peer 1's listing leaves the key out, and ends while the
+/// lookup still waits for peers 2 and 3.
+#[test]
+fn answers_are_hints_by_the_time_that_a_listing_ends() {
+    let mut bench = Bench::new();
+    (bench.peer(1).lists, bench.peer(1).ends_listings) = (false, false);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(3).hold(&put(10), Accepted);
+    bench.each([2, 3], |peer| peer.ignores = is_lookup);
+    bench.seal(PEERS, 20);
+    bench.member.passes.acceptor_mut(&NAMESPACE).unwrap().raise_minimum(ballot(20));
+    bench.run_for(50 * MILLISECOND);
+    bench.peer(1).ends_listings = true;
+    bench.run();
+    assert!(bench.watermark() <= ballot(10));
+}

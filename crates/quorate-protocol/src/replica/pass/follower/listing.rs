@@ -3,6 +3,7 @@
 //! A peer leaves out the tops that it has been asked about. So it is cheapest if one peer lists ahead in large
 //! pages, and the others follow in small ones. Pages therefore grow unless they name keys that others have.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::formats::ballot::Rank;
@@ -23,11 +24,22 @@ const REST_PER_VAIN_HINT: Micros = 1000;
 /// How many times shorter that rest is in a merge.
 const MERGE_HASTE: usize = 64;
 
-type Tops = Arc<[(Rank, State)]>;
+/// The most steps that wait for lookups.
+const MOST_STEPS: usize = 64;
+
+type Tops = Arc<Vec<(Rank, State)>>;
+
+/// What a peer has shown.
+enum Step {
+    /// Its answers to the lookup with this serial number.
+    Answers(u64, Arc<Question>, Tops),
+    /// The end of a page.
+    Cursor(Cursor),
+}
 
 pub(super) struct Listing {
     namespaces: Vec<Namespace>,
-    /// Where its last page ended.
+    /// Where its last page ended, of those that wait for no answers.
     pub(super) cursor: Option<Cursor>,
     /// How many tops it has yet to pass, by the peer's word.
     pub(super) remaining: u64,
@@ -38,9 +50,9 @@ pub(super) struct Listing {
     pub(super) is_quiet: bool,
     /// Whether others had named most of it.
     pub(super) trails: bool,
-    /// The peer's answers to lookups that are under way, with their serial numbers. The listing leaves those
-    /// tops out, so they count as listed. But most will soon be stored, and then need no hint.
-    answers: Vec<(u64, Arc<Question>, Tops)>,
+    /// The listing leaves out the tops that lookups have shown, so those count as listed. But most will soon be
+    /// stored and need no hint, so they wait here for their lookups, and later cursors wait behind them.
+    steps: VecDeque<Step>,
 }
 
 fn smallest_page(settings: &Settings) -> usize {
@@ -75,7 +87,7 @@ impl Listing {
             page_size: smallest_page(&cx.view.settings),
             is_quiet: false,
             trails: false,
-            answers: Vec::new(),
+            steps: VecDeque::new(),
         };
         (listing, wanted)
     }
@@ -91,10 +103,10 @@ impl Listing {
     }
 
     pub(super) fn hear(&mut self, lookup: u64, question: Arc<Question>, tops: Tops) {
-        self.answers.push((lookup, question, tops));
+        self.steps.push_back(Step::Answers(lookup, question, tops));
     }
 
-    /// Turns the answers to some lookups into hints.
+    /// Turns answers into hints, up to the first lookup that is not due.
     pub(super) fn take_answers(
         &mut self,
         cx: Context,
@@ -103,11 +115,19 @@ impl Listing {
         is_due: impl Fn(u64) -> bool,
     ) {
         let most_hints = namespaces.most_hints(cx.view, member);
-        for (_, question, tops) in self.answers.extract_if(.., |it| is_due(it.0)) {
-            if let Some(pass) = namespaces.get_mut(&question.namespace) {
-                question
-                    .unstored(&tops)
-                    .for_each(|shown| _ = pass.listed(cx, member, shown, most_hints));
+        let is_crowded = self.steps.len() > MOST_STEPS;
+        let is_due = |it: &mut Step| {
+            is_crowded || !matches!(*it, Step::Answers(lookup, ..) if !is_due(lookup))
+        };
+        while let Some(step) = self.steps.pop_front_if(is_due) {
+            match step {
+                Step::Cursor(cursor) => self.cursor = Some(cursor),
+                Step::Answers(_, question, tops) => {
+                    let Some(pass) = namespaces.get_mut(&question.namespace) else { continue };
+                    question
+                        .unstored(&tops)
+                        .for_each(|shown| _ = pass.listed(cx, member, shown, most_hints));
+                }
             }
         }
     }
@@ -120,8 +140,6 @@ impl Listing {
         member: usize,
         page: &Page,
     ) -> Micros {
-        // Neither the cursor nor the listing's end may pass them.
-        self.take_answers(cx, namespaces, member, |_| true);
         let (settings, most_hints) = (&cx.view.settings, namespaces.most_hints(cx.view, member));
         let (mut listed, mut lacked, mut repeated, mut in_vain) = (0, 0, 0, 0);
         for &Entries { namespace, bound, ref tops } in &page.entries {
@@ -145,9 +163,12 @@ impl Listing {
             let haste = if pass.books().is_merging() { MERGE_HASTE } else { 1 };
             in_vain += pass.session_mut(member).take_vain_hints() / haste;
         }
+        self.steps.extend(page.cursor.map(Step::Cursor));
+        let is_due = page.ends_listing || namespaces.is_congested(member);
+        self.take_answers(cx, namespaces, member, |_| is_due);
         for Entries { namespace, .. } in &page.entries {
             if let Some(pass) = namespaces.get_mut(namespace) {
-                pass.session_mut(member).reach(page.cursor);
+                pass.session_mut(member).reach(self.cursor);
             }
         }
         // Past the first end it must gain on live writes, whatever that costs.
@@ -155,7 +176,7 @@ impl Listing {
         if let Some(Cursor { position, .. }) = page.cursor {
             is_in_tail =
                 position >= *self.first_end.get_or_insert(position.saturating_add(page.remaining));
-            (self.cursor, self.remaining) = (page.cursor, page.remaining);
+            self.remaining = page.remaining;
         }
         self.is_quiet = 16 * lacked <= listed;
         self.trails = !is_in_tail && 2 * repeated > listed;

@@ -264,12 +264,11 @@ impl Follower {
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
                 let stance = (report.namespace == question.namespace).then_some(report.stance)?;
-                let tops = Arc::<[_]>::from(question.read(runs, stance.bounds.ceiling)?);
+                let tops = Arc::new(question.read(runs, stance.bounds.ceiling)?);
                 let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
                 pass.hear(cx, member, report, false);
                 let head_starts = pass.head_starts_of(member).clone();
-                let hints = &mut pass.session_mut(member).hints;
-                question.surprises(&tops).for_each(|(id, top)| hints.renew(id, top));
+                question.surprises(&tops).for_each(|(id, top)| pass.renew_hint(member, id, top));
                 if let Some(listing) = &mut peer.listing {
                     listing.hear(serial, question, tops.clone());
                 }

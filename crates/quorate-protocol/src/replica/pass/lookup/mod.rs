@@ -94,7 +94,7 @@ pub(super) struct Heard {
     pub(super) head_starts: HeadStarts,
     /// Whether it knew the latest incarnations.
     pub(super) is_fenced: bool,
-    pub(super) tops: Arc<[(Rank, State)]>,
+    pub(super) tops: Arc<Vec<(Rank, State)>>,
     /// The incarnations in which it could have voted for the accepted ones.
     pub(super) accepted_in: Option<Vec<u32>>,
 }
@@ -338,6 +338,9 @@ impl Lookup {
         self.is_last |= !may_wait || self.last_call.is_some_and(|at| at <= cx.now);
         self.stale_at = Micros::MAX;
         let (mut keys, mut effort) = (std::mem::take(&mut self.keys), 0);
+        let fetched = keys.iter().filter(|it| !it.fetched.is_empty());
+        pass.books()
+            .prefetch(cx.host.store(), Vec::from_iter(fetched.map(|it| it.id)).iter().copied());
         let mut voters = self.voters(cx, pass, may_wait);
         for (index, key) in keys.iter_mut().enumerate() {
             let was_ended = matches!(key.stage, Stage::Ended);

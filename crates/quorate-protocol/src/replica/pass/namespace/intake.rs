@@ -191,6 +191,13 @@ impl Pass {
         is_news
     }
 
+    /// Takes in a top that a peer has shown since it caused the key's hint, if a ceiling covers that.
+    pub(in crate::replica::pass) fn renew_hint(&mut self, member: usize, id: &Id, top: Rank) {
+        if top.ballot < self.books.acceptor.staged_ceiling() {
+            self.session_mut(member).hints.renew(id, top);
+        }
+    }
+
     pub(in crate::replica::pass) fn unsettled_keys(&self) -> usize {
         self.agenda.len()
     }
@@ -255,7 +262,7 @@ impl Pass {
 
     pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
         let is_hinted = |it: &Source| it.session.hints.get(&id).is_some();
-        if self.agenda.contains(&id) && self.sources.iter().any(is_hinted) {
+        if self.agenda.len() > 0 && self.sources.iter().any(is_hinted) {
             let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
             for Source { session, .. } in &mut self.sources {
                 session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));
