@@ -4,6 +4,7 @@
 //! to restore or salvage a group. Neither repeats what the other says, so neither can undo it.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -83,13 +84,26 @@ pub struct Charter {
     pub keyring: Keyring,
     /// The data keys before the keyring's, each encrypted under the current one. A restore can bring back
     /// writes that need them.
+    #[borsh(deserialize_with = "ordered")]
     pub retired: BTreeMap<Era, Bytes>,
     /// By each credential's key.
+    #[borsh(deserialize_with = "ordered")]
     pub listed: BTreeMap<PublicKey, Listing>,
     /// From this era on, only members may sign. It is absent until the first rotation.
     pub members_only_from: Option<Era>,
     /// Stored records below this era are void, since a rotation before 0.4.0 left them behind.
     pub records_from: Era,
+}
+
+/// Reads a map whose keys must be in order, so that it has only one encoding.
+fn ordered<K, V>(bytes: &mut impl io::Read) -> io::Result<BTreeMap<K, V>>
+where
+    K: BorshDeserialize + Ord,
+    V: BorshDeserialize,
+{
+    let entries = Vec::<(K, V)>::deserialize_reader(bytes)?;
+    let is_ordered = entries.is_sorted_by(|a, b| a.0 < b.0);
+    is_ordered.then(|| entries.into_iter().collect()).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 impl Statement for Charter {

@@ -1,6 +1,6 @@
 //! The encoding of a lookup's answers. Most tops share their bound with the one before, or are absent like it.
 
-use std::io::{Read, Result, Write};
+use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::mem::replace;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,10 +29,14 @@ pub(super) fn write(runs: &Runs, out: &mut impl Write) -> Result<()> {
 }
 
 pub(super) fn read(bytes: &mut impl Read) -> Result<Runs> {
-    let mut top = Rank::ABSENT;
-    Ok(map(&Runs::<Delta>::deserialize_reader(bytes)?, |&(ballot, fingerprint, state)| {
+    let (mut top, mut is_canonical) = (Rank::ABSENT, true);
+    let runs = map(&Runs::<Delta>::deserialize_reader(bytes)?, |&(ballot, fingerprint, state)| {
+        is_canonical &= ballot != Some(top.ballot) && fingerprint != Some(top.fingerprint);
         top.ballot = ballot.unwrap_or(top.ballot);
         top.fingerprint = fingerprint.unwrap_or(top.fingerprint);
         (top, state)
-    }))
+    });
+    is_canonical
+        .then_some(runs)
+        .ok_or_else(|| Error::new(ErrorKind::InvalidData, "a repeated part"))
 }
