@@ -217,3 +217,18 @@ In each, an entry that no sweep had read first showed in the parent of a later w
 | `a_liar_with_a_writer_that_overfills…` | The first member restarts 32 times | Sound. It takes that to get all 500 copies, and the verdict is the same |
 | `a_write_that_was_replaced_long_ago…` | It has a writer, where the known issue had none | Sound, since two accepts decide nothing |
 | The saved write after a restart and a lost disk, and the rival charter | Known issues that were narrowed or fixed | The first keeps its old scenario as a known issue. The second is stricter |
+
+### Drops, and the third reader's own changes
+
+Another model, which wrote none of these changes, read their diffs.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `an_accept_that_one_member_holds…` | An era drops nothing, so the member now meets the drop on an old disk | Sound |
+| `an_old_value_that_comes_late…` | The held value now arrives before the drop | Sound, since no drop can pass a member that is rebuilding. The value is still planted afterwards |
+| The least life of an annotated write | 30 s for a day | It follows the product's constant, so only the gateway's test pins what that must be |
+| The rotation's window | One test was removed, and one lost its upper bound | They tested speed. No test now bounds what a rotation adds to live latency |
+| The oracle's absent tops | A restore excuses some | Looser after a restore, which voids horizons, and stricter elsewhere |
+| `a_read_drops…`, `a_merge_that_an_eviction_overtakes…`, `a_replica_checks_few…`, `with_many_locks`, the gateway's memory, `Ballots`, the bank's last sweep and resolve, `vote_outlives_its_disk` | More cases or fewer excuses | Stricter |
+| The bank's registers | A write that adds nothing needs no room | Sound, if the real client does the same. That was not checked |
+| The bank beside a restore | New | It checks no read of a call that overlaps a restore. Before, it checked nothing |
