@@ -25,7 +25,7 @@ The modules are `replica/pass/`, `rules/pass.rs`, `rules/endorse.rs`, `formats/{
 | The model of passes dismisses a hint whose current candidate can't be copied | The key holds the watermark, as in the model of ballots | A liar can call a dropped key's "absent" undecided, and the replica would then vouch for the deleted value |
 
 A listing's entries have no ballots. Each page has one upper bound for each namespace, so an entry takes 40 B and not 48. A first lookup uses the store's bounds and reads no disk. Only a key that it leaves
-unsettled is asked again with exact ballots. A session has one request at a time, which makes order trivial and needs no timeouts: a peer that never answers is just silent.
+unsettled is asked again with exact ballots. A session had one request at a time, until [that proved too slow](pipelined-sessions.md).
 
 The variant `AsBuilt` of the model of ballots has the third, fourth and fifth rows, and lowers no top after a switch. It passed 700,000 histories at f = 1 and 100,000 at f = 2. `as-built` in the model of passes has no opening receipts. It passed 6,000 runs.
 The other rows are checked only on the real code.
@@ -60,8 +60,8 @@ who backs "absent" could settle. The design allows that stall. The liar now copi
 The target was 1.9. The overhead is about 200 B a key, and 370 B beside liars, which answer lookups in full. So writes under 410 B miss the target beside liars. A comparison adds about 160 B for every key that the member holds.
 With 4,096 keys, fixed costs raise the figures to between 1.50 and 1.85. Steady writes in batches of 64 cost 5 B each, and an idle member's sessions 7 kB/s.
 
-Catching up took 2 to 3 s on the virtual clock, at a round trip of 3 ms. A profile of the whole group had no function of the passes above 2%, and the test's own store at the top. CPU for each key and live latency have not been measured.
-A lookup is of one namespace, so 5,000 that each lack one key take 23 virtual seconds. Idle ones cost nothing. The pace rests on today's estimates of each kind of work: followers get a seventh of a replica that serves clients, and its own lookups a quarter.
+Catching up took 2 to 3 s on the virtual clock, at a round trip of 3 ms. A profile of the whole group had no function of the passes above 2%, and the test's own store at the top. [Pipelined sessions](pipelined-sessions.md) has later figures, from real processes.
+A lookup is of one namespace, so 5,000 that each lack one key take 23 virtual seconds. Idle ones cost nothing. The pace rests on today's estimates of each kind of work: followers get a seventh of a replica that serves clients, and its own lookups half.
 
 ## What was checked
 
@@ -76,5 +76,5 @@ After a restore only the oracle judges, and not the check of linearizability.
 
 ## In the replica
 
-[The replica on passes](replica-and-passes.md) says how they are driven, and where moves, orphans and salvages have since changed. A session that ends still lists again from the watermark, at 40 B a key.
+[The replica on passes](replica-and-passes.md) says how they are driven, and where moves, orphans and salvages have since changed.
 A decided write is taken on its fingerprint. So a liar can hand one over under its own signature, which then proves nothing to a third party.

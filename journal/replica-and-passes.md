@@ -46,4 +46,4 @@ A wrong guess: the first of these was sought in the rules that end a merge. One 
 ## Costs
 
 With f = 3 and three mixed liars, the functions of the passes took 3% of one replica's samples under steady puts, and 9% under the gets that followed. That was one run on a busy machine, and leaves out the store's work for them.
-Rebuilds and the pause of a switch have not been timed against 0.3.0.
+[Pipelined sessions](pipelined-sessions.md) times rebuilds and changes of the map.

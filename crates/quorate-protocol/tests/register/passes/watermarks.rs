@@ -178,8 +178,9 @@ fn answers_are_hints_while_a_listing_lasts() {
     bench.peer(3).hold(&put(5), Accepted);
     bench.seal(PEERS, 20);
     bench.run();
-    // The lookup that the liar's listing caused has failed. The liar then takes that back.
+    // The lookup that the liar's listing caused has failed. The liar then takes that back, in a new incarnation.
     bench.peer(3).tops.clear();
+    bench.peer(3).incarnations.insert(NodeId(3), 2);
     bench.reconnect(3);
     bench.peer(1).ends_listings = true;
     bench.run();
@@ -264,7 +265,7 @@ fn a_listing_waits_for_lookups_rather_than_begin_again() {
     bench.peer(1).hold(&put(10), Final);
     bench.run();
     let is_listing = |it: &&Request| matches!(it, Request::Pull { entries: 1.., .. });
-    assert!(bench.peer(1).requests.iter().filter(is_listing).count() < 10);
+    assert!((5..10).contains(&bench.peer(1).requests.iter().filter(is_listing).count()));
 }
 
 #[test]
