@@ -34,7 +34,7 @@ These are single runs of `measure DIR --keys 200000 --rounds 40 --commit 300 --s
 | 160% | 0.34 | 742 | 1,925 |
 
 This buys CPU and wear with disk, so it takes only disk that is free: one byte for every three that stay so. A disk sized by the manual behaves much as before. The other costs are a restart that reads up to 40% more summaries, and garbage in the page cache.
-Beyond 60%, a fifth more disk saves under 2 µs of a put's 100.
+Beyond 60%, a fifth more disk saves ten stores under 2 µs a put.
 
 A first set of runs with commits of 1,000 showed little gain. Compaction had not kept up, so every log was over its budget.
 
@@ -43,6 +43,21 @@ A first set of runs with commits of 1,000 showed little gain. Compaction had not
 Each new state probed the index for its record's position. But a batch becomes final together, and was logged together. So only its first write now asks the index, and the rest are compared with the next entries, which are still in memory.
 The table of a commit's own changes also shrank from 64 B for each change to 24 B for each write. Together they took a commit from 1.38 to 1.13 µs a record at 300 records, and from 1.05 to 0.83 at 1,000. They were not measured apart.
 Scattered states, as after a merge, now cost a lone lookup each, which is about 350 ns where a prefetched one took 200.
+
+## In a cluster
+
+These are three alternating runs on an idle machine, with three `mixed` liars, before the rest of the replica was tuned.
+
+```sh
+KEYS=200000 SETTLE=14 DURATION=10 RUNS="put-uniform:library:8192 get-uniform:library:8192" bench/cpu
+```
+
+| For each CPU-second | Before | With both changes |
+|---|---|---|
+| Puts | 6,463 (6,280 to 6,525) | 6,716 (6,665 to 6,883) |
+| Gets just after them | 50,804 (44,204 to 57,599) | 54,918 (47,453 to 66,177) |
+
+That is 6 µs of a put's 155. The store was a fifth of the cost, so it can't close the gap to 0.3.0.
 
 ## Small commits
 
