@@ -1,7 +1,7 @@
 //! The operations that span several keys, and how the library runs them.
 
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::order::Judge;
-use crate::reading::Reading;
+use crate::reading::EarlyReading;
 use crate::resp::Reply;
 use crate::scripts;
 use crate::steps::Outcome;
@@ -137,18 +137,24 @@ pub(crate) async fn run_transaction(
     } else if keys.is_empty() {
         transaction.run(&mut [], &mut [], (&mut [], &Pages::default()), fits)
     } else {
-        if transaction.lacks_time() {
-            let timed = client.with_timeout(deadline - Instant::now());
-            let reading = Reading::take(timed, keys[0].name.clone().into());
-            transaction.set_time(by(deadlines.1, reading).await??);
-        }
+        let timed = client.with_timeout(deadline - Instant::now());
+        let begin = || EarlyReading::begin(timed.clone(), keys[0].name.clone().into());
+        let mut reading = transaction.lacks_time().then(begin);
         let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
-        let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+        let pager = Pager::new(&timed);
         let pages = pager.pages().clone();
-        let run =
-            move |_: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
-                Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
-            };
+        let run = move |cx: &mut Context,
+                        contents: &mut [_],
+                        annotations: &mut [_],
+                        written: &mut [_]| {
+            if let Some(reading) = &mut reading {
+                match ready!(reading.poll(cx)) {
+                    Ok(reading) => transaction.set_time(reading),
+                    Err(error) => return Poll::Ready(Some(Failure::from(error).into_reply())),
+                }
+            }
+            Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
+        };
         let ended = transact((client, pager), (&judge, must_resolve), keys, deadlines.1, run);
         ended.await?.unwrap_or(Some(Reply::NullArray))
     };
@@ -196,16 +202,10 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     };
     let consent = judge.guest().map(Guest::consent);
     let mut running = pager.transact((MAX_HELD, consent), keys, run);
-    let left = async {
-        match judge.caller() {
-            Some(caller) => caller.has_left().await,
-            None => std::future::pending().await,
-        }
-    };
     let ended = tokio::select! {
         biased;
         ended = &mut running => ended,
-        _ = timeout_at(latest, left) => match running.give_up() {
+        _ = timeout_at(latest, judge.is_unwanted()) => match running.give_up() {
             Ok(error) => Err(error),
             Err(running) => running.await,
         },
@@ -215,10 +215,14 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         Ok(Some(committed)) if committed.certificates.is_empty() => {}
         Ok(Some(_)) => judge.guest().iter().for_each(|guest| guest.note_commit()),
         Err(error) => {
-            let caller = judge.caller().filter(|_| must_resolve);
+            let caller = judge.caller().filter(|_| must_resolve || judge.is_recalled());
             let (id, caller) = error.transaction().zip(caller).ok_or_else(|| error.clone())?;
-            let resolved = caller.sender.leaving.run_until_cancelled(resolve(client.clone(), id));
-            if !resolved.await.flatten().ok_or(error)? {
+            let outcome = resolve(client.clone(), id);
+            let outcome = match judge.is_recalled() {
+                true => caller.wait_for(outcome, (!must_resolve).then_some(latest)).await,
+                false => caller.sender.leaving.run_until_cancelled(outcome).await.flatten(),
+            };
+            if !outcome.ok_or(error)? {
                 return Err(Failure::not_applied(OVERDUE));
             }
         }

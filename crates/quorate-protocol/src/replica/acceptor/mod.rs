@@ -10,9 +10,10 @@
 //! | `tops` | The tops that are open or recent |
 //! | `id_map` | The hash table under `tops` and the active keys |
 //! | `queue` | One key's promises and waiting prepares |
-//! | `recent` | Batches, replaced headers and certificates, for callers that race with writes |
+//! | `recent`, `headers` | Batches, replaced headers and certificates, for callers that race with writes |
 
 mod api;
+mod headers;
 mod id_map;
 mod minimum;
 mod queue;
@@ -27,7 +28,7 @@ pub use api::*;
 use id_map::IdMap;
 use minimum::Ceilings;
 use queue::{Deferred, Queue, Said, Scene, Waiter};
-use recent::{Recent, Watches};
+use recent::{Place, Recent, Watches};
 use tops::Tops;
 
 use crate::crypto::Digest;
@@ -50,6 +51,8 @@ const TICK: Micros = 100 * MILLISECOND;
 const STATES_WAIT: Micros = 50 * MILLISECOND;
 /// How many keys are worth [prefetching](Acceptor::prefetch) together.
 pub const PREFETCHED: usize = 64;
+/// How many final tops leave the table in one poll.
+const FORGOTTEN_AT_ONCE: usize = 1024;
 /// So many queues of this length have room beyond the limit, so that a crowd on one key blocks no other.
 const SHORT_QUEUES: usize = 256;
 const SHORT_QUEUE: usize = 16;
@@ -113,6 +116,8 @@ pub struct Acceptor {
     load: Load,
     /// The keys to look at again once the minimum passes each ballot.
     by_ballot: BTreeMap<Ballot, Vec<Id>>,
+    /// Those that it has passed while they were at rest. Their tops have yet to leave the table.
+    passed: Vec<Id>,
     /// When to look whether a key's turn has lapsed.
     lapses: BTreeSet<(Micros, Id)>,
     /// The keys with a prepare that waits for a ceiling to land.
@@ -121,9 +126,13 @@ pub struct Acceptor {
     offered: BTreeSet<Id>,
     last_recall: Recall,
     recent: Recent,
+    /// The tops that a batch is replacing. Their headers are fetched together.
+    replacing: Option<Vec<Place>>,
     changes: Changes,
     landed_at: Micros,
     staged: Pending,
+    /// How many tops and changes the last commit had. The next is likely to need as much room.
+    last_sizes: (usize, usize),
     in_flight: Option<Pending>,
     notices: Vec<Notice>,
     next_tick: Micros,
@@ -157,14 +166,17 @@ impl Acceptor {
             active: IdMap::new(seed),
             load: Load::default(),
             by_ballot: BTreeMap::new(),
+            passed: Vec::new(),
             lapses: BTreeSet::new(),
             under_staged_ceiling: Vec::new(),
             offered: BTreeSet::new(),
             last_recall: Recall(0),
             recent: Recent::new(seed),
+            replacing: None,
             changes: Changes::default(),
             landed_at: 0,
             staged: Pending::default(),
+            last_sizes: (0, 0),
             in_flight: None,
             notices: Vec::new(),
             next_tick: 0,
@@ -203,13 +215,27 @@ impl Acceptor {
         }
     }
 
-    /// A hint that these keys are about to be used.
+    /// If so, the store shows the key's latest top, and that is final. It is so for most keys that are at rest,
+    /// and needs no trip to memory.
+    #[inline]
+    pub fn is_surely_at_rest(&self, id: &Id) -> bool {
+        let is_idle = self.in_flight.iter().chain([&self.staged]).all(|it| it.tops.is_empty());
+        !self.tops.may_be_open(id) && (is_idle || self.staged_tops(id) == 0)
+    }
+
+    /// A hint that these keys' tops are about to be used.
+    pub fn prefetch_tops(&self, ids: impl Iterator<Item = Id> + Clone) {
+        ids.clone().for_each(|id| self.tops.prefetch_bucket(&id));
+        ids.for_each(|id| self.tops.entries.prefetch_entry(&id));
+    }
+
+    /// The same for their promises too.
     pub fn prefetch(&self, ids: impl Iterator<Item = Id> + Clone) {
         if self.tops.len() + self.active.len() == 0 {
             return;
         }
         for id in ids.clone() {
-            self.tops.entries.prefetch_bucket(&id);
+            self.tops.prefetch_bucket(&id);
             self.active.prefetch_bucket(&id);
         }
         for id in ids {
@@ -285,7 +311,7 @@ impl Acceptor {
     /// The header of a top that was replaced lately, and those of its ancestors down to the first that
     /// is below `until`.
     pub fn headers(&self, from: &Fingerprint, until: Ballot) -> Vec<Link> {
-        self.recent.headers(from, until)
+        self.recent.replaced.trail(from, until)
     }
 
     /// How many entries it holds in memory. They all go once writers are idle and no top is open.
@@ -346,10 +372,27 @@ impl Acceptor {
         self.ceilings.forget_up_to(self.minimum);
         while let Some(passed) = self.by_ballot.first_entry().filter(|it| *it.key() < self.minimum)
         {
-            for ids in passed.remove().chunks(PREFETCHED) {
+            let mut ids = passed.remove();
+            let may_be_busy =
+                |id: &mut Id| self.tops.may_be_open(id) || self.active.get(id).is_some();
+            for ids in Vec::from_iter(ids.extract_if(.., may_be_busy)).chunks(PREFETCHED) {
                 self.prefetch(ids.iter().copied());
                 ids.iter().for_each(|id| self.review(*id));
             }
+            self.passed.append(&mut ids);
+        }
+        self.forget_passed();
+    }
+
+    /// Takes some final tops out of the table. A second's writes at once would hold up requests.
+    fn forget_passed(&mut self) {
+        let due = self.passed.split_off(self.passed.len().saturating_sub(FORGOTTEN_AT_ONCE));
+        for ids in due.chunks(PREFETCHED) {
+            self.prefetch_tops(ids.iter().copied());
+            ids.iter().for_each(|id| self.review(*id));
+        }
+        if self.passed.is_empty() {
+            self.passed.shrink_to_fit();
         }
     }
 
@@ -419,10 +462,15 @@ impl Acceptor {
         self.recent.expire(now, &self.settings);
         let wanted = wanted & Bitmap::all(batch.writes().len());
         let mut accepted = Bitmap::EMPTY;
+        let (tops, changes) = take(&mut self.last_sizes);
+        self.staged.tops.reserve(tops.max(wanted.len()));
+        self.changes.keys.reserve(changes.max(wanted.len()));
         for indexes in Vec::from_iter(wanted.iter()).chunks(PREFETCHED) {
             self.prefetch(indexes.iter().map(|index| batch.writes()[*index].key().id));
+            self.replacing = Some(Vec::with_capacity(indexes.len()));
             let admitted = indexes.iter().filter(|index| self.admit(session, batch, **index));
             admitted.for_each(|index| accepted.insert(*index));
+            self.recent.keep_headers(now, &self.replacing.take().unwrap_or_default());
         }
         self.vote(session, batch, accepted);
         accepted
@@ -495,12 +543,9 @@ impl Acceptor {
 
     /// Notes that a write was chosen. Returns whether it is the key's latest top, and was open.
     pub fn make_final(&mut self, id: Id, fingerprint: Fingerprint) -> bool {
-        let is_open = |top: Top| top.rank.fingerprint == fingerprint && top.state != State::Final;
-        let is_news = self.tops.get(&id).is_some_and(is_open);
-        if is_news {
-            self.set_state(id, fingerprint, State::Final);
-        }
-        is_news
+        let is_open = |top: &Top| top.rank.fingerprint == fingerprint && top.state != State::Final;
+        let open = self.tops.get(&id).filter(is_open);
+        open.inspect(|top| self.set_state(id, top.rank, State::Final)).is_some()
     }
 
     /// Turns every accepted top into a copy, for a merge. The disk may be old, so a promise that
@@ -508,7 +553,7 @@ impl Acceptor {
     pub fn disown_accepts(&mut self) {
         for id in self.tops.in_state(State::Accepted) {
             let top = self.tops.get(&id).expect("it was just listed");
-            self.set_state(id, top.rank.fingerprint, State::Copied);
+            self.set_state(id, top.rank, State::Copied);
         }
     }
 
@@ -526,8 +571,10 @@ impl Acceptor {
     /// Hands over what the next commit must hold. One is in flight at a time, and is retried until it lands.
     pub fn take_changes(&mut self) -> Changes {
         assert!(self.in_flight.is_none(), "one commit is in flight at a time");
-        self.in_flight = Some(take(&mut self.staged));
-        take(&mut self.changes)
+        let (staged, changes) = (take(&mut self.staged), take(&mut self.changes));
+        self.last_sizes = (staged.tops.len(), changes.keys.len());
+        self.in_flight = Some(staged);
+        changes
     }
 
     /// The commit is durable, and the store shows it. Returns the votes and receipts that are now due.
@@ -565,6 +612,7 @@ impl Acceptor {
             self.lapses.remove(&(at, id));
             self.review(id);
         }
+        self.forget_passed();
         if self.next_tick <= now {
             self.next_tick = now + TICK;
             self.follow_ceiling();
@@ -585,7 +633,8 @@ impl Acceptor {
         let tick = ceiling.into_iter().chain(memory).min().map(|due| due.max(self.next_tick));
         let said = (!self.notices.is_empty()).then_some(0);
         let lapse = self.lapses.first().map(|(at, _)| *at);
-        [tick, said, lapse].into_iter().flatten().min().unwrap_or(Micros::MAX)
+        let passed = (!self.passed.is_empty()).then_some(self.now + MILLISECOND);
+        [tick, said, lapse, passed].into_iter().flatten().min().unwrap_or(Micros::MAX)
     }
 
     /// Raises the minimum to an old ceiling. It waits a while for a writer that still has its turn.
@@ -599,7 +648,7 @@ impl Acceptor {
         let mut passed = self.by_ballot.range(forced..due);
         let held = passed.find(|(ballot, ids)| ids.iter().any(|id| is_held(**ballot, id)));
         self.raise_minimum(held.map_or(due, |(ballot, _)| *ballot));
-        self.tops.entries.shrink();
+        self.tops.shrink();
         if self.by_ballot.is_empty() {
             self.active.shrink();
         }
@@ -719,18 +768,20 @@ impl Acceptor {
         active.staged += 1;
         // The old top stood in for the promises up to its ballot, and the new one may be lower.
         active.queue.bind(old.map_or(Ballot::ZERO, |old| old.rank.ballot));
-        if let Some(replaced) = replaced.flatten() {
-            self.recent.keep_header(self.now, replaced);
+        match &mut self.replacing {
+            Some(places) => places.extend(replaced.flatten()),
+            None => self.recent.keep_headers(self.now, replaced.flatten().as_slice()),
         }
         self.staged.tops.push((id, top));
         self.changes.keys.push((id, Change::Top(write, state)));
     }
 
-    fn set_state(&mut self, id: Id, fingerprint: Fingerprint, state: State) {
+    fn set_state(&mut self, id: Id, Rank { ballot, fingerprint }: Rank, state: State) {
         self.tops.set_state(id, state);
         self.changes.keys.push((id, Change::State(fingerprint, state)));
-        let is_durable = self.active.get(&id).is_none_or(|active| active.staged == 0);
-        self.tops.review(id, self.minimum, is_durable);
+        if ballot < self.minimum {
+            self.tops.review(id, self.minimum, self.staged_tops(&id) == 0);
+        }
     }
 
     fn review(&mut self, id: Id) {

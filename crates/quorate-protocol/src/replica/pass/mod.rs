@@ -38,13 +38,14 @@ mod source;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rand::rngs::ChaCha12Rng;
 use rand::{RngExt, SeedableRng};
 
 pub use api::*;
 pub use check::{Check, Checked};
-use check::{Forwarded, Job, Outcome};
+use check::{Forwarded, Job, Outcome, Voted};
 use feeder::Feeder;
 use follower::Follower;
 use namespace::Pass;
@@ -103,6 +104,8 @@ pub struct Passes {
     in_flight: Option<BTreeSet<Namespace>>,
     /// Those that have unreadable tops, and when to ask the store again.
     damage: (BTreeSet<Namespace>, Micros),
+    /// They are checked together, which is several times cheaper.
+    unchecked_votes: Vec<(Voted, Vec<(Forwarded, Claim)>)>,
     outputs: Vec<Output>,
 }
 
@@ -121,6 +124,7 @@ impl Passes {
             rng,
             in_flight: None,
             damage: Default::default(),
+            unchecked_votes: Vec::new(),
             outputs: Vec::new(),
         }
     }
@@ -192,9 +196,18 @@ impl Passes {
     /// The same with a looser bound, from the fingerprint that the store has just shown.
     #[inline]
     pub fn top_by_fingerprint(&self, key: &Key, fingerprint: Fingerprint) -> Option<Top> {
-        let ballot = if fingerprint == Fingerprint::ABSENT { Ballot::ZERO } else { Ballot::MAX };
-        let stored = || Rank { ballot, fingerprint };
+        let stored = || Rank::at_most(fingerprint);
         Some(self.namespaces.get(&key.namespace)?.books().top_over(key.id, stored))
+    }
+
+    /// Those of these keys of which an answer may show more than that the store's top is final.
+    pub fn restless(&self, namespace: &Namespace, ids: &[Id]) -> Bitmap {
+        match self.namespaces.get(namespace).map(Pass::books) {
+            Some(books) if !books.durable().is_suspect() => {
+                (0..ids.len()).filter(|at| !books.acceptor.is_surely_at_rest(&ids[*at])).collect()
+            }
+            _ => Bitmap::all(ids.len()),
+        }
     }
 
     /// Takes in a ceiling whose signature has been checked, and whose signer may write.
@@ -223,10 +236,20 @@ impl Passes {
         }
     }
 
-    /// Takes in the votes that a writer forwards. Each counts as a receipt that its member can't withhold.
-    pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+    /// Takes in the votes that a writer forwards. Watchers get them unchecked, and the replica needs them only
+    /// once the batch's receipts are late.
+    pub fn hear_votes(&mut self, namespace: &Namespace, votes: &Arc<BatchVotes>) {
         let Some(pass) = self.namespaces.get_mut(namespace) else { return };
         pass.books_mut().acceptor.learn_votes(votes);
+        match pass.receipts().is_late(&votes.root) {
+            true => self.learn_votes(namespace, votes),
+            false => self.keep_votes(namespace, votes),
+        }
+    }
+
+    /// Checks forwarded votes. Each counts as a receipt that its member can't withhold.
+    pub fn learn_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+        let Some(pass) = self.namespaces.get_mut(namespace) else { return };
         let (view, known) = (&self.view, self.view.numbers());
         let undecided = pass.receipts().undecided(&votes.root);
         let Some((tree, counted)) = undecided.filter(|_| votes.epoch == view.group().epoch) else {
@@ -252,19 +275,18 @@ impl Passes {
         };
         let claims = Vec::from_iter(votes.votes.iter().filter_map(claim).take(4 * view.size()));
         if !claims.is_empty() {
-            let check = self.check(Job::Votes(votes.epoch, *namespace, votes.root, claims));
-            self.outputs.push(Output::Check(Box::new(check)));
+            self.unchecked_votes.push(((votes.epoch, *namespace, votes.root), claims));
         }
     }
 
-    /// Keeps votes that a writer has sent unasked, in case it is gone by the time that they are wanted.
-    pub fn keep_votes(&mut self, namespace: &Namespace, votes: &BatchVotes) {
+    /// Keeps a writer's votes, in case it is gone by the time that they are wanted.
+    pub fn keep_votes(&mut self, namespace: &Namespace, votes: &Arc<BatchVotes>) {
         let most = self.view.size() * (512 + 4 * self.view.size());
         let fits = borsh::object_length(votes).is_ok_and(|length| length <= most);
         if let Some(pass) = self.namespaces.get_mut(namespace).filter(|_| fits)
             && let Some(spare) = pass.receipts_mut().spare(&votes.root)
         {
-            *spare = Some(Box::new(votes.clone()));
+            *spare = Some(votes.clone());
         }
     }
 
@@ -272,12 +294,16 @@ impl Passes {
     pub fn use_kept_votes(&mut self, namespace: &Namespace, root: &crate::crypto::Digest) {
         let pass = self.namespaces.get_mut(namespace);
         if let Some(votes) = pass.and_then(|it| it.receipts_mut().spare(root)?.take()) {
-            self.learn_votes(namespace, &votes);
+            self.hear_votes(namespace, &votes);
         }
     }
 
     /// Notes that it has served clients, with so many writes. Repair then keeps to its share of the time.
     pub fn note_clients(&mut self, now: Micros, writes: u64) {
+        // Those slots' own clients are waiting for the merges.
+        if self.view.has_switched() {
+            return;
+        }
         self.feeder.pace.note_clients(now, writes * CREDIT_PER_WRITE);
         self.follower.pace.note_clients(now, 0);
     }
@@ -492,16 +518,21 @@ impl Passes {
                     self.follower.checked(cx, &mut self.namespaces, (peer, serial), reply).err();
                 self.outputs.extend(offence.map(|offence| Output::Offence(peer, offence)));
             }
-            Outcome::Votes(epoch, namespace, root, votes) => {
-                let pass =
-                    self.namespaces.get_mut(&namespace).filter(|_| epoch == cx.view.group().epoch);
-                let (Some(pass), known) = (pass, cx.view.numbers()) else { return };
-                for vote in
-                    votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
-                {
-                    pass.count(cx, vote.member, root, vote.accepted);
+            Outcome::Votes(batches) => {
+                let known = cx.view.numbers();
+                for ((epoch, namespace, root), votes) in batches {
+                    let pass = self
+                        .namespaces
+                        .get_mut(&namespace)
+                        .filter(|_| epoch == cx.view.group().epoch);
+                    let Some(pass) = pass else { continue };
+                    for vote in
+                        votes.iter().filter(|it| is_of_latest(&known, it.member, &it.incarnations))
+                    {
+                        pass.count(cx, vote.member, root, vote.accepted);
+                    }
+                    pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
                 }
-                pass.choose(cx, root, Forwarded::certify(cx.view.faults(), &votes));
             }
         }
     }
@@ -522,10 +553,16 @@ impl Passes {
                 false => self.checked(now.steady, host, check.run()),
             }
         }
+        if !self.unchecked_votes.is_empty() {
+            let job = Job::Votes(std::mem::take(&mut self.unchecked_votes));
+            out.push(Output::Check(Box::new(self.check(job))));
+        }
         self.review_damage(now.steady, host.store());
         let cx = Context { now: now.steady, view: &self.view, host };
         let mut changed = self.namespaces.poll(now, cx, out)?;
         self.follower.poll_lookups(cx, &mut self.namespaces, out)?;
+        // Listings must know whether those have left any fresh keys.
+        changed.extend(self.namespaces.poll(now, cx, out)?);
         self.follower.ask(cx, &mut self.namespaces, out);
         changed.extend(self.namespaces.poll(now, cx, out)?);
         changed.into_iter().for_each(|namespace| self.feeder.report(namespace));
@@ -556,7 +593,11 @@ impl Passes {
     pub fn next_wake(&self) -> Micros {
         let parts =
             [self.follower.next_wake(&self.namespaces), self.feeder.next_wake(), self.damage.1];
-        let own = if self.outputs.is_empty() { self.namespaces.next_wake() } else { 0 };
+        let own = if self.outputs.is_empty() && self.unchecked_votes.is_empty() {
+            self.namespaces.next_wake()
+        } else {
+            0
+        };
         parts.into_iter().fold(own, Micros::min)
     }
 

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::task::Poll;
 
+use smallvec::SmallVec;
+
 use super::UNASKED_BYTES;
 use super::reads::{Load, Query, Wanted};
 use crate::credential::Holder;
-use crate::formats::ballot::Ballot;
+use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::formats::messages::Verdict;
+use crate::formats::votes::Bitmap;
 use crate::formats::write::Write;
 use crate::record::{Fingerprint, Key};
 use crate::replica::acceptor::{PREFETCHED, Top};
@@ -132,24 +135,42 @@ impl<S: Storage> Replica<S> {
         draft.found.fingerprints.reserve_exact(reads.len());
         let mut keys = Vec::with_capacity(PREFETCHED.min(reads.len()));
         let mut stored = Vec::with_capacity(keys.capacity());
+        let voters = self.sets.voters(&namespace, reads.iter().copied());
         for chunk in reads.chunks(PREFETCHED) {
             keys.clear();
             keys.extend(chunk.iter().map(|&id| Key { namespace, id }));
             stored.clear();
             self.store.fingerprints(&keys, &mut stored);
             let acceptors = self.sets.ids().filter_map(|set| self.sets[set].acceptor(&namespace));
-            acceptors.for_each(|acceptor| acceptor.prefetch(chunk.iter().copied()));
+            let restless = self.sets.ids().map(|set| self.sets[set].restless(&namespace, chunk));
+            let restless = restless.fold(Bitmap::EMPTY, |all, more| all | more);
             let first = draft.found.fingerprints.len() as u16;
+            let valued = Bitmap::all(asked.values.1.saturating_sub(first).into())
+                - Bitmap::all(asked.values.0.saturating_sub(first).into());
+            let visited = asked
+                .lookup
+                .prepare
+                .map_or(restless | valued & Bitmap::all(chunk.len()), |_| Bitmap::all(chunk.len()));
+            let ids: SmallVec<[_; PREFETCHED]> = visited.iter().map(|at| chunk[at]).collect();
+            acceptors.for_each(|acceptor| acceptor.prefetch(ids.iter().copied()));
             let wanted = (first..).zip(&stored).filter(|(number, _)| asked.wants_value(*number));
             self.serving.value_cache.prefetch(wanted.map(|(_, held)| held));
             for (number, (key, &stored)) in (first..).zip(keys.iter().zip(&stored)) {
-                let Some(set) = self.promise_in_column(asked, key, draft) else {
+                let (at, voter) = (usize::from(number - first), voters[usize::from(number)]);
+                if !visited.contains(at) && voter.is_ok() && stored != Fingerprint::NO_ANSWER {
+                    draft.found.fingerprints.push(stored);
+                    continue;
+                }
+                let Some(set) = self.promise_in_column(asked, (voter, key), draft) else {
                     draft.found.fingerprints.push(Fingerprint::NO_ANSWER);
                     continue;
                 };
                 // An unreadable top is still known by its fingerprint, so a put can replace it.
                 let readable = Some(stored).filter(|it| *it != Fingerprint::NO_ANSWER);
-                let top = readable.and_then(|it| self.sets[set].top_by_fingerprint(key, it));
+                let top = readable.and_then(|it| match restless.contains(at) {
+                    true => self.sets[set].top_by_fingerprint(key, it),
+                    false => Some(Top { rank: Rank::at_most(it), state: State::Final }),
+                });
                 let top @ Top { rank, state } = top.unwrap_or_else(|| self.top(set, key));
                 draft.found.fingerprints.push(rank.fingerprint);
                 if state != State::Final {
@@ -164,8 +185,13 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The set that answers for `key`, unless none votes on it, or the column's prepare gets no promise.
-    fn promise_in_column(&mut self, asked: &Asked, key: &Key, draft: &mut Draft) -> Option<SetId> {
-        let set = self.sets.voter(key).inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
+    fn promise_in_column(
+        &mut self,
+        asked: &Asked,
+        (voter, key): (Result<SetId, Refusal>, &Key),
+        draft: &mut Draft,
+    ) -> Option<SetId> {
+        let set = voter.inspect_err(|why| draft.refusals.push((*key, *why))).ok()?;
         let (Some(prepare), now) = (asked.lookup.prepare, self.now.steady) else {
             return Some(set);
         };
@@ -223,14 +249,19 @@ impl<S: Storage> Replica<S> {
         held: Fingerprint,
         draft: &Draft,
     ) -> Result<Option<Write>, Damaged> {
-        let acceptor = self.acceptor(set, key);
-        let recent = || Some(acceptor.durable_write(&key.id)?.write());
-        let at_hand = self.serving.value_cache.get(&held).or_else(recent);
-        if at_hand.is_some() || self.serving.cold.load_after(draft.cold.len()) == Load::Never {
-            return Ok(at_hand);
+        if let Some(cached) = self.serving.value_cache.get(&held) {
+            return Ok(Some(cached));
         }
-        let Some(Poll::Ready(Some(write))) = Damaged::tolerate(self.store.try_value(key))? else {
-            return Ok(None);
+        let acceptor = self.acceptor(set, key);
+        let write = match acceptor.durable_write(&key.id) {
+            Some(recent) => recent.write(),
+            None if self.serving.cold.load_after(draft.cold.len()) == Load::Never => {
+                return Ok(None);
+            }
+            None => match Damaged::tolerate(self.store.try_value(key))? {
+                Some(Poll::Ready(Some(write))) => write,
+                _ => return Ok(None),
+            },
         };
         // The store shows another write only if one is on its way there.
         if acceptor.staged_tops(&key.id) > 0 {

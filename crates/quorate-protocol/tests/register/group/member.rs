@@ -205,7 +205,7 @@ impl Member {
                     wanted,
                 );
             }
-            Request::Votes(votes) => self.passes.learn_votes(&NAMESPACE, &votes),
+            Request::Votes(votes) => self.passes.hear_votes(&NAMESPACE, &votes.into()),
             Request::Ask(id, ask) if self.votes() => self.answer(now, session, id, ask),
             Request::Ask(..) => {}
         }
@@ -305,6 +305,7 @@ impl Member {
                     self.tell(session, it.certificate.key.id, Tell::Certified(it))
                 }
                 Output::Notice(_, Notice::WantVotes(session, root)) => {
+                    self.passes.use_kept_votes(&NAMESPACE, &root);
                     self.replies.push((session, Reply::WantVotes(root)))
                 }
                 other => rest.push(other),

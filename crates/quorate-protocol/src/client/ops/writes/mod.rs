@@ -86,6 +86,10 @@ impl Writes {
         self.running.as_ref()?.call.round()
     }
 
+    pub(crate) fn lighten(&mut self, place: usize) -> bool {
+        self.call().is_some_and(|call| call.lighten(place))
+    }
+
     pub(crate) fn discard(&mut self, place: usize) {
         self.call().into_iter().for_each(|call| call.discard(place));
     }
@@ -200,6 +204,10 @@ impl Writes {
                 }
                 continue;
             };
+            if running.call.is_queued() {
+                let left = self.merged.iter().filter(|entry| entry.is_left());
+                left.for_each(|entry| cx.jobs.fail(entry.job, Cause::Locked));
+            }
             if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) {
                 self.end(cx);
                 self.merged.clear();

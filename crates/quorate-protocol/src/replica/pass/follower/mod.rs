@@ -31,7 +31,7 @@ use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
 
 /// The part of its time that a replica which serves clients spends on lookups is one in this.
-const SHARE: Micros = 4;
+const SHARE: Micros = 2;
 /// How long a peer that has lied is asked nothing, and one that was slow is the last to be asked for writes.
 const PENALTY: Micros = 10 * SECOND;
 /// How long a peer rests for each signature in its reports.
@@ -264,10 +264,11 @@ impl Follower {
             (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
                 let [report] = <[Report; 1]>::try_from(reports).ok()?;
                 let stance = (report.namespace == question.namespace).then_some(report.stance)?;
-                let tops = Arc::<[_]>::from(question.read(runs, stance.bounds.ceiling)?);
+                let tops = Arc::new(question.read(runs, stance.bounds.ceiling)?);
                 let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
                 pass.hear(cx, member, report, false);
                 let head_starts = pass.head_starts_of(member).clone();
+                question.surprises(&tops).for_each(|(id, top)| pass.renew_hint(member, id, top));
                 if let Some(listing) = &mut peer.listing {
                     listing.hear(serial, question, tops.clone());
                 }

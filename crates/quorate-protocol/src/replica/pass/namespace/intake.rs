@@ -87,6 +87,10 @@ impl Pass {
         most_hints: usize,
     ) -> bool {
         let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
+        if !self.votes(cx.view) && !self.session(member).is_following() {
+            return true;
+        }
+        self.books.acceptor.prefetch_tops(missed.iter().map(|it| it.1));
         missed.retain(|&(_, id, rank)| {
             self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
         });
@@ -103,7 +107,9 @@ impl Pass {
         // A listing shows all that the peer accepts before it ends.
         if self.session(member).is_following() {
             for (_, id, rank) in missed {
-                let due = cx.now + cx.view.settings.lateness;
+                // A merge gets no forwarded votes, so it waits until its peers have had theirs.
+                let waits = if self.books.is_merging() { 2 } else { 1 };
+                let due = cx.now + waits * cx.view.settings.lateness;
                 self.hint(cx, member, (id, Hint::of_receipt(rank)), Some(due), most_hints);
             }
         }
@@ -136,7 +142,7 @@ impl Pass {
     fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
         // A restore may have erased the accepts that stand behind a receipt.
         let restored = self.books.latest().restored;
-        self.books.acceptor.prefetch(chosen.iter().map(|(_, id, _)| *id));
+        self.books.acceptor.prefetch_tops(chosen.iter().map(|(_, id, _)| *id));
         for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
             if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
                 self.catch_up(cx, root, chosen);
@@ -183,6 +189,13 @@ impl Pass {
             self.hint(cx, member, (id, hint), None, most_hints);
         }
         is_news
+    }
+
+    /// Takes in a top that a peer has shown since it caused the key's hint, if a ceiling covers that.
+    pub(in crate::replica::pass) fn renew_hint(&mut self, member: usize, id: &Id, top: Rank) {
+        if top.ballot < self.books.acceptor.staged_ceiling() {
+            self.session_mut(member).hints.renew(id, top);
+        }
     }
 
     pub(in crate::replica::pass) fn unsettled_keys(&self) -> usize {
@@ -249,7 +262,7 @@ impl Pass {
 
     pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
         let is_hinted = |it: &Source| it.session.hints.get(&id).is_some();
-        if self.agenda.contains(&id) && self.sources.iter().any(is_hinted) {
+        if self.agenda.len() > 0 && self.sources.iter().any(is_hinted) {
             let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
             for Source { session, .. } in &mut self.sources {
                 session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));
@@ -267,7 +280,9 @@ impl Pass {
                 .iter()
                 .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
             self.count(cx, me, batch.root(), *accepted);
-            accepted.iter().for_each(|index| self.dismiss_held(cx, batch.writes()[index].key().id));
+            if self.agenda.len() > 0 {
+                accepted.iter().for_each(|at| self.dismiss_held(cx, batch.writes()[at].key().id));
+            }
         }
         acceptances
     }
