@@ -61,3 +61,15 @@ These are the other 21.
 | `readme_transfer_pays_twice` | No trigger. The README's transfer no longer uses `EXEC` |
 | `forged_offers_time_out_a_gateway`, `liar_with_a_stray_put_stops_conditional_writes`, `liars_of_other_groups_stall_a_group`, `one_liar_makes_status_advise_salvage`, `padded_promise_freezes_the_whole_client` | No set-up. Their lying server is a patch to the old core |
 | `killed_conversion_condemns_salvaged_store`, `old_small_keys_cant_be_deleted_when_full`, `old_nonce_hides_an_old_disk_from_vouch`, `rot_in_dead_records_stops_the_group_at_the_upgrade`, `upgrade_of_a_stopped_namespace_wedges_the_disks` | No set-up. They need a build of 0.1.0 |
+
+## The scripts on rotations, revocations and restores
+
+Twenty of those ran later, and 15 passed unchanged. In one of them, `merge_loses_a_saved_write_under_a_record_without_credential`, the reads got no answer.
+
+| Script | Result |
+|---|---|
+| `thiefs_key_appears_after_rotation_has_ended` | No trigger, since `revoke` has already decided the thief's write. It passes if the first `rotate` is just killed after a second |
+| `cut_off_rotate_command_undoes_half_of_a_transfer` | No trigger, for the same reason. Its case of a delete passes if the cut-off command is held at a large saved value instead |
+| `restore_past_two_old_rotations_loses_keys` | Passes from 0.3.0, without its wait for a question that `rotate` no longer asks |
+| `one_liar_stops_every_rotation` | Its set-up failed on a bad file descriptor, and nobody looked further |
+| `restricted_replica_drops_a_revocation` | Not run. It needs a program on the library, which was not built |

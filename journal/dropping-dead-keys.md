@@ -9,7 +9,7 @@ A deleted or expired key [kept its record for ever](bugs/deleted-keys-keep-their
 | The first write of a key ended as unknown if an era's horizon passed it | An era drops nothing |
 | A hurried era could drop [a gateway's cutoffs](given-up-writes.md), so annotated writes were kept for a day whatever the grace was | The same, and the gateway learns the grace |
 | Clients rounded discard times to a day whatever the grace was | They learn it |
-| An old owner's leftovers could bring dropped keys back | A salvage takes none while f+1 of its own group are intact |
+| An old owner's leftovers could bring dropped keys back | A salvage takes none while any member of its own group is intact |
 | Restores had not been tested with drops | They are, on real processes and in the simulator |
 
 ## An era drops nothing
@@ -46,6 +46,37 @@ The author found these by reading, before any key had been dropped.
   its old group's horizon had not passed. An old owner's leftovers were dropped under the horizon of its other slots too. `replica/sync/drops.rs` now owns the orders.
 - **A value could be dropped at its very deadline,** while a client whose clock was 100 ms behind still found its transaction's other keys. Discard times now allow for that.
 - **A restore kept each copy's own clock and ripe part,** whose certificates it had voided. Both now begin again.
+- **A liar could stop drops and never be named,** by raising its claim a little every few seconds. A claim now counts as stuck until it has caught up.
+
+These were found by running it.
+
+| Found by | How it showed | Fix |
+|---|---|---|
+| A mutant that escaped | Leftovers were at first refused only beside f+1 intact members, where they do no harm. Beside one, which had dropped a leftover key, no candidate was current, and the salvage never ended | Any intact member will do. A lone survivor that lies could already replace every key |
+| The simulator's new check of horizons | A namespace that had only had readers endorsed a watermark that was on no disk | It endorses nothing |
+| The author of the merges, in the simulator | A restore's floor skipped the copies from before a namespace began, so no watermarks backed their horizon | Such a copy shows a watermark of zero |
+| The simulator | A horizon reached two of seven members just before one was swapped. The others could not check its certificate, and never counted those two | A change remembers its earlier members until it ends |
+
+## Costs
+
+`tests/promises/run drops` writes 2,000 keys a second through a gateway for ten graces of 8 s, beside 2,000 live keys and three `mixed` liars. Half are sessions of 1,000 B. This is the fullest honest replica, in one run on three shared cores.
+
+FIGURES
+
+A key lasts about 36 s there, because of its annotation. Resident memory does not return all the way. The index does, so the rest is probably the allocator's and the caches', but nobody looked.
+The stage then cuts the power of all honest members, empties a disk, and adds a group, each in the middle of a wave of drops. No key came back.
+
+## What was checked
+
+The simulator's directed schedules catch 17 of the 34 mutants in `mutants/drops.toml`, and a tenth of its seeds lean toward drops. Tests catch the other 17. Eight of those are rules of the passes:
+that nobody endorses under an override or in a switch, two checks of a certificate's signers, and four on when an answer under a horizon counts. The schedule `dropped-value-is-shown` was aimed at `agreement-ignores-the-horizon`, which also only a test catches.
+
+An independent tester, a model, recorded 521,000 operations in four runs with a grace of one or two seconds, under kills, reboots, lost and old disks, cuts and changes of the map. Its checker found no violation. The setting was deleted after that.
+
+## What is left
+
+- One silent or lying member stops its group's drops until it is replaced. That is the price of never making a returning member compare every key.
+- A rotation writes dead keys again too, so rotations that are under a grace apart stop drops. Skipping dead keys would leave their names readable with the old data key.
 
 ## Other systems' faults
 

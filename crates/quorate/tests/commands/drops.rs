@@ -154,7 +154,7 @@ fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
         restore(node);
         empty(&node.runtime_dir);
     }
-    new[..2].iter().for_each(|node| empty(&node.data_dir));
+    new[..3].iter().for_each(|node| empty(&node.data_dir));
     let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
     eventually("it is salvaged", || {
         dev.run("salvage --group 1 --accept-loss");

@@ -44,15 +44,14 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Whether f+1 members of its group say that they have their keys. One of them is honest, and has all that
-    /// the old owners had. Leftovers could then only bring back keys that have been dropped since.
+    /// Whether a member of its group says that it has its keys, and so all that the old owners had. A salvage takes
+    /// its word in any case, and would never agree with it on a leftover key that it has dropped.
     fn has_intact_mate(&self) -> bool {
-        let standings = self.peers.mates().filter_map(|mate| self.peers.standing(mate));
-        let is_intact = |it: &&Standing| {
+        let mut standings = self.peers.mates().filter_map(|mate| self.peers.standing(mate));
+        let is_intact = |it: &Standing| {
             it.map == self.state.map.digest() && it.condition != Condition::Lost && !it.adopting
         };
-        self.state.map.phase == Phase::Settled
-            && standings.filter(is_intact).count() > self.state.map.faults()
+        self.state.map.phase == Phase::Settled && standings.any(is_intact)
     }
 
     /// The groups that it has yet to ask for leftovers, while it is being salvaged.
