@@ -71,5 +71,5 @@ Twenty of those ran later, and 15 passed unchanged. In one of them, `merge_loses
 | `thiefs_key_appears_after_rotation_has_ended` | No trigger, since `revoke` has already decided the thief's write. It passes if the first `rotate` is just killed after a second |
 | `cut_off_rotate_command_undoes_half_of_a_transfer` | No trigger, for the same reason. Its case of a delete passes if the cut-off command is held at a large saved value instead |
 | `restore_past_two_old_rotations_loses_keys` | Passes from 0.3.0, without its wait for a question that `rotate` no longer asks |
-| `one_liar_stops_every_rotation` | Its set-up failed on a bad file descriptor, and nobody looked further |
+| `one_liar_stops_every_rotation` | No set-up. Its lying server is a patch to the old core |
 | `restricted_replica_drops_a_revocation` | Not run. It needs a program on the library, which was not built |

@@ -45,7 +45,6 @@ The author found these by reading, before any key had been dropped.
 - **An order to drop outlived its sets.** The store drops by namespace, and works through an order in the background. When a group began to copy other slots, nothing lowered that order, so it could drop a copied delete that
   its old group's horizon had not passed. An old owner's leftovers were dropped under the horizon of its other slots too. `replica/sync/drops.rs` now owns the orders.
 - **A value could be dropped at its very deadline,** while a client whose clock was 100 ms behind still found its transaction's other keys. Discard times now allow for that.
-- **A restore kept each copy's own clock and ripe part,** whose certificates it had voided. Both now begin again.
 - **A liar could stop drops and never be named,** by raising its claim a little every few seconds. A claim now counts as stuck until it has caught up.
 
 These were found by running it.
@@ -56,19 +55,26 @@ These were found by running it.
 | The simulator's new check of horizons | A namespace that had only had readers endorsed a watermark that was on no disk | It endorses nothing |
 | The author of the merges, in the simulator | A restore's floor skipped the copies from before a namespace began, so no watermarks backed their horizon | Such a copy shows a watermark of zero |
 | The simulator | A horizon reached two of seven members just before one was swapped. The others could not check its certificate, and never counted those two | A change remembers its earlier members until it ends |
+| An independent tester, a model | [A salvage stalled](bugs/salvage-stalls-on-a-dropped-key.md), and [a watch missed a write](bugs/watch-misses-a-drop-across-a-restore.md) | See those |
 
 ## Costs
 
 `tests/promises/run drops` writes 2,000 keys a second through a gateway for ten graces of 8 s, beside 2,000 live keys and three `mixed` liars. Half are sessions of 1,000 B. This is the fullest honest replica, in one run on three shared cores.
 
-FIGURES
+| After | Keys written | Records | Log | Index | Resident memory |
+|---|---|---|---|---|---|
+| The live keys | | 2,001 | 1 MiB | 97 KiB | 53 MiB |
+| 3 graces | 48,000 | 50,001 | 49 MiB | 2,434 KiB | 118 MiB |
+| 5 graces | 80,000 | 71,254 | 82 MiB | 3,507 KiB | 144 MiB |
+| 10 graces | 160,000 | 71,186 | 89 MiB | 3,509 KiB | 146 MiB |
+| 40 s of rest | | 2,001 | 4 MiB | 100 KiB | 106 MiB |
 
 A key lasts about 36 s there, because of its annotation. Resident memory does not return all the way. The index does, so the rest is probably the allocator's and the caches', but nobody looked.
 The stage then cuts the power of all honest members, empties a disk, and adds a group, each in the middle of a wave of drops. No key came back.
 
 ## What was checked
 
-The simulator's directed schedules catch 17 of the 34 mutants in `mutants/drops.toml`, and a tenth of its seeds lean toward drops. Tests catch the other 17. Eight of those are rules of the passes:
+The simulator's directed schedules catch 17 of the 36 mutants in `mutants/drops.toml`, and a tenth of its seeds lean toward drops. Tests catch the other 19. Eight of those are rules of the passes:
 that nobody endorses under an override or in a switch, two checks of a certificate's signers, and four on when an answer under a horizon counts. The schedule `dropped-value-is-shown` was aimed at `agreement-ignores-the-horizon`, which also only a test catches.
 
 An independent tester, a model, recorded 521,000 operations in four runs with a grace of one or two seconds, under kills, reboots, lost and old disks, cuts and changes of the map. Its checker found no violation. The setting was deleted after that.

@@ -77,7 +77,8 @@ impl Ledger {
         if self.restored < first {
             (self.restored, self.suspect_below) = (first, self.suspect_below.max(first));
             (self.horizon.ballot, self.endorsed) = (floor, floor);
-            (self.horizon.clock, self.ripe) = (0, Ballot::ZERO);
+            // A watch must still learn that keys may have been dropped.
+            self.ripe = self.ripe.min(floor);
             self.head_starts = HeadStarts::default();
             self.claimed.clear();
             self.ceiling = self.ceiling.max(first);

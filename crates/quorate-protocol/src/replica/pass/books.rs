@@ -233,7 +233,9 @@ impl Books {
     /// Whether all that a peer may have dropped under this horizon is dead under its own. Clients tell from that
     /// which writes an absent key can have had.
     pub(super) fn explains_drops(&self, Horizon { ballot, clock }: Horizon) -> bool {
-        ballot == Ballot::ZERO || ballot <= self.latest.ripe && clock <= self.latest.horizon.clock
+        // A restore has voided the certificates below its era.
+        ballot <= self.latest.restored
+            || ballot <= self.latest.ripe && clock <= self.latest.horizon.clock
     }
 
     /// Takes in a certified horizon of some slots, or a watermark of theirs, once a ceiling covers it.

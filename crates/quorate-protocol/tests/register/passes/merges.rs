@@ -445,3 +445,27 @@ fn after_a_switch_no_top_is_lowered() {
     assert!(bench.member.passes.has_merged());
     assert_eq!(bench.top().0, rank(&put(40)));
 }
+
+#[test]
+fn a_salvage_takes_the_only_survivors_word_that_a_key_was_dropped() {
+    for old in [Lost, Unproven] {
+        let mut bench = merging(Lost, [old, Lost, Voting]);
+        bench.peer(1).hold(&put(10), Final);
+        bench.peer(1).stance.bounds.watermark = ballot(11);
+        bench.show_horizon([3], ballot(15), SECOND);
+        assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+        assert!(votes_in_the_end(&mut bench));
+        assert!(bench.top().0.is_absent());
+    }
+}
+
+#[test]
+fn a_restore_does_not_hide_that_keys_were_dropped() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 20);
+    bench.show_horizon(PEERS, ballot(15), SECOND);
+    bench.run();
+    restore(&mut bench, ballot(20));
+    let shown = bench.member.bounds().ripe_horizon();
+    assert_eq!((shown.ballot, shown.clock), (ballot(15), SECOND));
+}

@@ -21,7 +21,9 @@ use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
-use crate::rules::pass::{Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen};
+use crate::rules::pass::{
+    Basis, Finding, Holding, discount_old_disks, find, is_salvaged, may_replace, once_chosen,
+};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
@@ -431,6 +433,11 @@ impl Lookup {
         };
         let mut tally = Tally::new(view.faults());
         let mut lost = Vec::new();
+        all.iter_mut().for_each(|(.., (top, _))| *top = key.exact(own, *top));
+        if view.allowances.is_salvage {
+            let answers = all.iter_mut().map(|(_, stance, _, top)| (stance, top));
+            discount_old_disks(stance.bounds.ripe, answers.collect());
+        }
         for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
             // It has its horizon from its peers, and lacks the key for another reason than a drop.
@@ -445,7 +452,7 @@ impl Lookup {
             if state == State::Accepted && view.is_staying(member) {
                 state = State::Copied;
             }
-            tally.add(Answer { member, top: key.exact(own, top), state, bounds });
+            tally.add(Answer { member, top, state, bounds });
         }
         let chosen = self.chosen(cx, pass, index, own);
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, chosen, own })
