@@ -20,6 +20,8 @@ const MOST_UNASKED: usize = 4;
 
 struct Job {
     lookup: Lookup,
+    /// The same for every member, so it is hashed once.
+    request: Option<Request>,
     /// The members that it has been asked of, and whether they are enough.
     asked: (Vec<usize>, bool),
     /// The members that are fetching for it, each with the end of its claim.
@@ -40,7 +42,8 @@ impl Job {
         self.asked.0.push(member);
         let members = self.asked.0.iter().chain(&view.allowances.declared).copied();
         self.asked.1 = view.faults().is_quorum(members.chain(view.me()));
-        Some((Asked::Lookup(serial, question.clone()), question.request()))
+        let request = self.request.get_or_insert_with(|| question.request());
+        Some((Asked::Lookup(serial, question), request.clone()))
     }
 
     fn fetch(&mut self, cx: Context, serial: u64, member: usize) -> Option<(Asked, Request)> {
@@ -136,7 +139,10 @@ impl Lookups {
             if let Some(lookup) = Lookup::begin(cx, pass) {
                 let (asked, fetchers, unwanted) = Default::default();
                 self.last_serial += 1;
-                self.jobs.insert(self.last_serial, Job { lookup, asked, fetchers, unwanted });
+                self.jobs.insert(
+                    self.last_serial,
+                    Job { lookup, request: None, asked, fetchers, unwanted },
+                );
             }
             has_changed = true;
         }
