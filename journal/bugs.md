@@ -31,7 +31,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Limits that stay
 
-The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26, K27 and K38, a fix would be a new
+The manual states each of these. For most, the journal argues that no fix is possible, or that it lies outside the threat model. For the others, such as K26 and K27, a fix would be a new
 mechanism or a feature, and none was built. They are open bugs all the same where they break a promise, and the README lists those.
 
 | | Limit | The argument |
@@ -55,7 +55,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
 | K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bugs/status-record-is-never-mended.md) |
 |  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
-| K38 | Deleted and expired keys keep their memory for ever, and an expired value that nobody reads stays on the disks | [deleted-keys-keep-their-memory](bugs/deleted-keys-keep-their-memory.md). The test is [known_issue_a_deleted_key_keeps_its_record_through_a_rotation](../crates/quorate/tests/commands/data.rs) |
 | D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
 | K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 

@@ -93,4 +93,4 @@ An independent tester, a model, recorded 521,000 operations in four runs with a 
 | etcd 17780, Scylla 14870 | `no_bound_goes_back_when_the_power_is_cut_at_any_commit_of_a_drop`, and the store's `tops/power.rs` |
 | Scylla 6154 and 6149 | `a_losing_accept_that_comes_after_the_drop_is_refused`, `a_write_that_was_held_back_does_not_return_after_a_drop` |
 | CockroachDB 103817 and 37784, TiKV 11187, Kvrocks 1298 | `tests/commits/{attempts,endings}.rs` |
-| etcd 18089 | There is no change stream. `an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base` and `a_list_of_fingerprints_begins_again` cover what resumes |
+| etcd 18089 | The lab's `cluster/changes.rs` for the change stream, and `an_incremental_backup_lacks_the_keys_that_were_dropped_since_its_base` |

@@ -15,7 +15,7 @@
 | What if a disk is lost in a switch? | A newcomer merges from the old group and then from the new. A member that stays merges from the new one alone | Both groups for everyone. At most f honest voters of the new group lack a saved write, so 2f+1 others include a holder |
 | When may a namespace's merge end? | After the replica has merged its peers' facts, which name the namespaces and their eras | |
 | Who knows of an override? | `declare` also signs an *emergency*, which spreads as a fact. It ends when the declared servers leave the map, or with `undeclare` | Ending it when they return, which is just when their last copies need it. A salvage hears every member, so it needs none |
-| Are dead keys dropped? | Only with `drops_dead_keys`. Without it every endorsement's clock is zero | On by default. This is the only code that destroys records on purpose, so it first needs an independent record of faults |
+| Are dead keys dropped? | At first only with a setting, and [now always](dropping-dead-keys.md) | On from the start. This is the only code that destroys records on purpose, so it first needed an independent record of faults |
 
 A merge first ignored what the owner's charter had disowned, so that no owner could hold up a change. That [lost a write](bugs/rival-charter-loses-a-write.md).
 

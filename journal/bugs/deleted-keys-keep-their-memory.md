@@ -1,14 +1,11 @@
-# Deleted and expired keys keep their memory
+# Deleted and expired keys kept their memory
 
-**Found by** the developers, who state it in the manual. It stays a limit.
+**Found by** the developers, who stated it in the manual of every release up to 0.3.0.
 
-**How it shows.** A deleted or expired key keeps a small record, and its entry in each server's index, for ever. An expired value that nobody reads stays on the disks.
+**How it showed.** A deleted or expired key kept a small record, and its entry in each server's index, for ever. An expired value that nobody read stayed on the disks.
 
-**Why it stays.** A server can't tell a delete from a value, or see a deadline, since both are encrypted. And the record of a delete is what outranks the old value that a liar may replay.
-Reclaiming either would be a new feature, with a rule for each slot and an audit that excuses a dropped record. [The journal of expiry](../expiry.md) has what was weighed. No answer is wrong, and quotas count the space.
+**Cause.** A server could not tell a delete from a value, or see a deadline, since both were encrypted. And the record of a delete is what outranks the old value that a liar may replay. [The journal of expiry](../expiry.md) has what was weighed then.
 
-`quorate list` with a writer's credential replaces expired values by deletes.
+**Fix.** A write shows a rounded discard time, and a horizon stands in for the deletes below it. [Dropping dead keys](../dropping-dead-keys.md) has the design and the costs.
 
-## Cost
-
-Nothing changed.
+**Tests.** `a_deleted_key_leaves_no_record_even_through_a_rotation` was expected to fail until then. The stage `drops` of `tests/promises` shows it at length, beside three liars.

@@ -231,7 +231,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=2000, help="keys a second")
     args = parser.parse_args()
     binaries = args.binaries.resolve()
-    options = f"--faults 3 --liars 3 --attack {args.attack} --replica-tuning drop_dead_keys=true"
+    options = f"--faults 3 --liars 3 --attack {args.attack}"
     options += f" --replica-tuning grace_seconds={args.grace}"
     with (
         directory(binaries, args.dir) as root,

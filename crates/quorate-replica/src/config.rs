@@ -50,10 +50,8 @@ pub struct Tuning {
     pub page_records: usize,
     /// How long it keeps batches, and the headers of replaced writes.
     pub proposal_memory_us: u64,
-    /// How long a watermark that all members have claimed waits to be endorsed.
+    /// How long every member must have had a dead key before it is dropped.
     pub grace_seconds: u64,
-    /// See [`pass::Settings::drops_dead_keys`], which says why it is off.
-    pub drop_dead_keys: bool,
     /// Writes are refused while this many bytes wait for the disk. More than 240 MiB counts as that.
     pub max_staged_bytes: usize,
     /// The memory for small values that were lately read.
@@ -143,7 +141,6 @@ impl Default for Tuning {
             page_records: machine.page_records,
             proposal_memory_us: machine.passes.acceptor.memory,
             grace_seconds: machine.passes.grace / SECOND,
-            drop_dead_keys: machine.passes.drops_dead_keys,
             max_staged_bytes: machine.max_staged_bytes,
             value_cache_bytes: machine.value_cache_bytes,
             scrub_bytes_per_second: quorate_store::Options::default().scrub_bytes_per_second,
@@ -165,7 +162,6 @@ impl From<Tuning> for replica::Tuning {
                 period: tuning.pull_interval_us,
                 page: tuning.page_records.div_ceil(4).min(MAX_ASKED),
                 grace: tuning.grace_seconds * SECOND,
-                drops_dead_keys: tuning.drop_dead_keys,
                 ..Default::default()
             },
             max_staged_bytes: tuning.max_staged_bytes.min(MAX_STAGED_BYTES),

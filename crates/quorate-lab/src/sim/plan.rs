@@ -81,6 +81,8 @@ pub struct Plan {
     pub holds_passes: bool,
     pub client: client::Tuning,
     pub replica: replica::Tuning,
+    /// Whether half of the puts are deletes.
+    pub deletes: bool,
 }
 
 /// The same settings, for passes that rest only this long.
@@ -104,7 +106,6 @@ fn draw_passes(env: &mut Env, latency: Micros, storm: Micros) -> pass::Settings 
     pass::Settings {
         acceptor,
         grace: env.one_of([8 * settings.period, 8 * settings.period, usual.grace]),
-        drops_dead_keys: env.chance(0.3),
         comparison_pause: 40 * settings.period,
         page: env.one_of([1, 2, 3, usual.page, usual.page]),
         ..settings
@@ -159,9 +160,9 @@ impl Plan {
         }
     }
 
-    /// Whether replicas drop dead keys.
+    /// Whether the grace ends within the run, so that replicas drop dead keys.
     pub fn drops(&self) -> bool {
-        self.replica.passes.drops_dead_keys
+        self.replica.passes.grace < pass::Settings::default().grace
     }
 
     /// Whether replicas may forget the headers that tell a preempted call its outcome, while that runs.
@@ -241,8 +242,8 @@ impl Plan {
         let (latency, storm) = (2 * MILLISECOND, 3 * SECOND);
         let mut passes = brisk(draw_passes(env, latency, storm), 0);
         (passes.grace, passes.acceptor.minimum_lag) = (4 * passes.period, 30 * latency);
-        passes.drops_dead_keys = true;
         Self {
+            deletes: true,
             amnesiac_liars: false,
             storm,
             operations: 28,
@@ -332,6 +333,7 @@ impl Plan {
             short_turns: env.chance(0.5),
             rewirings: env.one_of([0, 0, 0, 6]),
             amnesiac_liars: env.chance(0.3),
+            deletes: env.chance(0.3),
             directed: false,
             holds_passes: false,
             client: client::Tuning {
@@ -374,6 +376,7 @@ impl Plan {
             map_changes: 0,
             impatient: false,
             careless: false,
+            deletes: false,
             directed: true,
             holds_passes: true,
             is_upgraded: false,

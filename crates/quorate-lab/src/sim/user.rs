@@ -234,7 +234,7 @@ impl World {
     pub fn draw_operation(&mut self) -> Option<(usize, Kind)> {
         let update = self.env.one_of([Kind::Update, Kind::Update, Kind::Swap]);
         let update = if self.env.chance(0.15) { Kind::Settle } else { update };
-        let put = if self.plan.drops() && self.env.chance(0.5) { Kind::Delete } else { Kind::Put };
+        let put = if self.plan.deletes && self.env.chance(0.5) { Kind::Delete } else { Kind::Put };
         let weighted = [Kind::Get, put, update].into_iter().zip(self.plan.mix);
         let kinds: Vec<Kind> = weighted.flat_map(|(kind, weight)| vec![kind; weight]).collect();
         let some_key = self.env.below(self.plan.keys);

@@ -108,7 +108,7 @@ fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() 
 
 #[test]
 fn a_stream_outlasts_drops_and_an_old_cursor_is_refused() {
-    let mut cluster = start("stale", &["grace_seconds=10", "drop_dead_keys=true"]);
+    let mut cluster = start("stale", &["grace_seconds=10"]);
     let (client, mut copy) = (cluster.client(), Copy::default());
     let run = |cluster: &Fixture| {
         quorate(cluster, "changes --cursor cursor --until-now").output().unwrap()

@@ -20,7 +20,6 @@ const GRACE: Micros = 4 * SECOND;
 fn tuning() -> Tuning {
     let mut tuning = Tuning::default();
     (tuning.passes.grace, tuning.passes.acceptor.minimum_lag) = (GRACE, SECOND);
-    tuning.passes.drops_dead_keys = true;
     tuning
 }
 

@@ -298,20 +298,6 @@ fn a_resumed_import_does_not_take_a_key_for_expired_by_its_own_clock_alone() {
     dev.run("import in").fails(2, "(line 1)");
 }
 
-#[test]
-#[should_panic(expected = "the servers still hold")]
-fn known_issue_a_deleted_key_keeps_its_record_through_a_rotation() {
-    let dev = Dev::start("--gateways 0");
-    dev.run("put k v").ok();
-    let namespace = dev.run("del k --json").json()["certificate"]["namespace"].clone();
-    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
-    dev.run(&format!("namespace rotate {files}")).ok();
-    let usage = dev.run("namespace usage --json").json();
-    let own =
-        usage["namespaces"].as_array().unwrap().iter().find(|it| it["namespace"] == namespace);
-    assert_eq!(own.unwrap()["keys"], 0, "the servers still hold its record");
-}
-
 /// That release wrote no byte, which is also what an export leaves that is killed at once.
 #[test]
 #[should_panic(expected = "the export is refused")]

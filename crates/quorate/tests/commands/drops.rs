@@ -9,8 +9,7 @@ use quorate_client::Client;
 use crate::harness::{Dev, empty, eventually};
 use crate::rotation::restores::{copy, restore};
 
-pub const SHORT_GRACE: &str =
-    "--replica-tuning grace_seconds=1 --replica-tuning drop_dead_keys=true";
+pub const SHORT_GRACE: &str = "--replica-tuning grace_seconds=1";
 const KEYS: usize = 40;
 
 fn start() -> (Dev, Client) {

@@ -320,8 +320,7 @@ fn a_rotation_frees_the_keys_that_an_earlier_release_deleted() {
     let mut site = upgrade_in_place("562c375/rotated.tar.gz");
     for path in site.server_dirs().iter().map(|dir| dir.join("replica.toml")) {
         let settings = fs::read_to_string(&path).unwrap();
-        fs::write(path, format!("{settings}\n[tuning]\ngrace_seconds = 1\ndrop_dead_keys = true"))
-            .unwrap();
+        fs::write(path, format!("{settings}\n[tuning]\ngrace_seconds = 1")).unwrap();
     }
     site.restart(false);
     let records = |site: &Site| {

@@ -16,8 +16,8 @@ impl World {
     fn shorten_grace(&mut self, grace: Micros) {
         let passes = &mut self.plan.replica.passes;
         (passes.grace, passes.acceptor.minimum_lag) = (grace, 100 * MILLISECOND);
-        passes.drops_dead_keys = true;
         passes.hurried_wait = 0;
+        self.plan.deletes = true;
         self.plan.holds_passes = false;
         self.kill(ALL);
         self.pause();

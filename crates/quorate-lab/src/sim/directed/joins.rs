@@ -38,7 +38,6 @@ impl World {
 pub fn drain_beside_an_undecided_key(world: &mut World, stuck: GroupId) {
     let passes = &mut world.plan.replica.passes;
     (passes.grace, passes.acceptor.minimum_lag) = (200 * MILLISECOND, 200 * MILLISECOND);
-    passes.drops_dead_keys = true;
     (world.plan.holds_passes, world.abandoners.offers_are_lost) = (false, true);
     world.kill(ALL);
     world.change(&[], 4, "change: grow");

@@ -67,12 +67,6 @@ pub struct Settings {
     pub longest_pause: Micros,
     /// How long a watermark that all members have claimed waits to be endorsed.
     pub grace: Micros,
-    /// Whether endorsements carry a clock. Without one, no horizon ever reaches a discard time.
-    ///
-    /// It gains the memory and disk of deleted and expired keys. It is off because this is the only code that
-    /// destroys records on purpose. Turn it on once the core has passed an independent record of faults, and
-    /// the simulator finds the mutant of each rule for drops. See journal/switching-cores.md.
-    pub drops_dead_keys: bool,
     /// How long a hurried era waits for all members' claims.
     pub hurried_wait: Micros,
     /// How often every key is compared while an override lasts.
@@ -100,7 +94,6 @@ impl Default for Settings {
             lateness: SECOND,
             longest_pause: 16 * SECOND,
             grace: 24 * 3600 * SECOND,
-            drops_dead_keys: false,
             hurried_wait: 5 * SECOND,
             comparison_pause: 600 * SECOND,
             page: 512,

@@ -50,7 +50,7 @@ impl Endorser {
     pub(super) fn wants_clock(&mut self, now: Now, view: &View, books: &Books) -> bool {
         let step = view.settings.grace / STEPS;
         let is_old = books.latest().signed_clock.saturating_add(step) <= now.wall;
-        let is_due = view.settings.drops_dead_keys && is_old && self.ask_at <= now.steady;
+        let is_due = is_old && self.ask_at <= now.steady;
         if is_due {
             self.ask_at = now.steady + step;
         }
@@ -83,9 +83,7 @@ impl Endorser {
         if watermark == Ballot::ZERO || books.durable().endorsed < watermark {
             return;
         }
-        let dropping = (ripe.min(watermark), books.durable().signed_clock);
-        let (ripe, signed_clock) =
-            if view.settings.drops_dead_keys { dropping } else { Default::default() };
+        let (ripe, signed_clock) = (ripe.min(watermark), books.durable().signed_clock);
         let new = Endorsement {
             scope: view.scope(),
             namespace: books.namespace(),

@@ -32,7 +32,6 @@ pub fn quick() -> Settings {
         grace: 2 * SECOND,
         hurried_wait: 100 * MILLISECOND,
         comparison_pause: 500 * MILLISECOND,
-        drops_dead_keys: true,
         ..Settings::default()
     }
 }

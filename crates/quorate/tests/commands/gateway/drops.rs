@@ -31,3 +31,18 @@ fn a_watch_notices_a_key_that_was_written_deleted_and_dropped() {
         ["+QUEUED", "*1", ":1"]
     );
 }
+
+/// Its only lasting writer is a gateway that has never had a command.
+#[test]
+fn a_deleted_key_leaves_no_record_even_through_a_rotation() {
+    let (dev, _gateway) = start();
+    dev.run("put k v").ok();
+    let namespace = dev.run("del k --json").json()["certificate"]["namespace"].clone();
+    let files = "--owner cluster/client/dev.owner --keep cluster/client/dev.credential";
+    dev.run(&format!("namespace rotate {files}")).ok();
+    ["put k v", "del k"].iter().for_each(|line| drop(dev.run(line).ok()));
+    await_records(&dev, 0);
+    let usage = dev.run("namespace usage --json").json();
+    let mut all = usage["namespaces"].as_array().unwrap().iter();
+    assert!(all.all(|it| it["namespace"] != namespace || it["keys"] == 0), "{usage}");
+}
