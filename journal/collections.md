@@ -26,7 +26,7 @@ It is a layout byte, a count, and entries of length-prefixed items in a fixed or
 | A sorted set with a stored order by member | No hash table when opened | Up to three more bytes a member, and a second order to keep canonical |
 | A record for each field | No limit on size | Every insert is a transaction |
 
-Names ascend by length and then by bytes, so sets of whole numbers come out as in Redis. A hash does not keep the order of insertion, which would give one hash many encodings. Other values of the layout byte are left for lists of several records.
+Names ascend by length and then by bytes, so sets of whole numbers come out as in Redis. A hash does not keep the order of insertion, which would give one hash many encodings. [Long lists](long-lists.md) have another layout.
 The fuzzer ran 2.3 million cases of any bytes and any commands, and found nothing.
 
 ## Many commands on one key
@@ -51,22 +51,24 @@ These are writes a second by 50 callers on one key, with f = 3 and three liars, 
 A lone write was unchanged, at about 3 ms for 10 entries and 24 ms for 40,000, and so was a gateway's pipeline. The library's burst of 500 on a hash of 40,000 went from 530 to 4,700 a second, in single runs on a busy machine.
 The first combiner was faster still, since a burst needed only one update, but it was wrong.
 
-A lone write is bounded by its rounds and two fsyncs while the collection is small, and by sending the record to every replica once it is large. Only lists of several records can change the second.
+A lone write is bounded by its rounds and two fsyncs while the collection is small, and by sending the record to every replica once it is large. [Pages](long-lists.md) ended the second for lists.
+
+That leaves hashes, sets and sorted sets of 40,000 as the worst gap to Valkey: 50 writers get 15 to 40 times less done. On the core of ballots a write of such a hash took 47 ms of the cluster's CPU, and one of a string of that size 48 ms. So only several records could help.
+That was not built, since `HSET` must read its field's page, which doubles its rounds. A sorted set's table of members adds 1.4 ms to a read.
 
 ## What Valkey's suite says
 
-966 of the 1,358 pass. The others were sorted by their messages, with a script.
+969 of the 1,358 pass on the core of ballots. The others were sorted by their messages, with a script.
 
 | Cause | Tests |
 |---|---|
-| `FUNCTION` and `FCALL`, with which the suite repeats its tests of scripts | 154 |
-| Commands that block | 151 |
-| Other commands that are missing, such as `DUMP` and subcommands of `CLIENT` | 38 |
-| Scripts: `BUSY` and `SCRIPT KILL`, memory and replica settings, `INFO`'s counters, and Luau's wording of errors | 24 |
+| `FUNCTION` and `FCALL`, with which the suite repeats its tests of scripts | 166 |
+| Commands that block | 137 |
+| Other commands that are missing, such as `DUMP` and subcommands of `CLIENT` | 40 |
+| Scripts: `BUSY` and `SCRIPT KILL`, memory and replica settings, `INFO`'s counters, and Luau's wording of errors | 22 |
 | `MULTI`: `BUSY`, `CLIENT` or `AUTH` inside it, and the refusal of commands after an unknown one | 10 |
-| Limits, such as that on a value's length | 3 |
+| Limits, such as that on a value's length | 4 |
 | They depend on an earlier test that failed, on import mode or on `INFO`'s counters | 6 |
-| `MEMORY USAGE` counts no overhead, and an `SMOVE` that adds nothing disturbs a `WATCH` of its target | 2 |
 | They hung, or were not reached | 4 |
 
 ## What the differential test found
@@ -77,7 +79,8 @@ gives members where the small one gives none, and `ZSCAN` prints 17 digits. `MEM
 ## Listing
 
 A scan's position is too large for a 64-bit cursor, so a cursor is a random number below 2^53 for which the gateway keeps one. Keeping only the running scan would have made a lost reply skip a page, and let abandoned cursors hold threads.
-So the position is what counts, and four paused scans are a cache. `KEYS` and `DBSIZE` could have used a snapshot, but that holds the namespace's writes, which is too much for a command that tools send unasked. No listing command has been timed on a large namespace.
+So the position is what counts, and four paused scans are a cache. `KEYS` and `DBSIZE` could have used a snapshot, but that holds the namespace's writes, which is too much for a command that tools send unasked. 
+On two busy cores a `SCAN` of 1,000 keys took 50 ms, and one of 800,000 took 8 s, beside Valkey's 1.5 s. Flushing them took 64 ms and [59 s](bugs/repeated-flush-never-ends.md), beside 0.07 s, since each key is a write.
 
 ## Wrong guesses
 

@@ -48,3 +48,35 @@ Hidden keys are ordinary keys whose names begin with 16 bytes that only the name
 - **That the client's executor runs whatever it is sent.** No task had ever started another, and the loop that polls tasks swallowed the wake-up. A gateway hid that, since its sweep sends a job every second. The library's tests hung.
 - **That every read of a key goes through its lane's get.** Reads also ride on an `MGET`'s second pass, which has no pages. The comparison with Valkey found it. It was an error and no wrong answer, because a cell with no pages refuses.
 - **That a fixed tolerance keeps runs few.** One element of 60 kB among 300 of 20 bytes begins two runs. The tolerance now grows with the head, and 100,000 such pushes make fewer than 120 runs.
+- **That a hot list should spill whenever a page is full.** With 50 writers it then spent most of its time in spills. A key now rests for eight times as long as its last spill took, unless its head passes 32 KiB. In single runs on a busy machine, that took those writers from 1,571 to 2,254 appends a second.
+- **That a spill needs no flow control of its own.** The gateway paces a push as an update. A pipeline that made 1,000 lists long at once took 2 s, and over a hundred failed. A client now makes 64 spills at once by choice, and it takes 0.4 s.
+- **That a spill can't fail a command that would have worked.** In a full namespace it refused the `LTRIM` that would have made room. Such a call now goes on without it.
+
+## Cost
+
+These ran on two cores of a busy machine, with ten replicas of which three lied. The list has a million elements, and both commands go to one key. Each cell is the range of three runs, and its CPU is that of all processes.
+
+| Bytes | Callers | `SET`, ms | `RPUSH`, ms | `SET`, CPU ms | `RPUSH`, CPU ms |
+|---|---|---|---|---|---|
+| 20 | 1 | 4.5 to 6.8 | 5.8 to 8.2 | 5.8 to 6.7 | 8.2 to 9.8 |
+| 300 | 1 | 4.6 to 5.2 | 7.3 to 7.7 | 5.8 to 6.3 | 9.5 to 11 |
+| 20 | 50 | 0.15 to 0.23 | 0.30 to 0.50 | 0.19 to 0.23 | 0.48 to 0.51 |
+| 300 | 50 | 0.17 to 0.22 | 0.54 to 0.68 | 0.23 to 0.27 | 0.88 to 0.94 |
+
+So a lone append meets the aim, and a crowd's does not. Fifty merged `SET`s store one value, and fifty appends store all of theirs.
+
+With 200 callers paying one merchant through one or two gateways, the manual's script made 823 to 1,149 payments a second in four runs. Its earlier form, with pages of its own, made 999 to 1,024, and its slowest payment took 0.4 s against 0.7.
+With no history it made 1,074 to 1,454, but for 560 with timeouts in the cluster's first seconds.
+
+With four replicas, a million elements of 20 bytes were exported in 0.7 s and imported in 2 s, in 250 MB. `COPY` took 10 ms, a search of all 0.2 s, and an `LREM` of 1,000 scattered elements 0.8 s. One of 100,000 was refused at the gateway's timeout.
+
+## What was checked
+
+Random commands on paged and unpaged lists agree, with sweeps in between. tests/redis-clients compares about 5,000 replies on long lists with Valkey's. The lab's `exactly_once` spills under kills and a liar, and then finds no page left.
+The six mutants of `lists.toml` are caught. The simulator has no lists.
+
+## What is left
+
+- Nothing keeps a page between calls, so each of a burst of the library's pops fetches the same one. A cache would have to be dropped at a restore, which can make a name be used again.
+- Exports, imports and backups hold one whole list in memory.
+- Restoring only some groups can part a head from its anchor or its pages, like any transaction. The list then answers `DAMAGED`, or leaks pages. If it shared them with a copy, it could show that copy's elements. None of that was run.

@@ -65,8 +65,8 @@ The worst gap was one connection's scripts on one key, which took turns. That is
 What is left:
 
 - A loop is six times slower than Valkey's, probably because each iteration calls back and reads the clock.
-- 200 callers of the slow script on one key come close to the timeout. In one run of three, one got `NOTAPPLIED`.
-- A merged transaction counts a key's value once for each member that writes it, so a large hot value merges badly. The manual's payment keeps its lists to 20 lines for that reason.
+- 200 callers of the slow script on one key come close to the timeout. In one run of three, one got `NOTAPPLIED`. On two overloaded cores that happened in both runs on the core of ballots, and once to the loop.
+- A merged transaction counts a key's value once for each member that writes it, so a large hot value merges badly. A [long list](long-lists.md) counts only its head.
 
 ## Valkey's tests
 

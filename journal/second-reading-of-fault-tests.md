@@ -232,3 +232,10 @@ Another model, which wrote none of these changes, read their diffs.
 | `a_read_drops…`, `a_merge_that_an_eviction_overtakes…`, `a_replica_checks_few…`, `with_many_locks`, the gateway's memory, `Ballots`, the bank's last sweep and resolve, `vote_outlives_its_disk` | More cases or fewer excuses | Stricter |
 | The bank's registers | A write that adds nothing needs no room | Sound, if the real client does the same. That was not checked |
 | The bank beside a restore | New | It checks no read of a call that overlaps a restore. Before, it checked nothing |
+
+### The gateway's merged transactions
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Seven tests of cutoffs, fences and shutdown, and `a_closed_connections_write_replaces_nothing…` | Their pipelines of `MSET`s are kept from merging | Sound, with the same assertions. None has a cutoff that ends one member of a merged pipeline |
+| `a_transaction_keeps_its_place_while_it_reads_the_time` | The delay falls on the call, since the clock has no operation of its own | The verdicts are the same, but the store in memory now keeps the order. It does not show that the client does |
