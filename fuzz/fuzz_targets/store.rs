@@ -63,7 +63,10 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
 
     let Ok(store) = open(&dir, options) else { return };
     let notes = store.reader.notes().unwrap_or_default();
-    drop((store.reader.try_list(&NAMESPACE, 0, 100), store.reader.open_tops()));
+    drop((
+        store.reader.try_entries(&[(NAMESPACE, Default::default())].into(), 0, 100),
+        store.reader.open_tops(),
+    ));
     for (number, written) in WRITES.iter().enumerate() {
         match store.reader.write(written.key()) {
             Ok(Some(write)) => assert_eq!(write, written.signed()),

@@ -9,14 +9,13 @@ use std::task::Poll;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use self::writes::{Listing, Update, WriteStore};
+use self::writes::{Update, WriteStore};
 use crate::envelope::padded;
-use crate::formats::ballot::Ballot;
 use crate::formats::batch::SignedWrite;
 use crate::formats::write::{Header, Write};
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
-use crate::record::{Fingerprint, Id, Key, MAX_NAME, Namespace, Proof};
+use crate::record::{Fingerprint, Key, MAX_NAME, Namespace, Proof};
 
 /// A place in a store's change feed. The feed starts at 0.
 pub type Position = u64;
@@ -115,24 +114,6 @@ pub enum Retain {
     Nothing,
 }
 
-/// A stretch of the change feed, as one namespace's clients list it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct FeedPage {
-    /// Every top of the namespace in the stretch.
-    pub entries: Vec<(Id, Fingerprint)>,
-    /// Where the next page starts.
-    pub next: Position,
-    /// Whether, at some moment during the call, every top lay before `next`.
-    pub is_last: bool,
-}
-
-impl From<Listing> for FeedPage {
-    fn from(Listing { entries, next, is_last }: Listing) -> Self {
-        let entries = entries.into_iter().map(|it| (it.key.id, it.fingerprint)).collect();
-        Self { entries, next, is_last }
-    }
-}
-
 /// What a replica reads, beyond what its passes do. A read shows a commit only once it is durable and
 /// the marker covers it.
 ///
@@ -154,17 +135,6 @@ pub trait Storage: WriteStore {
     /// Like [`WriteStore::try_write`], but without the proof, which may lie in another page of the disk.
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         Ok(self.try_write(key)?.map(|found| found.map(|signed| signed.write)))
-    }
-
-    /// Lists one namespace's tops from `from` on. It looks at about `limit`, and always makes progress.
-    fn try_list(
-        &self,
-        namespace: &Namespace,
-        from: Position,
-        limit: usize,
-    ) -> Result<Poll<FeedPage>, Damaged> {
-        let wanted = [(*namespace, Ballot::ZERO)].into();
-        Ok(self.try_entries(&wanted, from, limit)?.map(FeedPage::from))
     }
 
     /// The feed's end. Positions only grow, and survive restarts.

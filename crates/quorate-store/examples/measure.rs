@@ -241,7 +241,9 @@ fn read_columns(reader: &Reader, random: impl Fn(usize) -> Vec<Key>) -> Result<(
 fn time_feed(reader: &Reader, mut from: u64, wanted: usize) -> Result<u128> {
     let (before, mut listed) = (cpu(ClockId::ThreadCPUTime), 0);
     while listed < wanted && from < reader.feed_end() {
-        let Poll::Ready(page) = black_box(reader.try_list(&NAMESPACE, from, 2048)?) else {
+        let Poll::Ready(page) =
+            black_box(reader.try_entries(&[(NAMESPACE, Ballot::ZERO)].into(), from, 2048)?)
+        else {
             continue;
         };
         (listed, from) = (listed + page.entries.len(), page.next);

@@ -22,7 +22,7 @@ use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::Write;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
-use quorate_protocol::storage::{Commit, Damaged, FeedPage, Position, Space, Storage, Usage};
+use quorate_protocol::storage::{Commit, Damaged, Position, Space, Storage, Usage};
 
 use crate::directory::Directory;
 
@@ -221,15 +221,6 @@ impl Storage for Reader {
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         self.watch(self.source.try_value(key))
-    }
-
-    fn try_list(
-        &self,
-        namespace: &Namespace,
-        from: Position,
-        limit: usize,
-    ) -> Result<Poll<FeedPage>, Damaged> {
-        self.watch(self.source.try_list(namespace, from, limit.max(1)))
     }
 
     fn feed_end(&self) -> Position {

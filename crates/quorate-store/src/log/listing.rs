@@ -6,10 +6,9 @@
 
 use std::task::Poll;
 
-use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
-use quorate_protocol::storage::writes::WriteStore;
-use quorate_protocol::storage::{Damaged, FeedPage, Position, Storage};
+use quorate_protocol::storage::writes::{self, Listing};
+use quorate_protocol::storage::{Position, Storage};
 
 use super::state::State;
 use super::summary::{self, Entry, Totals};
@@ -62,30 +61,16 @@ impl IdLists {
 }
 
 impl State {
-    /// See [`Storage::try_list`].
-    pub fn list(
-        &self,
-        namespace: &Namespace,
-        from: Position,
-        limit: usize,
-    ) -> Result<Poll<FeedPage>, Damaged> {
-        let from = self.skip(from, |totals, ordinal| totals.bound(*namespace)?.next(ordinal));
-        if let Some(page) = self.read_id_list(namespace, from, limit) {
-            return Ok(page);
-        }
-        let wanted = [(*namespace, Ballot::ZERO)].into();
-        Ok(self.try_entries(&wanted, from, limit)?.map(FeedPage::from))
-    }
-
-    /// `None` if there is no sound list for that place.
-    fn read_id_list(
+    /// Lists all of a namespace from `from` on, unless there is no sound list for that place.
+    pub fn read_id_list(
         &self,
         &namespace: &Namespace,
         from: Position,
         limit: usize,
-    ) -> Option<Poll<FeedPage>> {
+    ) -> Option<Poll<Listing>> {
         let (segment, stretch) = self.stretch(from, 1).ok()?;
-        let (start, end) = segment.totals.lock().bound(namespace)?.id_list;
+        let range = segment.totals.lock().bound(namespace)?;
+        let ((start, end), bound) = (range.id_list, range.ballot(segment.layout().form));
         (start < end).then_some(())?;
         let base = segment.length() + segment.layout().bytes();
         let (start, end) = (base + u64::from(start), base + u64::from(end));
@@ -98,18 +83,23 @@ impl State {
         });
         let mut rows = rows.skip_while(|(ordinal, _)| *ordinal < stretch.start);
 
-        let live = segment.live.lock();
+        // No commit may come between the bits and the index, or a newer write would get this bound.
+        let (showing, live) = (self.showing.lock(), segment.live.lock());
         let current = rows.by_ref().take(limit).filter(|(ordinal, _)| !live.is_released(*ordinal));
-        let keys = Vec::from_iter(current.map(|(_, id)| Key { namespace, id }));
+        let (positions, keys): (Vec<_>, Vec<_>) =
+            current.map(|(n, id)| (segment.name.first + n as u64, Key { namespace, id })).unzip();
         drop(live);
         let mut fingerprints = Vec::with_capacity(keys.len());
         self.fingerprints(&keys, &mut fingerprints);
+        drop(showing);
         // The feed has the true fingerprint of an unreadable record.
         (!fingerprints.contains(&Fingerprint::NO_ANSWER)).then_some(())?;
-        let entries = keys.iter().map(|key| key.id).zip(fingerprints);
-        let entries = entries.filter(|(_, found)| *found != Fingerprint::ABSENT).collect();
+        let entry =
+            |((key, position), fingerprint)| writes::Entry { key, fingerprint, bound, position };
+        let entries = keys.into_iter().zip(positions).zip(fingerprints).map(entry);
+        let entries = entries.filter(|it| it.fingerprint != Fingerprint::ABSENT).collect();
         let next = rows.next().map_or(segment.end(), |(n, _)| segment.name.first + n as u64);
         // Read last, so that it covers whatever superseded the records that were left out.
-        Some(Poll::Ready(FeedPage { entries, next, is_last: next == self.settled_end() }))
+        Some(Poll::Ready(Listing { entries, next, is_last: next == self.settled_end() }))
     }
 }

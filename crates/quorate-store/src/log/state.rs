@@ -14,7 +14,7 @@ use prefetch_index::prefetch_index;
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::write::Write;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
-use quorate_protocol::storage::{Damaged, FeedPage, Position, RecordRef, Space, Storage, Usage};
+use quorate_protocol::storage::{Damaged, Position, RecordRef, Space, Storage, Usage};
 
 use super::frame::Meta;
 use super::index::{Index, Location};
@@ -353,15 +353,6 @@ impl Storage for State {
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
-    }
-
-    fn try_list(
-        &self,
-        namespace: &Namespace,
-        from: Position,
-        limit: usize,
-    ) -> Result<Poll<FeedPage>, Damaged> {
-        self.list(namespace, from, limit)
     }
 
     fn feed_end(&self) -> Position {

@@ -123,6 +123,12 @@ impl WriteStore for State {
             let bounds = bounds.filter(|it| is_wanted(it.namespace, it.ballot(totals.form)));
             bounds.filter_map(|bound| bound.next(ordinal)).min()
         });
+        // An id list has no ballots.
+        if let (1, Some((namespace, &Ballot::ZERO))) = (wanted.len(), wanted.first_key_value())
+            && let Some(listing) = self.read_id_list(namespace, from, limit)
+        {
+            return Ok(listing);
+        }
         let (segment, range) = match self.stretch(from, limit) {
             Ok(stretch) => stretch,
             Err(next) => {

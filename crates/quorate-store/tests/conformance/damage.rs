@@ -5,6 +5,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::Options;
 
@@ -34,7 +35,11 @@ fn check_honest(dir: &Path, model: &Model) -> Option<usize> {
             assert!(store.reader.write(key).map_or(true, |found| found == Some(record.signed())));
         }
         assert!(store.reader.notes().map_or(true, |n| BTreeMap::from_iter(n) == model.notes));
-        let _ = store.reader.try_list(&crate::author::NAMESPACE, 0, usize::MAX);
+        let _ = store.reader.try_entries(
+            &[(crate::author::NAMESPACE, Default::default())].into(),
+            0,
+            usize::MAX,
+        );
         if store.reader.damage().is_none() {
             let lost = mend(&mut store, model);
             model.check(&store.reader);

@@ -147,10 +147,12 @@ pub fn keys_of(
 ) -> (BTreeMap<Key, Fingerprint>, u64) {
     let (mut keys, mut from, mut read) = (BTreeMap::new(), 0, 0);
     loop {
-        let Poll::Ready(page) = reader.try_list(&namespace, from, limit).unwrap() else { continue };
-        keys.extend(
-            page.entries.iter().map(|&(id, fingerprint)| (Key { namespace, id }, fingerprint)),
-        );
+        let Poll::Ready(page) =
+            reader.try_entries(&[(namespace, Default::default())].into(), from, limit).unwrap()
+        else {
+            continue;
+        };
+        keys.extend(page.entries.iter().map(|it| (it.key, it.fingerprint)));
         (read, from) = (read + u64::from(!page.is_last || !page.entries.is_empty()), page.next);
         if page.is_last {
             return (keys, read);

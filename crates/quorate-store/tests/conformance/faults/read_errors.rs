@@ -101,7 +101,10 @@ fn an_error_in_a_summary_is_no_damage() {
     with_a_switch(|well, failing| {
         let store = open(well);
         fs::rename(well, failing).unwrap();
-        assert!(matches!(store.reader.try_list(&NAMESPACE, 0, 1), Err(Damaged::Unread(_))));
+        assert!(matches!(
+            store.reader.try_entries(&[(NAMESPACE, Default::default())].into(), 0, 1),
+            Err(Damaged::Unread(_))
+        ));
         drop(store);
         fs::rename(failing, well).unwrap();
         assert!(!open(well).damaged);
