@@ -58,6 +58,7 @@ KEYS=200000 SETTLE=14 DURATION=10 RUNS="put-uniform:library:8192 get-uniform:lib
 | Gets just after them | 50,804 (44,204 to 57,599) | 54,918 (47,453 to 66,177) |
 
 That is 6 µs of a put's 155. The store was a fifth of the cost, so it can't close the gap to 0.3.0.
+One later profile on the busy machine gave ten stores 15 µs a put, of which compaction took 5.4, and a replica wrote 1,320 B for each. That is well above the 833 B of the store alone, and the difference was not traced.
 
 ## Small commits
 
