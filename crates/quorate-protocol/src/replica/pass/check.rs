@@ -66,7 +66,7 @@ impl Forwarded {
 
 #[derive(Debug)]
 pub(super) enum Job {
-    Reply(NodeId, u64, Unchecked),
+    Reply(NodeId, u64, Box<Unchecked>),
     Votes(Vec<(Voted, Vec<(Forwarded, Claim)>)>),
 }
 

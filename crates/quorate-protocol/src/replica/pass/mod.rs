@@ -547,7 +547,7 @@ impl Passes {
         let cx = Context { now: now.steady, view: &self.view, host };
         for (peer, serial, unchecked) in self.follower.take_replies(cx, &mut self.namespaces) {
             let has_signatures = unchecked.has_signatures();
-            let check = self.check(Job::Reply(peer, serial, unchecked));
+            let check = self.check(Job::Reply(peer, serial, Box::new(unchecked)));
             match has_signatures {
                 true => out.push(Output::Check(Box::new(check))),
                 false => self.checked(now.steady, host, check.run()),
