@@ -24,6 +24,7 @@ The wait for alignment is gone, and so is the limit on endorsements that went wi
 The first design gave a head start no watermark, on the argument that all members hold the same tops below its horizon. They don't: one that copied early holds a tombstone which a later one never saw. Only a watermark makes "absent" current then.
 
 **Tests.** The schedules `drained-into-a-stuck-group` and `stuck-group-drained` drop a key in one group, leave one undecided in the other, drain, lose a disk and replace every server, all with no writer.
+The first stalls if a join takes the highest horizon, which is the mutant `join-takes-the-highest-horizon`. Neither was run against the old wait for alignment.
 
 **Cost.** A head start takes about 600 B in the ledger, in each client's bounds, and once in each session. It ends at the group's next certificate, unless a key waits for a writer or a member is silent.
 
