@@ -64,7 +64,7 @@ These are the other 21.
 
 ## The scripts on rotations, revocations and restores
 
-Twenty of those ran later, and 15 passed unchanged. In one of them, `merge_loses_a_saved_write_under_a_record_without_credential`, the reads got no answer.
+Twenty of those ran later, and 15 passed unchanged. In one of them, `merge_loses_a_saved_write_under_a_record_without_credential`, the reads got no answer, which its faults allow.
 
 | Script | Result |
 |---|---|

@@ -88,7 +88,7 @@ On a busy machine under load, `revoke` took 1.7 to 3.3 s, and 12 to 17 s with on
 
 ## Not checked
 
-The model has one new era in each history, and no restore of running members. The tests on real processes have no drops.
+The model has one new era in each history, and no restore of running members.
 
 ## What is left
 

@@ -56,8 +56,8 @@ The rule needs two things of the layers below.
 **A write that leaves a cutoff must be saved as itself.** If a put may be absorbed by a rival's later one, its annotation is lost, since the rival never read it. So the gateway's `SET` is no blind put: it depends on the annotation that it finds, and needs a parent that is current.
 It may be absorbed only by a write whose cutoffs cover its own. Merging a client's waiting updates is fine, since each function still runs on the last one's result.
 
-**A tombstone must outlive the writes that it ends.** No write is applied after 12 hours, and a cutoff is kept for 24. So dead keys may be dropped after a grace of a day, but not sooner. If a rotation or a revocation hurries the drop,
-a write that is still in a slowed pipeline can bring an erased key back. The gateway must then refuse the writes that it received before that era, or an annotated tombstone must keep its grace.
+**A tombstone must outlive the writes that it ends.** No write is applied after 12 hours, and a cutoff is kept for 24. So dead keys may be dropped after a grace of a day, but not sooner. [No era hurries a drop](dropping-dead-keys.md),
+and under a shorter grace the gateway refuses a write sooner.
 
 ## Cost
 
