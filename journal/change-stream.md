@@ -24,6 +24,6 @@ Both were found on paper.
 ## What checks it
 
 The model in `changes/tests.rs` runs the real tracker against four members, with a liar, late votes, failed gets and crashes. It has no eras or moves. Two tests on real processes cover a kill, a liar that omits keys, an added group, and drops.
-The simulator does not run a stream, and no test meets a rotation or a restore.
+A third has a cursor meet a rotation and a restore. The simulator does not run a stream. Five mutants of the tracker are caught.
 
 Incremental backups do not use it yet.

@@ -41,6 +41,17 @@ These are single runs on a busy machine, with three liars.
 
 A profile of the client under puts has `memmove` at 14%, the curve at about 9%, the allocator at 7% and SHA-256 at 3%. Nothing else is above 4%. The copies were not traced, and may be moves of calls and futures, which are large.
 
+## Tuning
+
+With callers traced, no line of the client's profile under puts was above 2.3%, but for the kernel. The copies were moves of writes and certificates, and the rest looked like cache misses on each call's state.
+
+| Change | Gain |
+|---|---|
+| A proposer shares its write in an `Arc`, and a certificate is boxed where it is made | Not measured alone. The machine was too busy to show a few percent |
+| An idle client leaves no votes behind for a batch that every member has accepted | In the trial of 20,000 operations a second with no liar, requests fell from 7.02 to 6.49 for each, and bytes from 9,414 to 8,628 |
+| A client that names its `provider` takes values from there | A test shows where they come from. The bytes between providers were not measured |
+| Keeping a derived AES key for many records | Not built. It narrows the nonce, and a large store's gets would seldom find their key kept |
+
 ## Left as it is
 
 - An update that lost to later ones just before its slots moved ends as unknown, since headers don't move. Release 0.3.0 ran it again.

@@ -239,3 +239,13 @@ Another model, which wrote none of these changes, read their diffs.
 |---|---|---|
 | Seven tests of cutoffs, fences and shutdown, and `a_closed_connections_write_replaces_nothing…` | Their pipelines of `MSET`s are kept from merging | Sound, with the same assertions. None has a cutoff that ends one member of a merged pipeline |
 | `a_transaction_keeps_its_place_while_it_reads_the_time` | The delay falls on the call, since the clock has no operation of its own | The verdicts are the same, but the store in memory now keeps the order. It does not show that the client does |
+
+## The simulator's last checks
+
+The author of the change stream read these three changes to the simulator.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| `Drained`, for staged bytes | Wall clocks stop meanwhile, in runs that drop keys | Sound. Running clocks are endorsed for ever, by design |
+| `Drained`, for remembered entries beside liars | It no longer tries for a second before it stops the liars | As strict, since a failure of that try was excused |
+| The count of lost members | Another namespace's unreadable keys count too | As in 0.3.0, where such a member was lost as a whole. Such a run no longer shows that the first namespace goes on |

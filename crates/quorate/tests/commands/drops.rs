@@ -12,7 +12,7 @@ use crate::rotation::restores::{copy, restore};
 pub const SHORT_GRACE: &str = "--replica-tuning grace_seconds=1";
 const KEYS: usize = 40;
 
-fn start() -> (Dev, Client) {
+pub fn start() -> (Dev, Client) {
     let dev = Dev::start(&format!("--gateways 0 {SHORT_GRACE}"));
     let client = Client::open(dev.manifest().client_config).unwrap();
     (dev, client.with_timeout(Duration::from_secs(60)))
@@ -49,13 +49,13 @@ fn assert_every_other_is_left(dev: &Dev) {
 }
 
 /// Does something to each disk while the cluster is stopped.
-fn with_disks(dev: &mut Dev, act: impl Fn(usize, &NodeEntry)) {
+pub fn with_disks(dev: &mut Dev, act: impl Fn(usize, &NodeEntry)) {
     dev.stop();
     dev.manifest().nodes.iter().enumerate().for_each(|(place, node)| act(place, node));
     dev.resume(SHORT_GRACE);
 }
 
-fn restore_all(dev: &mut Dev) {
+pub fn restore_all(dev: &mut Dev) {
     with_disks(dev, |_, node| {
         restore(node);
         empty(&node.runtime_dir);

@@ -26,5 +26,6 @@ mod rotation;
 mod slips;
 mod space;
 mod status;
+mod streams;
 mod system_calls;
 mod unstarted;

@@ -19,7 +19,7 @@ use quorate_client::{Cause, Change, Client, Error, Options, Reason};
 
 use crate::harness::{Background, Dev, Ran, eventually};
 
-const OWNER: &str = "--owner cluster/client/dev.owner";
+pub const OWNER: &str = "--owner cluster/client/dev.owner";
 const KEYS: usize = 6000;
 
 /// Issues a credential in the file `name`, and opens a client with it.
