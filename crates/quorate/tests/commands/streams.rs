@@ -12,7 +12,7 @@ fn a_cursor_outlasts_a_rotation_but_not_a_restore() {
     dev.run("put key 1").ok();
     changes(&dev, "cursor").ok();
     dev.run("put key 2").ok();
-    dev.run(&format!("namespace rotate {OWNER}")).ok();
+    dev.run(&format!("namespace rotate {OWNER} --keep cluster/client/dev.credential")).ok();
     assert_eq!(changes(&dev, "cursor").json()["value"], "2");
 
     with_disks(&mut dev, |_, node| copy(node));
