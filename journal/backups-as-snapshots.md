@@ -48,3 +48,38 @@ A completed rotation that drops tombstones must also restart the backup, since a
 - **Clear a mark only when the fingerprints are equal, and leave the get as it is.** This is safe. With f liars marking everything, though, every honest member must hold the same record,
   and only repair brings that about for a write which the hold cut in two. An idle follower pulls every 500 ms, which is the whole hold.
 - **Use a transaction's `snapshot`.** It takes names, and can't know of a key that is created meanwhile.
+
+## Holds, memory and temporary files, as built
+
+The command first reads the namespace into encrypted temporary files, and then rereads what has changed until nothing has. To catch up, it asks the servers
+for a *hold*, during which the namespace's writes wait. A hold ends when the command has caught up, or after one second. If keys are expiring, it lasts 100 ms longer, plus the difference between the command's clock and the servers'. Its credential can begin the next only
+after nine times as long, and only three credentials of a namespace can take turns. A write that is held may reach its timeout, above all a transaction that also waits for a lock. Gets are not held, though one that meets an unfinished transaction may wait for it.
+
+A snapshot reads all groups at once, and writes nothing until it has caught up. It needs about 300 MB of memory, and up to 250 MB more for each billion records.
+Its temporary files take the size of the namespace's data and of what is written meanwhile, and 300 B for each record. If a group's members list their ids in different orders, they take up to 55 B a record more for each member. They go in `TMPDIR` if you set it, or else beside the output,
+or in `/tmp` for a pipe. A new map makes it list every id again, and a rotation makes it read every key again. `QUORATE_LOG=quorate_client::cut=debug` shows its progress.
+
+Other jobs read up to four groups at once. Listing a group of 500 million keys takes at least four minutes before the first key comes, and a new map starts that pass again.
+Beyond 900,000 ids, the client sorts them in temporary files, which take from 24 B an id to that much for each member. Point `TMPDIR` at a disk with room for them.
+A job slows down when the cluster is busy or its link is slow. `bench/bulk` measures these commands.
+
+## The rounds, as built
+
+The code is `cut/` in `quorate-client`, and `replica/session/holds.rs`. A member's *feed* is the list of its keys in the order of its log.
+
+A backup works in rounds. A round reads each member's feed, with fingerprints, from where the last round stopped. A list counts only
+once a request of that round has reached the feed's end, and only in the member's latest incarnation. An id's copy is *confirmed* if 2f+1 lists
+showed one record, or none, before the copy's get, and 2f+1 show the same now. The round gets every other id again. These gets take any current write, even an undecided one, so they need no writer.
+If none finds a newer write than was copied, every copy was current when the round began. A round covers all groups, and begins after the last one's gets have ended.
+
+Intents are resolved by the copied status records, so a transaction that was open at that instant is absent. But one that has validated its keys precedes
+every later write to them, and may yet commit. So the backup ends its hold, and follows each open transaction that has all of its locks, and whose premises no longer hold in the copy (`composite/cut.rs`).
+The copy gains one that commits. One that stays open for half a timeout counts as crashed, and a writer's backup aborts it. If a decision has left no trace, the rounds go on.
+Deadlines are judged by the time just before the last round began. Under a hold, that is the last reading of the clocks plus the time since.
+
+Writes leave a feed unlisted when the map changes or they are dropped. So a list begins again under a new map, and when its member's horizon passes the watermark at which it last ended.
+
+What each member listed for each id is on disk, in sorted runs. A round reads only the ids that were listed in it, and those that other members than its own had confirmed.
+
+`Hold` has a replica put off a namespace's `Write` requests for up to a second, or until 64 MiB of them wait.
+It is not stored, and safety does not rest on it. It only makes a round without changes likely.

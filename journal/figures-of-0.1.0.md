@@ -1,7 +1,7 @@
 # Release 0.1.0 on one machine, against its targets
 
 Every process of a run shared one machine: 32 virtual AMD EPYC cores and one disk, on a shared host whose speed can move by a
-third within minutes. [Separate machines](../docs/separate-machines.md) has the 40-server deployment, 36 million missed writes, and scaling
+third within minutes. [Separate machines](figures-of-0.2.0.md) has the 40-server deployment, 36 million missed writes, and scaling
 over machines. [Benchmarking](../docs/benchmarking.md) explains the scripts.
 
 The build is `942fee2`, unless a section names another. Groups have ten replicas (f = 3), fsync and TLS are on, and values have 300 bytes. Three replicas are
@@ -142,7 +142,7 @@ noise, and [a run on another machine](choosing-replicas.md#on-the-final-build) w
 
 | Target | Result |
 |---|---|
-| 36 million missed writes in 10 minutes, in bounded memory | See [separate machines](../docs/separate-machines.md#an-hour-away) |
+| 36 million missed writes in 10 minutes, in bounded memory | See [separate machines](figures-of-0.2.0.md#an-hour-away) |
 | Live p99 up by at most 20% | **Missed** for gets, at 35% and 27%. **Met** for puts |
 | At most 1.5 times the missed records' bytes | **Met** |
 | With nobody behind, repair takes at most 15% | **Met:** 8.6% of a replica's bytes, and 7.6% of the replicas' CPU |
@@ -161,7 +161,7 @@ runs. The outage is one run, with no liars. Times are in ms.
 | A provider hangs | | 2.4, 2.2 | 8.0, 7.5 | 13, 13 | 56 | 2 |
 
 No failed operation, no key paused for over a second, and no gap over 250 ms in an outage are all **met** at this rate. p99 up by at most 20% is
-**missed** in every change. [Separate machines](../docs/separate-machines.md#changes-under-full-load) has them under more load.
+**missed** in every change. [Separate machines](figures-of-0.2.0.md#changes-under-full-load) has them under more load.
 
 ## More groups and clients
 
@@ -186,7 +186,7 @@ xychart-beta
 
 | Target | Result |
 |---|---|
-| 85% of linear throughput | See [separate machines](../docs/separate-machines.md#more-groups). Here, 16 groups keep 35% of one group's operations per CPU-second, or 43% through gateways |
+| 85% of linear throughput | See [separate machines](figures-of-0.2.0.md#more-groups). Here, 16 groups keep 35% of one group's operations per CPU-second, or 43% through gateways |
 | A first operation doesn't wait for the whole cluster | **Met:** a new process's first get takes a median of 9 to 15 ms at every size |
 | A replica serves 10,000 sessions | **Met**, slowly. With one operation in flight on each: 15,079 a second, p99 1.3 s, 148 MiB at a replica, and 61 ms for a new client's first get. One run of `GROUP_COUNTS= DURATION=3 KEYS_PER_GROUP=10000 bench/scaling` |
 

@@ -103,3 +103,85 @@ were back at the release's rate (71,000 to 83,000 a second, and now 74,000 to 84
   Repair has a share of each replica's time. Neither was measured again.
 - **A share of the library's budget of bytes for each group.** A stalled group can't take all of a client's places, but with large values it can take all of its bytes.
 - A bound in bytes on the values that a lookup asks for.
+
+## The controller's rules and constants
+
+The code is `client/policy/flow.rs`, `dispatch.rs`, `ranking.rs` and `score.rs` in `quorate-protocol`.
+
+A client times every member's answers and votes. A member's *delay* is a moving mean, or the age of its oldest unanswered
+request if that is more. Its *queueing* is that delay less the least that it has shown. The least may rise by 1 ms a second, so a route
+that grows longer is learned.
+
+A group's *round trip* and *queueing* are the (f+1)th largest of its members'. So f liars can't raise either.
+
+### When a batch leaves
+
+A client has one flow controller for each group. A *batch* carries new operations and the later rounds of earlier ones
+together, so each member gets one packet. The first round of its gets is one [lookup](../docs/protocol.md).
+
+- A batch leaves at once if none is unanswered, or if it has 1,024 operations or 64 KiB of writes. So a lone operation never waits.
+- Otherwise it leaves when a round trip divided by the *window* has passed since the last, unless twice the window less one are unanswered.
+- Once a round trip, the window moves toward the round trip divided by twice the queueing, or by 2 ms if that is more. It
+  stays between 1 and 32, and at most halves or doubles.
+- A client that is spread over eight or more groups *paces* its small batches, those of under 128 operations. The next one waits for eight times the queueing beyond 5 ms,
+  and for 300 ms at most, even if the last has been answered. This keeps many such clients from queueing behind each other. The later rounds of single keys don't wait for it.
+- A batch is answered when 2f+1 members have answered its lookup, which waits for no cold value and no key's line. It
+  stops counting 50 ms after it is late. A batch of later rounds alone gets an empty lookup for this, if more than eight writes have begun or a limit is full.
+- A member may hold a lookup until the writes ahead of it commit. The client allows half of the queueing or an eighth of
+  the distance, whichever is more, and neither counts until it exceeds 2 ms. Members allow 25 ms at most.
+
+### How much work begins
+
+Each group has a limit on the operations that have begun, and a second one on the writes among them. Both start at 1,024. Once a round trip, a
+limit that was filled is multiplied by the target divided by the queueing, kept between 0.5 and 1.25, and its square root is
+added. The target is a sixteenth of the client's timeout, between 50 and 100 ms. The limit on writes follows only the extra queueing of votes, so
+a slow disk does not hold back gets. While the first limit is full, the second stays within a quarter of the writes under way, since a write costs many gets.
+One get may always be under way, so the first limit can still rise when stalled writes have filled it.
+
+A third limit counts the bytes of a group's writes. It is what the group's batches have lately carried in a quarter of the timeout, or in an eighth plus the distance if that is longer. It starts at 2 MiB, and stays
+between 256 KiB and 16 MiB. Writes under 16 KiB may always have 16 KiB under way, so one large value does not hold them back. An update that gives no size counts as the usual size of such updates. A key's updates share one place, but with values of 16 KiB or more they wait again after each write.
+A write of 2 KiB or more is refused as not applied if it has waited until its rounds would not end in time.
+
+Other operations wait unsigned, oldest first. One is refused as not applied when too little of its time is left to finish it. After such a refusal, nothing
+waits for over a second until that group's queue has emptied. So overload refuses the excess. Some writes that had begun can still end as unknown, [as measured](figures-of-0.2.0.md). If there are several groups, one
+may fill only about nine tenths of the client's `max_in_flight` and `max_bytes_in_flight`, so a stalled group leaves room for the others.
+
+### Whom a client asks
+
+Every member gets every write. The best 2f+1 each send every fingerprint of a lookup, and a share of the values. The key's id picks which,
+however they are ranked, so each member's page cache needs only a share of the popular values.
+
+The other members are asked for the fingerprints too, unless the lookup has at least 256 keys. Such a lookup goes to them only if one of the
+best is late, refuses, or differs on more than one key in 64. After that, every lookup goes to all members for eight times the usual wait. One
+large lookup in 16 always does, so that their delays stay known.
+
+| Part of a member's score | What it adds |
+|---|---|
+| Delay | As above |
+| Failed values | Up to the slack, which is defined below, for each lookup in which it withheld, spoiled or delayed its values. Failing one in 50 earns all of it |
+| Wasted rounds | 20 µs for each key that it cost a round. This row and the last add up to 1 s at most |
+| Catching up | 250 ms, while the member says that it is behind or adopting slots |
+| Proven lies | 10 s each, up to 60 s |
+
+The lowest score is best. The handicaps fade by a sixteenth a second.
+
+After a false vote, that member's votes are a last resort for 50 ms, and each later one doubles that, up to 30 s. So a
+liar seldom spoils a batch verification.
+
+### How long it waits
+
+Once a quorum has answered, the others get until the best members' usual delay plus the *slack*. That is 3 ms
+(`min_hedge_us`), eight times the queueing, and an eighth of the distance. So overload brings few extra requests. The client does not
+wait for a member whose score is past that. A value that a member is reading from its disk gets twice the group's usual time for that as well.
+
+A value that is late is asked of one more member, and then of all. But while a copy is arriving, as a large one does on a slow link, others are asked one at a time, until f+1 are arriving. The next is asked after 100 ms, or after a second if two copies are slow.
+
+While the map is in its copying phase, a client dials the groups that will take over its keys.
+
+### Trials in virtual time
+
+A trial loads ten real replica state machines, three of them liars, from real clients, and a seed replays it. It prints one
+line for each attack: latencies, then the requests, replies, bytes and signature checks that clients spend on an operation,
+and the share of reads that took two rounds and more. The network, disks and processors are a rough model,
+so trust the counts more than the times. `--run-queue` makes replicas wait for their cores, as on a full machine. It checks no answers; the [simulator](../docs/simulator.md) does.
+`bench/distance` and `bench/attacks` measure the same on real processes.

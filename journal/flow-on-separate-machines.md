@@ -1,7 +1,7 @@
 # The flow controller on separate machines
 
 Release 0.1.0's timers were tuned on loopback and failed elsewhere. So lookups and the [flow controller](flow-control.md) were judged on separate
-machines, in runs that alternated with the release. [The docs](../docs/separate-machines.md) have the set-ups and the commands.
+machines, in runs that alternated with the release. [The figures of 0.2.0](figures-of-0.2.0.md) have the set-ups and the commands.
 
 | Build | Commit |
 |---|---|
@@ -139,7 +139,7 @@ The target is now 100 ms.
 
 ## The latency goals, on `8d32157`
 
-[The docs](../docs/separate-machines.md) have these runs' set-ups and figures, and [many groups](many-groups.md) has the goals for scaling. Histograms were rounded to two digits. The model ran minutes before on the
+[The figures of 0.2.0](figures-of-0.2.0.md) have these runs' set-ups and figures, and [many groups](many-groups.md) has the goals for scaling. Histograms were rounded to two digits. The model ran minutes before on the
 same machines, and the product's liars were late in the same pattern as its own.
 
 ### The peak: missed

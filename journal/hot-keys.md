@@ -123,3 +123,15 @@ took a third round while 50 processes incremented. The cause was not traced.
 One run had a put p99 of 545 ms, against 301 and 397 on an earlier day, so `a3a62e7` and `942fee2` ran in turn on one machine. They gave 494, 371 and 489 ms,
 and 371, 360 and 410. So the difference was the machine. In a further run, on a busy host, 3 of the 2,335 reads that needed more than one round during the
 increments needed three or more.
+
+## The rules of turns, on ballots
+
+| Rule | Reason |
+|---|---|
+| A turn ends when its write is durable, or its writer leaves without having signed | A turn takes one round |
+| When a lower ballot arrives, the replica recalls its promise. A writer that has signed nothing hands it back, and keeps its place | Members that saw different orders agree with no timer |
+| A turn lapses after 250 ms, or longer if its writer asks or over 64 wait. The replica then empties its queue, and live waiters ask again | A paused crowd costs one lapse in all |
+| A waiting blind put is *absorbed* by a chosen blind write that is above the tops and promises which 2f+1 members had when they queued it. It counts as having come just before that write, and returns its certificate | Thousands of puts end in a few turns |
+| After a failed ballot a client waits longer for the last members, and after six it pauses for a random time | A liar can't always beat a slow honest member |
+
+For 250 ms after a get has raced with a write, a client asks every member for that key's value at once, if it is under 4 KiB.

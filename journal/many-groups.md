@@ -6,7 +6,7 @@ When every client uses every key, each has little to send to each group. With 10
 direct gateways served 1.49 million a second. The release's [forwarding](routing.md) gateways served 3.61 million on the same machines. The release's
 published 1.9 million had been measured before its connections were warm: its first run here gave 1.18 million.
 
-[The docs](../docs/separate-machines.md#more-groups) have the set-up. These are single runs of `a3d0d49`, on 600 machines.
+[The figures of 0.2.0](figures-of-0.2.0.md#more-groups) have the set-up. These are single runs of `a3d0d49`, on 600 machines.
 
 | Clients | Millions a second | Requests to replicas, an operation | Servers' CPU µs an operation, with tunnels | Get p50 and p99, ms |
 |---|---|---|---|---|
@@ -52,7 +52,7 @@ Pacing could not close a gap of 2.4 times, so [forwarding](routing.md) came back
 
 ## Against the release
 
-These ran on `6fb892c`, side by side on separate parts of one cluster of 996 machines. [The docs](../docs/separate-machines.md#more-groups) have the other columns. Each figure is one run, in
+These ran on `6fb892c`, side by side on separate parts of one cluster of 996 machines. [The figures of 0.2.0](figures-of-0.2.0.md#more-groups) have the other columns. Each figure is one run, in
 millions a second. A run in brackets was the first after its gateways started.
 
 | Groups | The release's forwarding | Forwarding now | Direct gateways | The library, as a share of clients that keep to one group |

@@ -115,7 +115,7 @@ before it, and 31/160, 26/113 and 21/168 after. The new build always ran second.
 
 ## What it does not fix
 
-The budget is [still missed](../docs/separate-machines.md) on that network at every rate, even at a tenth of the peak. A queue has
+The budget is [still missed](figures-of-0.2.0.md) on that network at every rate, even at a tenth of the peak. A queue has
 to stand before the client slows, so it settles at a shorter queue and never at none.
 
 Forwarding gateways send far fewer packets, and the servers' machines were 29% busy in place of 52%. But a get took more than twice

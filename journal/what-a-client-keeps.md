@@ -38,3 +38,8 @@ rotation then took ten million steps in 0.15 s: each answer was dropped at once,
 timeout. Seeds shrink this limit along with the others.
 
 The effect on large values at full speed was not measured.
+
+## The rule in force
+
+If a client's unfinished rounds keep over 128 MiB of one member's replies, the youngest drop its answers and ask again, as if the network had lost them. A round that has had
+room for a second longer than it should need counts as the youngest, so one that can't end does not stop the others.
