@@ -224,10 +224,12 @@ impl World {
             }
             let may_churn =
                 CHURNED.contains(&name) && self.servers.values().any(|server| server.liar);
-            let mut outcome = self.drain(name, if may_churn { SECOND } else { LONGEST_DRAIN });
-            if may_churn
-                && outcome.as_ref().is_err_and(|it| it.is_empty() || REMEMBERED.contains(&name))
-            {
+            let mut outcome = match may_churn {
+                true if REMEMBERED.contains(&name) => Err(BTreeSet::new()),
+                true => self.drain(name, SECOND),
+                false => self.drain(name, LONGEST_DRAIN),
+            };
+            if may_churn && outcome.as_ref().is_err_and(BTreeSet::is_empty) {
                 self.env.count("calm: liars kept some replica staging");
                 outcome = self.drain_without_liars(name);
             }
@@ -258,7 +260,7 @@ impl World {
     pub fn demand_service(&mut self) {
         let was_strained = self.plan.abandonments > 0 || self.tenant.is_some();
         if (was_strained || self.env.chance(0.2)) && self.wipe_one() {
-            self.demand_merges("a rebuild from an empty disk ends", Self::is_settled);
+            self.demand("a rebuild from an empty disk ends", Self::is_settled);
             self.env.count("calm: rebuilt from an empty disk");
             self.let_liars_help(false);
             self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);

@@ -219,8 +219,9 @@ impl World {
             let has_copy = |top| images().any(|it| !it.is_bad(key) && it.rank(key) >= top);
             images().filter(|it| it.is_bad(key) && !has_copy(it.rank(key))).count()
         };
+        let damaged = intact().map(|it| it.store.image.borrow()).filter(|it| it.is_damaged());
         let lost = self.listed(group).filter(is_lost).count()
-            + self.keys.iter().map(losers).max().unwrap_or(0);
+            + damaged.flat_map(|it| it.keys()).map(|it| losers(&it)).max().unwrap_or(0);
         let map = self.operator.map();
         let swapped = match &map.phase {
             Phase::Switching { previous, since } if *since < map.epoch() => {

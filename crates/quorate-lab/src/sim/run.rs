@@ -7,7 +7,6 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::map::Phase;
 use quorate_protocol::record::Key;
-use quorate_protocol::status::Cause;
 use quorate_protocol::time::{Micros, SECOND};
 
 use super::env::{Host, Task};
@@ -17,10 +16,8 @@ use super::server::{Fate, Server, TWIN};
 use super::trace;
 use super::user::{Kind, PATIENCE, User};
 use super::world::World;
-use crate::attack::Script;
 
 const LONGEST_WAIT: Micros = 120 * SECOND;
-const MERGE_PATIENCE: Micros = 40 * SECOND;
 /// How often the writers may be stopped before they leave no write unfinished.
 const STOPS: usize = 3;
 
@@ -167,31 +164,6 @@ impl World {
             && self.honest_members().all(|server| server.serves() == Some(map.epoch()))
     }
 
-    /// Runs until `done` holds. A merge that has long waited for a key to be decided gets a writer, and a
-    /// quorum for it.
-    pub fn demand_merges(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        if self.run_until(MERGE_PATIENCE, &done) || !self.has_undecided_key() {
-            return self.demand(what, done);
-        }
-        self.env.count("calm: a merge needed a writer");
-        let script = self.nemesis.script.clone();
-        if self.nemesis.liars_help {
-            self.nemesis.script = Some(Script::default());
-            self.restart_liars();
-        }
-        self.connect_writer();
-        self.demand(what, done);
-        self.nemesis.script = script;
-    }
-
-    fn has_undecided_key(&self) -> bool {
-        let machines = self.honest_members().filter_map(|server| server.machine.as_ref());
-        let mut stuck = machines.flat_map(|machine| machine.status().stuck);
-        stuck.any(|it| {
-            it.namespace == self.keys[0].namespace && matches!(it.cause, Cause::Undecided(_))
-        })
-    }
-
     /// Whether the key's honest owners show one top, which they know to be final.
     pub fn has_converged(&self, key: &Key) -> bool {
         let group = self.operator.map().layout.group_of(&key.id);
@@ -252,9 +224,7 @@ impl World {
         let limit = self.env.now + LONGEST_WAIT;
         while !is_over(self) && self.oracle.finding.is_none() {
             let helps = self.nemesis.liars_help;
-            self.demand_merges("merges and map changes end", |w| {
-                is_over(w) || w.needs_liars() != helps
-            });
+            self.demand("merges and map changes end", |w| is_over(w) || w.needs_liars() != helps);
             self.let_liars_help(self.needs_liars());
             if self.env.now > limit {
                 self.oracle.fail(Check::Liveness, "merges and map changes end too late".into());

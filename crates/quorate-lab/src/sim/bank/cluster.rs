@@ -90,10 +90,7 @@ impl World {
     pub fn mend_clocks(&mut self) {
         let hosts = Vec::from_iter(self.processes.keys().copied());
         hosts.iter().for_each(|&host| _ = self.clock(host));
-        // With a lag shorter than a client's pauses, a slow clock's ballots never pass the minimum.
-        let is_lag_short =
-            self.plan.replica.passes.acceptor.minimum_lag < 2 * quorate_protocol::time::SECOND;
-        if self.may_refuse_deadlines() || is_lag_short {
+        if self.may_refuse_deadlines() {
             let honest = Vec::from_iter(hosts.into_iter().filter(|&host| !self.is_liar(host)));
             honest.into_iter().for_each(|host| self.process(host).skew = 0);
         }

@@ -2,6 +2,7 @@
 
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::pass::Request;
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
@@ -25,6 +26,20 @@ fn lookups_of_undecided_keys_leave_a_listing_its_turn() {
     assert!(!votes_in_the_end(&mut bench));
     bench.peer(3).ends_listings = true;
     assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_listing_goes_on_though_undecided_keys_fill_half_of_its_hints() {
+    let mut bench = Bench::with(0, Settings { hints: 3, ..quick() });
+    bench.seal(PEERS, 20);
+    let undecided = batch([1, 2].map(|name| write(key(name), 10, &[], b"v")));
+    bench.each([2, 3], |peer| peer.hold(&undecided, Accepted));
+    bench.peer(3).ends_listings = false;
+    bench.run();
+    bench.peer(3).requests.clear();
+    bench.run();
+    let asks_for_entries = |it: &Request| matches!(it, Request::Pull { entries: 1.., .. });
+    assert!(bench.peer(3).requests.iter().any(asks_for_entries));
 }
 
 #[test]
