@@ -6,9 +6,9 @@ These are the authors' own lists, by area. [The second reading](second-reading-o
 
 Loosened:
 - Seeds excuse "outcome unknown" within the acceptors' memory (10 s) of a restart or a new epoch.
-- A merge that has waited 40 s for an undecided key gets a writer, and honest liars if there is no quorum without them.
+- Taken back since: honest liars for a merge that had waited 40 s for a key, and right clocks wherever `minimum_lag` was below 2 s.
 - Convergence needs a connected writer. Damage in the other namespace need not be mended. `Drained` may stop the liars for the acceptors' entries.
-- Clocks are mended in the calm if `minimum_lag` is shrunk below 2 s. No bank in runs with restores or under 16 waiters. After a salvage the last `resolve` may fail.
+- No bank in runs with restores or under 16 waiters. After a salvage the last `resolve` may fail.
 - Audits are not judged during a restore, and the owner's session does not audit. No key's cache is cold more than 7 times in 8. Stalls get 120 s.
 - pursuit-across-a-move and move-past-false-gaps demand only that the update ends (known issue above).
 - Schedules allow up to 3 s for a call in find_absent, offered-loser and pursuit-across-a-move; damage waits 14 s, not 4; the writer in the room schedules may sign one batch for each key.
