@@ -21,3 +21,8 @@ The earlier seeds no longer draw the same runs, so they were [tried with this fi
 
 `members_that_serve_other_reads_do_not_end_a_get_by_refusing_it` fails without the fix, and so did that seed. A client that asks for more values than replicas can give may now wait until its deadline, where it failed after a second.
 It adds no message, and was not timed.
+
+## On a slow link
+
+The simulator later showed the same with bursts that were over half a second apart. A member counted as busy only if it had served a read in the last half second. It now does if it has served one since it began to refuse this get.
+`members_that_serve_other_reads_do_not_end_a_get_by_refusing_it` has that case too.

@@ -207,6 +207,8 @@ impl World {
         }
         let outcome = self.drain(name, LONGEST_DRAIN);
         self.restart_liars();
+        // They must have started before they can be stopped again.
+        self.run_for(1);
         outcome
     }
 

@@ -122,8 +122,9 @@ fn single_refusals_by_different_members_do_not_end_a_get() {
     assert_eq!(scene.ended.get(&1), Some(&Ok(None)));
 }
 
-/// Refuses the reads of one key for three seconds, beside gets of another key if `is_busy`.
-fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failure> {
+/// Refuses the reads of one key for three seconds, beside gets of another key if `is_busy`. The client hears
+/// nothing for a `gap` after each burst.
+fn get_at_the_end_of_every_burst(is_busy: bool, gap: Micros) -> Result<Option<Vec<u8>>, Failure> {
     let mut scene = Scene::new(Limits::default());
     [1, 2].into_iter().for_each(|key| scene.submit(10 + key, key, Operation::put(vec![7])));
     scene.run(SECOND, |_, _| Treatment::Serve);
@@ -139,6 +140,7 @@ fn get_at_the_end_of_every_burst(is_busy: bool) -> Result<Option<Vec<u8>>, Failu
             Request::Ask(key, _) if key == id(1) => Treatment::Refuse(Refusal::Overloaded),
             _ => Treatment::Serve,
         });
+        scene.group.run(gap);
     }
     scene.run(2 * SECOND, |_, _| Treatment::Serve);
     scene.ended.remove(&1).expect("the get has ended")
@@ -186,8 +188,9 @@ fn a_get_keeps_a_record_whose_member_refuses_to_show_it_twice() {
 
 #[test]
 fn members_that_serve_other_reads_do_not_end_a_get_by_refusing_it() {
-    assert_eq!(get_at_the_end_of_every_burst(true), Ok(Some(vec![7])));
-    let refused = get_at_the_end_of_every_burst(false).unwrap_err();
+    assert_eq!(get_at_the_end_of_every_burst(true, 0), Ok(Some(vec![7])));
+    assert_eq!(get_at_the_end_of_every_burst(true, 600 * MILLISECOND), Ok(Some(vec![7])));
+    let refused = get_at_the_end_of_every_burst(false, 0).unwrap_err();
     assert!(matches!(refused.cause, Cause::Unavailable { .. }), "{refused:?}");
 }
 

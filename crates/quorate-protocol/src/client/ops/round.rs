@@ -162,7 +162,10 @@ impl Round {
         let now = cx.now.steady;
         for (place, link) in cx.group(self.group).links.iter().enumerate() {
             let served_at = link.session.as_ref().and_then(|session| session.served_at);
-            if served_at.is_some_and(|at| now < at + LASTING_OBSTACLE / 2) {
+            // On a slow link, it may have served nothing since the last burst.
+            let blocked = self.blocked_since.get(place).and_then(|it| Some(it.as_ref()?.since));
+            let is_since = |at: Micros| blocked.is_some_and(|since| since <= at);
+            if served_at.is_some_and(|at| now < at + LASTING_OBSTACLE / 2 || is_since(at)) {
                 self.helped(place);
             }
         }
