@@ -56,3 +56,11 @@ Three runs each at f = 3, in a test build, with the command and ten replicas on 
 |---|---|---|---|
 | 1 | 7 | 25 to 34 ms | 63 to 85 ms |
 | 20,001 | 36,330 | 7.6 to 12.6 s | 135 to 236 ms |
+
+## What a testimony holds
+
+A certificate shows that a write was chosen, so each of its voters must go on holding that write or a later one. An audit shows a replica the hash of its own vote, and has it
+sign a *testimony*: what it holds for the key, its watermark and horizon, and the last restore or salvage that it knows of (`audit.rs`). Both statements name its incarnation by a random tag of 32 bits, since a restore can make its number recur.
+Set `certificate_log` in a client's configuration to keep certificates, and run [`quorate audit`](../docs/cli.md#audits).
+
+A false drop is perjury too, if the write can't expire and f+1 other voters testify that they still hold it, with watermarks that have reached the claimed horizon. The proof encloses their testimonies.

@@ -99,3 +99,18 @@ The first and last are the mutants `removed-key-listed-again` and `peers-segment
 - A backup with more than one part. Its backups are small, so a kill seldom leaves a part to cut. `bulk/resuming.rs` directs those cases.
 - The same ambiguous files in every store of a group. The advice is then to start each on an empty directory and keep the old one, and
   the operator has to find the strays itself.
+
+## Locks and reservations, as built
+
+Two different maps for one epoch split the cluster, because a server that has one refuses all that follow the other. So `apply` takes a lock on 2f+1
+servers of every group before it signs, and a command in another copy of the directory waits. If the holder's machine dies, the lock ends after about a minute.
+
+Those servers also *reserve* the epoch for the command's draft, on their disks. If that command dies, the next one signs the same map, from whichever directory it runs. If it had meant to sign another, it
+then stops, so that you can check the list and apply again.
+
+A draft that begins, alters or ends a switch may no longer be safe, so a command that meant to sign another map signs nothing, and prints the draft's server list. Repeat the interrupted command with that list.
+Or add `--assume-newest` to pass over the draft, but only if no other directory has signed it. The servers then keep both drafts, and agree to neither. So if that command is interrupted too, run it again in the same directory.
+
+With `--assume-newest`, the lock and the reservation cover only the servers that answer.
+A server that loses its disk regains the reservation as it merges. If its peers hold different drafts, it agrees to none, so go on in the directory that signed, or add `--assume-newest` if none did.
+If `status` shows servers as `forked`, discard the directory whose map lost, and replace any server that took that map.

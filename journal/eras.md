@@ -95,3 +95,21 @@ The model has one new era in each history, and no restore of running members.
 - An expired credential's signatures count until it is revoked.
 - An honest laggard may hold a void record that the others have dropped. It is no candidate, so beside f silent members that key waits for an overwrite.
 - The operator can't write, so a restore's era waits for a writer if a copy holds an undecided write.
+
+## Certificates, as built
+
+Every [ballot](../docs/protocol.md) begins with an *era*. A revocation, rotation, restore or salvage begins a new one, by a signed *certificate* (`formats/era.rs`).
+
+| Certificate | Signer | What it says |
+|---|---|---|
+| A *charter* | The owner | Whose signatures are void from which era, and the data keys. Each member has a libsodium sealed box with the last two, and older ones are encrypted under the current one |
+| A *recovery* | The operator | That a group may have lost writes from before this era |
+
+Replicas store the latest of each, pass them on, and send them to a client ahead of anything of their era. A replica that has one refuses the ballots of older eras. An era's number is the Unix time by the servers' clocks,
+so a restore can't make it repeat. A data key is derived from the owner's key and the era that it began, which is also its generation.
+
+An era is *complete* in a group once the watermarks and horizons of 2f+1 members have reached it. Every older write has then been chosen or lost for good. `revoke` and `rotate` wait for that in every group.
+They then begin and complete a second era, since an honest client may have been repeating a thief's write under its own signature.
+
+Before any server sees a charter, the owner writes its unsigned contents by compare-and-swap to the namespace's *register*. That is a single key in a companion namespace, which only the owner's key can reach.
+So no two copies of the owner's file publish rival charters. An owner that does so on purpose can delay its own namespace's calls. Replicas keep its saved writes by [warrants](../docs/repair.md#warrants).
