@@ -114,3 +114,21 @@ Or add `--assume-newest` to pass over the draft, but only if no other directory 
 With `--assume-newest`, the lock and the reservation cover only the servers that answer.
 A server that loses its disk regains the reservation as it merges. If its peers hold different drafts, it agrees to none, so go on in the directory that signed, or add `--assume-newest` if none did.
 If `status` shows servers as `forked`, discard the directory whose map lost, and replace any server that took that map.
+
+## Each of a client's files, when it is the wrong one
+
+| File | Belongs to | If it is foreign | If it is old or repeated | If it is cut short |
+|---|---|---|---|---|
+| Credential, owner's file | A cluster and a namespace, by the operator's signature | Refused with another cluster's map | Replicas refuse a credential that is revoked or has expired | Refused |
+| Configuration | Whatever its map and credential name | Refused if those two disagree | Nothing in it ages | Refused if a required key or a part of a string is missing |
+| Map | A cluster and an epoch, by the operator's signature | Refused | The client learns newer ones from the replicas | Refused |
+| Map cache | The same | Ignored | Ignored unless it descends from the map | Ignored |
+| Certificate, proof | A cluster, an epoch and a record. It encloses that epoch's map | `verify` exits with 1, as it does if the enclosed map was changed | Stays valid, for the version that it names. A proof about a vote of release 0.2.0 or earlier is refused, since it [can't name an incarnation](../docs/threat-model.md#audits) | Refused |
+| Certificate log | Each line is a certificate or a map | `audit` skips the line, and exits with 2 if none is left | A repeated line counts once | The torn line is skipped |
+| `OWNER_FILE.issued` | Each line names a namespace and a key | The line is ignored | A key that it lacks needs `--unlisted` | The torn line is ignored |
+| Checkpoint | A kind of job, a cluster and a namespace | Refused | An export or backup always [starts anew](../docs/backup.md#resuming). An import stops if its work is gone | An export or backup starts anew, and an import stops. Refused if too little is left to show its kind |
+| `FILE.partial` | Its checkpoint, by its name | Refused if it is a link, another user's or readable by others | The export starts anew | The export starts anew |
+| Export | Nothing, so it imports anywhere | | The last line of a key wins | [Refused](../docs/backup.md#json-lines) |
+| A backup's part or index | The manifest and the inventory, by its hash | `restore` stops, and `backup` refuses the base. A full backup restores without its index | The same | The same |
+| A backup's inventory, which lists its files for [incremental backups](../docs/backup.md#incremental-backups) | The credential, by its signature, and a backup key | `backup` refuses the base | Refused unless its files are there | Refused |
+| A backup's manifest | Its age key and its [signer](../docs/backup.md#who-signed) | Refused under another key or signer | `restore` says when the backup was made | Refused |

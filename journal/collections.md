@@ -86,3 +86,25 @@ On two busy cores a `SCAN` of 1,000 keys took 50 ms, and one of 800,000 took 8 s
 
 - That a command on a collection should end a given-up write, as a conditional `SET` does. It made two stalled pipelines drop each other's `RPUSH`es, and [was taken out](given-up-writes.md).
 - That reading `get_versioned` and `expire` once was enough. Both were rewritten while kinds were being added, and then showed or misreported a collection. One test now tries every call for strings on a list.
+
+## Figures by kind, through the gateway and the library
+
+`bench/collections` gave these figures for one key with entries of about 22 bytes, with f = 3 and three liars. Valkey synced each write. Each cell is the range over the kinds and over two runs, on two cores of a busy machine.
+
+| Key | Through | Read, ms | Write, ms | 50 writers, a second | A pipeline of 500, a second |
+|---|---|---|---|---|---|
+| A string | The gateway | 0.57 to 1.2 | 7.8 to 8.8 | 3,100 to 3,600 | 46,000 to 53,000 |
+| A string | The library | 1 to 1.3 | 8.6 to 15 | 1,600 to 2,200 | 9,600 to 13,000 |
+| A string | Valkey | 0.02 to 0.05 | 2.4 to 2.9 | 10,000 to 15,000 | 53,000 to 72,000 |
+| Any collection of 10 or 1,000 | The gateway | 0.66 to 2 | 5.6 to 26 | 1,100 to 3,600 | 25,000 to 67,000 |
+| Any collection of 10 or 1,000 | The library | 0.95 to 4.1 | 6.5 to 110 | 560 to 3,400 | 2,300 to 25,000 |
+| Any collection of 10 or 1,000 | Valkey | 0.01 to 0.07 | 1.2 to 3.7 | 7,500 to 14,000 | 40,000 to 140,000 |
+| A hash, set or sorted set of 40,000 | The gateway | 3.5 to 10 | 40 to 76 | 250 to 630 | 5,700 to 13,000 |
+| A hash, set or sorted set of 40,000 | The library | 4.6 to 11 | 55 to 100 | 350 to 600 | 3,400 to 4,500 |
+| A hash, set or sorted set of 40,000 | Valkey | 0.01 to 0.24 | 2.3 to 3.8 | 8,500 to 11,000 | 58,000 to 130,000 |
+| A queue of 40,000, pushed and popped | The gateway | 1.7 to 2.6 | 8.1 to 22 | 1,100 to 2,300 | 9,700 to 21,000 |
+| A queue of 40,000, pushed and popped | The library | 2.4 to 2.5 | 11 to 14 | 1,600 | 3,200 to 4,500 |
+| A queue of 40,000, pushed and popped | Valkey | 0.02 to 0.18 | 2.8 to 2.9 | 10,000 to 11,000 | 90,000 to 91,000 |
+| A list of a million, appended to | The gateway | 1.6 to 2.6 | 9.7 to 14 | 790 to 2,300 | 14,000 to 23,000 |
+| A list of a million, appended to | The library | 2.1 to 2.3 | 9.9 to 14 | 1,400 to 1,900 | 11,000 |
+| A list of a million, appended to | Valkey | 0.03 to 0.15 | 2.1 to 3.5 | 11,000 to 13,000 | 42,000 to 79,000 |

@@ -101,3 +101,16 @@ In a test build on a busy machine, with the stamp written out, encoding 100 byte
 - The form that tidies only deleted and expiring keys. The reading rules already allow an intent with no entry, so it needs only a commit that shortens the entry's keys.
 - Homes for hot keys, and forwarding to them.
 - One read pass for a gateway's `MGET` of idle keys. Its first gets don't note the watermarks from before them.
+
+## Failures in a merged transaction, as built
+
+| Cause | Those that use it | The others |
+|---|---|---|
+| A key lacks its required version, can't be read, or would grow a [full namespace](../docs/quotas.md) | They fail | They go on |
+| A key has expired | They take it for absent, and the commit deletes it | They go on |
+| A write changes a key that is only read | They try again. For the next second, the client's transactions lock that key even to read it | They try again |
+| A group stalls, or saves no writes | They wait for the group with no key locked, until their timeout | They try again after one patience, or a third of their timeout if that is shorter |
+
+A crashed client may leave keys locked. A writer that meets such a lock aborts the transaction after its *patience*: 250 ms, or ten of the
+owner's rounds if that is longer, up to 5 s. It doubles with each abort, three times at most, and never passes 10 s. It counts from the writer's first wait,
+so calls with a shorter timeout add up. A client whose rounds take over 3 s looks like one that has crashed, so a writer that wants its keys can abort its every try.

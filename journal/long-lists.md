@@ -80,3 +80,14 @@ The six mutants of `lists.toml` are caught. The simulator has no lists.
 - Nothing keeps a page between calls, so each of a burst of the library's pops fetches the same one. A cache would have to be dropped at a restore, which can make a name be used again.
 - Exports, imports and backups hold one whole list in memory.
 - Restoring only some groups can part a head from its anchor or its pages, like any transaction. The list then answers `DAMAGED`, or leaks pages. If it shared them with a copy, it could show that copy's elements. None of that was run.
+
+## What each command costs
+
+| Command | What it costs on a long list |
+|---|---|
+| `LPUSH`, `RPUSH` | An update of the head. The push that fills a page is a transaction |
+| `LINDEX`, `LRANGE` | Two rounds: one for the head, and one for up to 512 pages |
+| `LPOP`, `RPOP`, `LMOVE` | A write of the head, and two more rounds for each page that they come to |
+| `LLEN`, `LTRIM`, `DEL`, `EXPIRE`, `RENAME`, `COPY` | They read no page. Up to 256 copies share their pages, and further ones rewrite them |
+| `LPOS`, `LINSERT`, `LREM` | They read the pages as far as they search |
+| `LSET`, `LINSERT`, `LREM` | They rewrite the page that they change, and some of its neighbours. Thousands of such edits make the head some KiB larger, and every command slower |

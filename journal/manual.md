@@ -12,6 +12,9 @@ the others used, or said how many servers to buy. Only the deployment guide's co
 | Which test checks which promise, and results of whole runs | [promises-and-tests.md](promises-and-tests.md) | A user needs the contract. The map to tests ages with every rename |
 | Catalogues of attacks, faults, flags and scripts, and the formats of scripts and histories | crates/quorate-lab/README.md and bench/README.md | Only those who change Quorate need them. They were moved whole, so the repository is no shorter for it |
 | Options of commands, metrics' meanings and log lines | `--help`, `/metrics` and the lines themselves | The tables repeated what the product prints |
+| The store's format, updates and reserve | crates/quorate-store/README.md | An operator needs only sizes, failures and upgrade steps |
+| Constants and inner rules of flow control, turns, eras and backups | The last section of each subject's entry | They change no step that a user takes. They were moved whole |
+| Full tables from separate machines | [figures-of-0.2.0.md](figures-of-0.2.0.md) | They measure earlier releases, so the manual keeps a summary |
 | Bounds on a liar's list, and figures of the bulk commands | [listing.md](listing.md) | They are reasons and measurements, not steps |
 
 ## Testing the commands

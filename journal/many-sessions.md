@@ -47,6 +47,8 @@ A slice of 8 gained nothing that these runs can show, so it stays at 16.
 A vote says "I hold this or higher", so a replica that will hold a higher record need not check a lower one. It checks the
 highest waiting put first, since a forged one must cover nothing. Only batches of a single put are treated so.
 
+As built, each turn of a replica's loop first serves its peers, new sessions and those that send over 20 requests a second. It then reads 16 of the other sessions and writes to 32.
+
 ## 10,000 sessions
 
 `GROUP_COUNTS= bench/scaling`, with no liars and all cores shared:

@@ -30,7 +30,7 @@ These were weighed on paper.
 
 ## What was built
 
-The *checkpoint* ([docs](../docs/keys.md#checkpoints)) is both the evidence for voiding and the rotation's place. The owner's file of progress is gone,
+The *checkpoint* is both the evidence for voiding and the rotation's place. The owner's file of progress is gone,
 so there was no second mechanism to validate. Tickets bind a report to a stretch in which the replica was not restored. They include
 the epoch, or slots could move from a restored group to one whose tickets still hold.
 
