@@ -53,10 +53,15 @@ impl Admission {
     }
 
     /// Whether a transaction has waited so long that it might be cut off in its commit.
-    pub(super) fn is_too_late(&self, Term { began, deadline }: Term, now: Micros) -> bool {
+    pub(super) fn is_too_late(&self, term: Term, now: Micros) -> bool {
+        self.lacks(1, term, now)
+    }
+
+    /// Whether it has less left than so many `times` what it needs.
+    fn lacks(&self, times: u64, Term { began, deadline }: Term, now: Micros) -> bool {
         let timeout = deadline.saturating_sub(began);
         let most = if self.is_slow(self.usual) { timeout - timeout / 8 } else { timeout / 2 };
-        deadline.saturating_sub(now) < (timeout / 8 + 3 * self.usual).min(most)
+        deadline.saturating_sub(now) < (times * (timeout / 8 + 3 * self.usual)).min(most)
     }
 
     fn is_slow(&self, duration: Micros) -> bool {
@@ -89,8 +94,11 @@ impl Admission {
     }
 
     fn advance(&mut self, now: Micros) {
+        // In a standing queue every place would go to one with no time to spare, and a hiccup cut them all off.
+        let has_fresh = self.queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
         while let Some(next) = self.queue.front() {
-            let is_refused = self.is_too_late(next.term, now) || next.commitment.is_given_up();
+            let is_refused = self.lacks(1 + u64::from(has_fresh), next.term, now)
+                || next.commitment.is_given_up();
             if !is_refused && self.taken >= self.places {
                 return;
             }
