@@ -217,6 +217,9 @@ In each, an entry that no sweep had read first showed in the parent of a later w
 | `a_liar_with_a_writer_that_overfills…` | The first member restarts 32 times | Sound. It takes that to get all 500 copies, and the verdict is the same |
 | `a_write_that_was_replaced_long_ago…` | It has a writer, where the known issue had none | Sound, since two accepts decide nothing |
 | The saved write after a restart and a lost disk, and the rival charter | Known issues that were narrowed or fixed | The first keeps its old scenario as a known issue. The second is stricter |
+| `a_reader_needs_no_writer_after_a_power_cut…` | It is no longer expected to fail | Sound. Its body is the same |
+| `tests/promises/unknown_outcomes.py` | A directed episode comes before the storm | Stricter for `SETTLE`. The control's wrong counts now come from that episode, so they no longer show that the storm alone would catch one |
+| `an_earlier_charter_warrants_no_write_of_a_later_era` | An honest link is no longer cut | The assertions are the same. With the cut, its mutant escaped |
 
 ### Drops, and the third reader's own changes
 

@@ -66,3 +66,15 @@ async fn merged_transactions_share_an_unknown_outcome_but_no_refusal() {
     assert!(replies.starts_with("+OK|+OK|+QUEUED|+QUEUED|-NOTAPPLIED"), "{replies}");
     assert!(replies.ends_with("|:1|$1|3|"), "{replies}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cutoff_ends_only_its_own_transaction_in_a_merged_pipeline() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::Overtaken(500)]);
+    let mut closed = gateway.send_and_close("MSET h 1 a 1|MSET h 2 k old|MSET h 3 b 1").await;
+    let mut other = gateway.sibling(0).connect();
+    assert_eq!(other.ask("SET k new").await, "+OK|");
+    let codes = closed.first_lines(3).await.into_iter().map(|it| it[..3].to_owned());
+    assert_eq!(Vec::from_iter(codes), ["+OK", "-NO", "+OK"]);
+    assert_eq!(other.ask("GET k|GET h").await, "$3|new|$1|3|");
+}
