@@ -27,9 +27,9 @@ use super::link::{Link, Peer};
 use super::roster;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
-/// An update takes a round for each rival, and about five at a home. So with fewer gateways than this it
+/// An update takes a round for each rival, and about seven at a home. So with fewer gateways than this it
 /// stays at its origin, unless transactions hold its key for longer.
-const CROWD: usize = 5;
+const CROWD: usize = 8;
 /// While so many of a gateway's last 64 transactions had hot keys, the others *follow* them to the homes. Run
 /// here, they would make small batches, and hold up a home's large attempts on keys that are not yet hot.
 const FOLLOWED: u32 = 8;
