@@ -25,6 +25,8 @@ pub(super) struct Call {
     pub(super) deadline: Micros,
     /// How far a line that moves may put off the deadline of an update.
     pub(super) latest: Micros,
+    /// Whether it is [admitted](Operation::Admitted) once it has a place here.
+    pub(super) is_admitted: bool,
     pub(super) caller: oneshot::Sender<Ended>,
 }
 
@@ -124,11 +126,14 @@ impl Calls {
         for (&group, lane) in &mut self.lanes {
             while lane.running < share
                 && room > 0
-                && let Some(call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
+                && let Some(mut call) = lane.urgent.pop_front().or_else(|| lane.held.pop_front())
             {
                 if !matches!(call.operation, Operation::Get) || !call.caller.is_canceled() {
                     (lane.running, room) = (lane.running + 1, room - 1);
                     let is_sample = !matches!(call.operation, Operation::Admitted(_));
+                    if call.is_admitted && is_sample {
+                        call.operation = Operation::Admitted(Box::new(call.operation));
+                    }
                     calls.push((call, Some(Permit { group, is_sample })));
                 }
             }

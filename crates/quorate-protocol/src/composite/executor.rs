@@ -241,7 +241,13 @@ impl Executor {
             timers_made,
         });
         Self {
-            handle: Handle { shared, deadline: 0, latest: 0, max_held: usize::MAX },
+            handle: Handle {
+                shared,
+                deadline: 0,
+                latest: 0,
+                max_held: usize::MAX,
+                is_admitted: false,
+            },
             jobs,
             blocked,
             tasks: FuturesUnordered::new(),
@@ -294,7 +300,7 @@ impl Executor {
         self.handle.shared.now.set(now);
         self.run_tasks();
         let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
-        for (calls::Call { id, operation, deadline, latest, caller }, permit) in calls {
+        for (calls::Call { id, operation, deadline, latest, caller, .. }, permit) in calls {
             self.calls_made = self.calls_made.wrapping_add(1);
             let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
             self.waiters.insert(token, Waiter::Task(caller, permit));
@@ -426,12 +432,18 @@ pub(super) struct Handle {
     latest: Micros,
     /// How many bytes the keys of its transaction or snapshot may hold.
     pub(super) max_held: usize,
+    is_admitted: bool,
 }
 
 impl Handle {
     /// The same, with another deadline.
     pub(super) fn until(&self, deadline: Micros) -> Self {
         Self { deadline, latest: deadline, ..self.clone() }
+    }
+
+    /// The same, whose operations the client neither holds back nor refuses if they `are_admitted`.
+    pub(super) fn admitting(&self, are_admitted: bool) -> Self {
+        Self { is_admitted: are_admitted, ..self.clone() }
     }
 
     /// The same, for updates that may wait until `latest` in a line that moves.
@@ -452,6 +464,7 @@ impl Handle {
             operation,
             deadline: self.deadline,
             latest: self.latest,
+            is_admitted: self.is_admitted,
             caller,
         });
         receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))

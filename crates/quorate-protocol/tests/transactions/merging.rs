@@ -127,3 +127,13 @@ fn an_unreadable_status_record_fails_no_transaction() {
     let client = world.client(true, PATIENCE);
     world.wait(world.set(&client, "a", (1, None))).unwrap();
 }
+
+#[test]
+fn a_merged_attempt_does_not_wait_for_its_clients_window() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    let calls = ["hot a", "hot b", "hot c"].map(|keys| world.set(&client, keys, (1, None)));
+    world.pass(world.round_trip);
+    world.is_jammed = true;
+    calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
+}

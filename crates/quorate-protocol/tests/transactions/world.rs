@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use quorate_protocol::client::{Cause, Output, Times, Token};
+use quorate_protocol::client::{Cause, Operation, Output, Times, Token};
 use quorate_protocol::composite::{
     Answer, Call, Committed, Declared, Executor, PATIENCE, Provenance, Setup, Spawned, Spawner,
     Update,
@@ -72,6 +72,8 @@ pub struct World {
     pub fate: Schedule,
     /// Whether the clients' clocks are too far off to give times.
     pub is_skewed: bool,
+    /// Whether the clients' windows are full, so that an attempt's prepare begins only if it is admitted.
+    pub is_jammed: bool,
     pub registers: Registers,
     /// Those of the clients that start from now on.
     pub layout: Layout,
@@ -137,6 +139,7 @@ impl World {
             lag: 0,
             offset: 0,
             is_skewed: false,
+            is_jammed: false,
             registers: Registers::with_turns_of(PATIENCE),
             fate,
             layout,
@@ -369,6 +372,8 @@ impl World {
                     new.push((token, id, operation, *by.start()))
                 });
                 for (token, id, operation, by) in new {
+                    let waits = self.is_jammed && matches!(operation, Operation::Overdraw(..));
+                    let operation = if waits { Operation::Sleep } else { operation };
                     self.started.push((
                         token,
                         self.registers.start(client as u64, id, operation, by).into(),

@@ -135,7 +135,9 @@ impl Owner {
     /// Starts the write of a key's intent. Whether the key may grow has been checked before it is sent.
     pub(super) fn turn(&self, key: Id) -> Turn {
         let turn = self.is_slow.then_some(self.patience);
-        Turn::start(&self.handle, key, |write| {
+        // Its first keys keep their places in the client's window until the last is prepared. So a merged attempt
+        // that is larger than that window would be refused for ever.
+        Turn::start(&self.handle.admitting(self.is_merged), key, |write| {
             let write =
                 Write { keeps_promise: true, longest_hold: 2 * self.patience, turn, ..write };
             Operation::Overdraw(Growth::Create, Box::new(write.into()))
