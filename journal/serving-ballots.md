@@ -46,7 +46,7 @@ so the last column counts in units of the time that SHA-256 took in the same pro
 The changes within a step were not measured apart. The client took 22 µs for a put, where it took 9. What is left on a server has no peak: compaction 21%, the acceptor 19%, the disk's thread 17% and hashing 10%.
 Most of the acceptor's share is trips to memory, since a write visits it five times.
 
-These were not tried.
+[Later tuning](tuning-the-replica.md) has its own entry. These were not tried here.
 
 - An uncontended key could do without its 270 B entry among the active ones. That would be a second path through the rules on promises.
 - Making a write final probes the store's index again, which is about 4%. The store could remember where its open writes lie.
