@@ -203,7 +203,8 @@ impl Errand {
                 (Finish::Unknown | Finish::Committed, None) => {}
             }
             let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
-            if !has_time() || !is_awaited {
+            // An attempt that times out at the next home holds the key until it has been rolled back.
+            if Instant::now() + timeout / 2 >= self.deadline || !is_awaited {
                 return Ok(Err(Failure::not_applied(HOME_LOST)));
             }
             match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {
