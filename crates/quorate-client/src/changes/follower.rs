@@ -34,7 +34,7 @@ type Outlet = Sender<Vec<Item>>;
 type Got = Result<(Reading, Option<Event>), Error>;
 
 pub(super) fn run(client: &Client, cursor: Option<Cursor>, mut outlet: Outlet) {
-    let cursor = cursor.map_or_else(|| give_every_key(client, &mut outlet), Ok);
+    let cursor = begin(client, cursor, &mut outlet);
     if let Err(error) = cursor.and_then(|it| follow(client, it, &mut outlet, Goal::Stream)) {
         _ = send(&mut outlet, vec![Err(error)]);
     }
@@ -58,9 +58,22 @@ fn delay(error: Error) -> Result<Item, ChangesError> {
     }
 }
 
-/// Scans the namespace. The cursor is found first, so that the scan sees every write below it.
-fn give_every_key(client: &Client, outlet: &mut Outlet) -> Result<Cursor, ChangesError> {
-    let cursor = follow(client, guess_cursor(client)?, outlet, Goal::Cursor)?;
+/// Scans the namespace, unless that has been done. The cursor is found first, so that the scan sees every
+/// write below it. It is given first too, so that a stream which resumes has the deletes of the keys so far.
+fn begin(
+    client: &Client,
+    cursor: Option<Cursor>,
+    outlet: &mut Outlet,
+) -> Result<Cursor, ChangesError> {
+    let cursor = match cursor {
+        Some(it) if it.subject != (client.map().cluster, client.namespace()) => {
+            return Err(ChangesError::Foreign);
+        }
+        Some(it) if it.has_scanned => return Ok(it),
+        Some(it) => it,
+        None => follow(client, guess_cursor(client)?, outlet, Goal::Cursor)?,
+    };
+    send(outlet, vec![Ok(Event::Cursor(cursor.clone()))])?;
     let mut entries = client.scan().ready_chunks(BATCH / 16);
     while let Some(chunk) = block_on(entries.next()) {
         let item = |entry: Result<Entry, Error>| match entry {
@@ -70,7 +83,7 @@ fn give_every_key(client: &Client, outlet: &mut Outlet) -> Result<Cursor, Change
         };
         send(outlet, chunk.into_iter().map(item).collect::<Result<_, _>>()?)?;
     }
-    Ok(cursor)
+    Ok(Cursor { has_scanned: true, ..cursor })
 }
 
 fn id_in(slots: &SlotSet) -> Option<Id> {
@@ -89,7 +102,12 @@ fn guess_cursor(client: &Client) -> Result<Cursor, ChangesError> {
         ballots.push((slots, read.source.expect("a read has a source").watermark));
     }
     let recovered = client.eras().and_then(|it| it.last_recovery());
-    Ok(Cursor { subject: (map.cluster, client.namespace()), recovered, ballots })
+    Ok(Cursor {
+        subject: (map.cluster, client.namespace()),
+        recovered,
+        ballots,
+        has_scanned: false,
+    })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,9 +124,6 @@ fn follow(
     goal: Goal,
 ) -> Result<Cursor, ChangesError> {
     let mut map = client.map();
-    if cursor.subject != (map.cluster, client.namespace()) {
-        return Err(ChangesError::Foreign);
-    }
     let (unsent, given_cursor, has_caught_up, gets, in_flight) = Default::default();
     let largest = MAX_VALUE;
     let mut follower = Follower {
@@ -206,8 +221,7 @@ impl Follower<'_> {
         } else if groups.iter().any(|it| it.tracker.is_too_old()) {
             return Err(ChangesError::TooOld);
         }
-        self.cursor.ballots =
-            groups.iter().map(|it| (it.slots.clone(), it.tracker.cursor())).collect();
+        self.cursor.ballots = groups.iter().flat_map(Group::ballots).collect();
         let catches_up = !self.has_caught_up && groups.iter().all(|it| it.tracker.has_caught_up());
         if (catches_up || self.unsent.len() < BATCH)
             && self.given_cursor.as_ref() != Some(&self.cursor)

@@ -1,5 +1,7 @@
 //! Keeps one group's lists coming, and gives them to its tracker.
 
+use std::collections::BTreeSet;
+
 use quorate_net::Endpoint;
 use quorate_protocol::changes::Tracker;
 use quorate_protocol::client::Event;
@@ -20,6 +22,8 @@ const ROUND_INTERVAL: Micros = 100 * MILLISECOND;
 pub(super) struct Group {
     pub(super) slots: SlotSet,
     pub(super) tracker: Tracker,
+    /// The slots that came from other groups with cursors above the tracker's.
+    head_starts: Vec<(SlotSet, Ballot)>,
     listing: Listing,
     /// Each with any page for which the tracker has had no room.
     members: Vec<(NodeId, Option<Reply>)>,
@@ -46,7 +50,10 @@ impl Group {
             slack: SLACK,
             timeout: client.timeout_micros(),
         };
+        let higher = BTreeSet::from_iter(own().filter_map(ballot).filter(|it| *it > cursor));
+        let with = |it| SlotSet::from_fn(|slot| slots.contains(slot) && ballot(slot) == Some(it));
         Some(Self {
+            head_starts: higher.into_iter().map(|it| (with(it), it)).collect(),
             slots,
             tracker: Tracker::new(Faults(map.faults()), cursor, rand::random()),
             listing: Listing::new(now, map.clone(), pass).with_fingerprints(),
@@ -54,6 +61,11 @@ impl Group {
             quorum: map.quorum(),
             next_round: now + ROUND_INTERVAL,
         })
+    }
+
+    /// Its slots' cursors. A slot has the first that names it.
+    pub(super) fn ballots(&self) -> impl Iterator<Item = (SlotSet, Ballot)> {
+        self.head_starts.iter().cloned().chain([(self.slots.clone(), self.tracker.cursor())])
     }
 
     pub(super) fn members(&self) -> impl Iterator<Item = NodeId> {
@@ -84,10 +96,17 @@ impl Group {
             ids.into_iter()
                 .zip(fingerprints)
                 .for_each(|(id, it)| self.tracker.listed(place, id, it));
-            let sets = || ended_under.iter().flat_map(|sets| sets.iter().map(|it| it.1));
-            if let Some(watermark) = sets().map(|it| it.watermark).min() {
-                let dropped =
-                    sets().map(|it| it.ripe_horizon()).fold(Horizon::default(), Horizon::join);
+            let sets = || ended_under.iter().flat_map(|sets| sets.iter());
+            if let Some(watermark) = sets().map(|it| it.1.watermark).min() {
+                let is_past = |(slots, horizon): &(&SlotSet, Horizon)| {
+                    let ahead = || self.head_starts.iter().filter(|it| it.1 >= horizon.ballot);
+                    let mut own =
+                        (0..SLOTS).filter(|it| slots.contains(*it) && self.slots.contains(*it));
+                    own.all(|slot| ahead().any(|it| it.0.contains(slot)))
+                };
+                let horizons = sets().map(|(slots, it)| (slots, it.ripe_horizon()));
+                let dropped = horizons.filter(|it| !is_past(it)).map(|it| it.1);
+                let dropped = dropped.fold(Horizon::default(), Horizon::join);
                 self.tracker.reached(place, watermark, dropped);
             }
         }
@@ -109,6 +128,7 @@ impl Group {
         for place in self.tracker.review() {
             self.listing.begin_again(now, self.members[place].0);
         }
+        self.head_starts.retain(|it| it.1 > self.tracker.cursor());
         self.listing.leave_out_below(self.tracker.cursor());
     }
 }

@@ -36,6 +36,8 @@ pub struct Cursor {
     /// The era of the last restore or salvage.
     recovered: Option<Era>,
     ballots: Vec<(SlotSet, Ballot)>,
+    /// Whether the stream has given every key once.
+    has_scanned: bool,
 }
 
 /// Why a stream gives no event.

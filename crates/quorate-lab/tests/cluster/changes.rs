@@ -61,6 +61,12 @@ fn quorate(cluster: &Fixture, arguments: &str) -> Command {
     command
 }
 
+fn grow(cluster: &mut Fixture) -> bool {
+    let mut grow = quorate(cluster, "dev grow --dir .").spawn().unwrap();
+    cluster.eventually("the group is added", |_| grow.try_wait().unwrap().is_some());
+    grow.wait().unwrap().success()
+}
+
 fn start(attack: &str, tuning: &[&str]) -> Fixture {
     let cluster = Fixture::start(1, |args| {
         (args.liars, args.attack) = (1, Some(attack.into()));
@@ -95,12 +101,11 @@ fn a_copy_equals_the_store_after_transactions_kills_a_liar_and_an_added_group() 
         drop(copy.catch_up(&client));
         cluster.revive(&victim).unwrap();
         let mut changes = copy.catch_up(&client);
-        let mut grow = quorate(&cluster, "dev grow --dir .").spawn().unwrap();
-        cluster.eventually("the group is added", |_| grow.try_wait().unwrap().is_some());
+        let has_grown = grow(&mut cluster);
         client.put("grown", "yes").wait().unwrap();
         copy.follow(&mut changes, |copy, _| copy.keys.contains_key(&b"grown"[..]));
         is_over.store(true, Relaxed);
-        assert!(grow.wait().unwrap().success());
+        assert!(has_grown);
     });
     drop(copy.catch_up(&cluster.client()));
     assert!(copy.keys == stored(&client) && copy.keys[&b"a"[..]] == copy.keys[&b"b"[..]]);
@@ -142,4 +147,41 @@ fn a_stream_outlasts_drops_and_an_old_cursor_is_refused() {
     });
     drop(copy.catch_up(&client));
     assert!(copy.keys == stored(&client));
+}
+
+#[test]
+fn a_stream_that_stops_among_its_first_keys_resumes_with_their_deletes() {
+    let cluster = Fixture::honest(1);
+    let (client, mut copy) = (cluster.client(), Copy::default());
+    put_all(&client, 0..10, 0);
+    copy.follow(&mut client.changes(None), |copy, _| !copy.keys.is_empty());
+    assert!(copy.cursor.is_some(), "a key came before any cursor");
+    client.delete(copy.keys.keys().next().unwrap()).wait().unwrap();
+    drop(copy.catch_up(&client));
+    assert!(copy.keys.len() == 9 && copy.keys == stored(&client));
+}
+
+#[test]
+fn a_stream_goes_on_when_an_idle_groups_slots_join_a_busy_ones() {
+    let mut cluster = Fixture::start(1, |args| {
+        args.dev.groups = Some(2);
+        args.dev.replica_tuning.push("grace_seconds=10".into());
+    });
+    let (client, mut copy) = (cluster.client(), Copy::default());
+    // A writer that stayed connected to the idle group would keep its watermark moving.
+    put_all(&cluster.client(), 0..50, 0);
+    let mut changes = copy.catch_up(&cluster.client());
+    // The busy group's horizon passes the idle one's last ceiling.
+    for round in 0..100 {
+        if round == 99 {
+            assert!(grow(&mut cluster));
+        }
+        client.put("busy", [round]).wait().unwrap();
+        copy.follow(&mut changes, |copy, _| copy.keys.get(&b"busy"[..]) == Some(&vec![round]));
+        std::thread::sleep(Duration::from_millis(300));
+    }
+    put_all(&client, 0..50, 1);
+    let all = stored(&client);
+    copy.follow(&mut changes, |copy, _| copy.keys == all);
+    drop(copy.catch_up(&client));
 }
