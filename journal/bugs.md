@@ -39,6 +39,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bugs/false-override-loses-writes.md) |
+|  | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md). The test is [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, that write can also replace a later one that an honest member lacks, or while one reboots | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md#through-a-liar). The tests are [known_issue_an_erased_write_returns_on_a_key_that_has_not_been_written_since](../crates/quorate-protocol/tests/hostile/restores.rs) and [known_issue_a_write_of_an_erased_era_replaces_one_that_a_member_has_missed](../crates/quorate-protocol/tests/hostile/restores.rs) |

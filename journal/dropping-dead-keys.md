@@ -74,7 +74,7 @@ The stage then cuts the power of all honest members, empties a disk, and adds a 
 
 ## What was checked
 
-The simulator's directed schedules catch 17 of the 36 mutants in `mutants/drops.toml`, and a tenth of its seeds lean toward drops. Tests catch the other 19. Eight of those are rules of the passes:
+The simulator's directed schedules catch 17 of the 38 mutants in `mutants/drops.toml`, and a tenth of its seeds lean toward drops. Tests catch the other 21. Eight of those are rules of the passes:
 that nobody endorses under an override or in a switch, two checks of a certificate's signers, and four on when an answer under a horizon counts. The schedule `dropped-value-is-shown` was aimed at `agreement-ignores-the-horizon`, which also only a test catches.
 
 An independent tester, a model, recorded 521,000 operations in four runs with a grace of one or two seconds, under kills, reboots, lost and old disks, cuts and changes of the map. Its checker found no violation. The setting was deleted after that.

@@ -6,7 +6,6 @@
 
 **Cause.** "Absent" outranks an old value only by the watermarks of f+1 members that hold it, and one was left. That member's horizon kept the old value from being current too.
 
-**Fix.** Every member once claimed a ripe ballot, so one whose watermark is below it has an old disk. A salvage counts it as lost, and takes the intact members' word for everything below that ballot.
-A lone survivor that lies gains nothing, since a salvage already takes whatever it shows as final.
+**Fix.** A salvage ignores horizons, so the old value is current and the key comes back. The first fix took the intact member's word for the drop, and [lost data](salvage-erases-the-last-copy.md) when that member lied.
 
-**Test.** `a_salvage_takes_the_only_survivors_word_that_a_key_was_dropped`, with the mutant `salvage-heeds-an-old-disk`. It costs nothing outside a salvage.
+**Test.** `a_salvage_keeps_a_last_copy_that_one_member_calls_dropped`, with the mutant `salvage-heeds-a-horizon`. It costs nothing outside a salvage.

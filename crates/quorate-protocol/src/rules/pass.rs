@@ -8,7 +8,6 @@ use super::quorum::Faults;
 use super::tally::{Answer, Tally, agrees};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
-use crate::formats::pass::Stance;
 use crate::incarnation::Condition;
 use crate::record::Fingerprint;
 
@@ -137,21 +136,6 @@ pub fn is_salvaged(tally: &Tally, lost: &[usize], candidate: Rank) -> bool {
     !lost.is_empty()
         && intact.peek().is_some()
         && intact.all(|it| (it.top.fingerprint, it.state) == (candidate.fingerprint, State::Final))
-}
-
-/// Has a salvage count as lost each member whose watermark is below a `ripe` ballot, since all once claimed that.
-/// If any other is left, it overrules what the lost ones hold below there. Too few may be left to show in the
-/// ordinary way that such a write was deleted and dropped.
-pub fn discount_old_disks(ripe: Ballot, answers: Vec<(&mut Stance, &mut (Rank, State))>) {
-    let is_old = |it: &Stance| it.condition == Condition::Lost || it.bounds.watermark < ripe;
-    let (old, intact): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| is_old(it.0));
-    for (stance, (top, state)) in old {
-        stance.condition = Condition::Lost;
-        let is_held = intact.iter().any(|(_, (held, _))| held.fingerprint == top.fingerprint);
-        if top.ballot < ripe && !intact.is_empty() && !is_held {
-            (*top, *state) = (Rank::ABSENT, State::Copied);
-        }
-    }
 }
 
 /// Whether a current candidate may take the place of an open top. That may yet be chosen, unless the

@@ -446,16 +446,54 @@ fn after_a_switch_no_top_is_lowered() {
     assert_eq!(bench.top().0, rank(&put(40)));
 }
 
+/// A salvage in which peer 1 has a copy from before a ripe horizon, and peer 3 says that it is intact.
+fn salvage_of_a_copy(copy: Condition, second: Condition) -> Bench {
+    let mut bench = merging(Lost, [copy, second, Voting]);
+    bench.peer(1).hold(&put(10), Final);
+    bench.peer(1).stance.bounds.watermark = ballot(11);
+    bench.show_horizon([3], ballot(15), SECOND);
+    assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+    bench
+}
+
 #[test]
-fn a_salvage_takes_the_only_survivors_word_that_a_key_was_dropped() {
-    for old in [Lost, Unproven] {
-        let mut bench = merging(Lost, [old, Lost, Voting]);
-        bench.peer(1).hold(&put(10), Final);
-        bench.peer(1).stance.bounds.watermark = ballot(11);
-        bench.show_horizon([3], ballot(15), SECOND);
-        assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+fn a_salvage_keeps_a_last_copy_that_one_member_calls_dropped() {
+    for copy in [Lost, Unproven] {
+        let mut bench = salvage_of_a_copy(copy, Lost);
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.top().0, rank(&put(10)));
+    }
+}
+
+#[test]
+fn a_salvage_forgets_a_key_that_two_members_have_dropped() {
+    for copy in [Lost, Unproven] {
+        let mut bench = salvage_of_a_copy(copy, Voting);
+        bench.show_horizon([2], ballot(15), SECOND);
         assert!(votes_in_the_end(&mut bench));
         assert!(bench.top().0.is_absent());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the deleted key is back")]
+fn known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped() {
+    let mut bench = salvage_of_a_copy(Unproven, Lost);
+    assert!(votes_in_the_end(&mut bench));
+    assert!(bench.top().0.is_absent(), "the deleted key is back");
+}
+
+#[test]
+fn a_salvage_puts_no_write_of_a_stranger_over_a_last_copy() {
+    for copy in [Lost, Unproven] {
+        let mut bench = salvage_of_a_copy(copy, Lost);
+        let forged = HashedBatch::sign(&cluster(), &server(3), vec![write(key(1), 12, &[], b"v")]);
+        bench.peer(3).hold(&forged.into(), Final);
+        bench.member.passes.set_informed(true);
+        assert!(!votes_in_the_end(&mut bench));
+        assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(3)])));
+        assert!(votes_in_the_end(&mut bench));
+        assert_eq!(bench.top().0, rank(&put(10)));
     }
 }
 

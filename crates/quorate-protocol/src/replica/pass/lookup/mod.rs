@@ -21,9 +21,7 @@ use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
-use crate::rules::pass::{
-    Basis, Finding, Holding, discount_old_disks, find, is_salvaged, may_replace, once_chosen,
-};
+use crate::rules::pass::{Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
@@ -433,26 +431,18 @@ impl Lookup {
         };
         let mut tally = Tally::new(view.faults());
         let mut lost = Vec::new();
-        all.iter_mut().for_each(|(.., (top, _))| *top = key.exact(own, *top));
-        if view.allowances.is_salvage {
-            let answers = all.iter_mut().map(|(_, stance, _, top)| (stance, top));
-            discount_old_disks(stance.bounds.ripe, answers.collect());
-        }
         for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
-            // It has its horizon from its peers, and lacks the key for another reason than a drop.
-            if condition == Condition::Lost {
+            // A lost disk has its horizon from its peers, and lacks the key for another reason than a drop.
+            // In a salvage, only the watermarks of f+1 members that lack a key show that it was dropped.
+            if condition == Condition::Lost || view.allowances.is_salvage {
                 bounds.horizon = Horizon::default();
-            } else if view.allowances.is_salvage {
-                // So does an intact one that an era has passed.
-                bounds.horizon.ballot =
-                    bounds.horizon.ballot.min(bounds.watermark.max(bounds.ripe));
             }
             // Accepts in two groups make a quorum of neither.
             if state == State::Accepted && view.is_staying(member) {
                 state = State::Copied;
             }
-            tally.add(Answer { member, top, state, bounds });
+            tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
         let chosen = self.chosen(cx, pass, index, own);
         Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, chosen, own })
@@ -614,9 +604,13 @@ impl Evidence {
     /// Whether a write's signer could write, or an honest member once judged so.
     fn is_authentic(&self, cx: Context, write: &Held) -> bool {
         let Rank { ballot, fingerprint } = write.rank();
+        // A lone survivor may lie, so its word replaces nothing that another member holds.
+        let is_rival = |it: &Answer| !it.top.is_absent() && it.top.fingerprint != fingerprint;
         cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
-            || cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, write.rank())
+            || cx.view.allowances.is_salvage
+                && is_salvaged(&self.tally, &self.lost, write.rank())
+                && !self.tally.answers().iter().any(is_rival)
     }
 
     fn has_decided(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {
@@ -719,8 +713,9 @@ impl Evidence {
                 || cx.view.has_switched() && cx.view.allowances.is_salvage);
         let judge = |rank: Rank| {
             let mut finding = find(&self.tally, self.basis, &cx.view.allowances.declared, rank)?;
-            finding.is_decided |=
-                cx.view.allowances.is_salvage && is_salvaged(&self.tally, &self.lost, rank);
+            finding.is_decided |= cx.view.allowances.is_salvage
+                && is_salvaged(&self.tally, &self.lost, rank)
+                && key.fetched.iter().all(|it| it.rank() != rank || self.is_authentic(cx, it));
             let is_known_final = is_held(&rank) && self.own.top.state == State::Final
                 || self.chosen == Some(rank.fingerprint);
             finding.is_decided |= is_known_final && !cx.view.is_overridden;

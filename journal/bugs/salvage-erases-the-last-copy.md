@@ -1,0 +1,30 @@
+# A salvage erased the last copy on a liar's word
+
+**Found by** an independent tester, a model, before any release had it.
+
+**How it showed.** Of four members one lied that every key was absent, one had a copy that was a second old and held all 100 keys, and two were empty. After `salvage`, all 100 read as absent.
+
+**Cause.** The first fix of [a stall](salvage-stalls-on-a-dropped-key.md) let any intact member overrule what an old disk held below the ripe horizon. Its argument was that a lone survivor is trusted anyway.
+But the liar was alone only because that fix counted the copy as lost.
+
+## What evidence there is
+
+A horizon's certificate shows that keys may have been dropped, but not which. A copy whose watermark has reached it has missed no dropped delete, and a top above it was not dropped. Neither helps here, since the copy and its tops lie below it.
+"An honest member dropped the key" and "a liar hides the key" then give the same answers. Only the watermarks of f+1 members that lack the key tell them apart.
+
+| Option | Why, or why not |
+|---|---|
+| Take the intact member's word | It loses saved writes |
+| Refuse | One deleted key stops its whole namespace |
+| Certify which keys were dropped | It needs a record of each, or a digest of all live keys on which members agree |
+| **Keep the value** | Chosen. A deleted key can come back, and the manual says so |
+
+**Fix.** `discount_old_disks` is gone, and a salvage ignores every member's horizon. The ordinary rule still makes "absent" current if f+1 members show it with a watermark above the value.
+
+The author then found a second loss of the kind by reading. A salvage took a lone survivor's final write whoever had signed it, so a liar's forgery could replace what a `lost` copy held.
+A write with no known signer now counts on one member's word only if no other holds a different write. Otherwise the merge waits for the operator.
+
+**Tests.** `a_salvage_keeps_a_last_copy_that_one_member_calls_dropped` and `a_salvage_puts_no_write_of_a_stranger_over_a_last_copy` both failed before the fix. Their mutants are `salvage-erases-an-old-copy` and `salvage-takes-a-forgery`.
+The first replaces a test that had the same set-up and demanded the loss. `a_salvage_forgets_a_key_that_two_members_have_dropped` checks the other side.
+
+**Cost.** Nothing outside a salvage. In one, a key on which an intact member and an `unproven` copy differ needs a writer.
