@@ -28,3 +28,5 @@ A write with no known signer now counts on one member's word only if no other ho
 The first replaces a test that had the same set-up and demanded the loss. `a_salvage_forgets_a_key_that_two_members_have_dropped` checks the other side.
 
 **Cost.** Nothing outside a salvage. In one, a key on which an intact member and an `unproven` copy differ needs a writer.
+
+**What is left.** On real processes, the key came back beside one intact member and one, two or three old copies, and stayed deleted beside two intact members. With three old copies, the intact member lacked it and showed as `stale` until `cluster restore`.
