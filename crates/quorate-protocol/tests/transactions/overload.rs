@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use quorate_protocol::client::Cause;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::error::Error;
+use quorate_protocol::error::ErrorKind;
 use quorate_protocol::time::MILLISECOND;
 
 use crate::world::{Ask, Fate, World};
@@ -95,4 +96,16 @@ fn distance_is_not_taken_for_overload() {
         assert_eq!(results.iter().find(|(_, result)| result.is_err()), None, "{round_trip} ms");
         assert!(results.len() >= 5 * callers, "{} at {round_trip} ms", results.len());
     }
+}
+
+#[test]
+fn a_crowd_on_one_key_is_refused_as_overload_and_not_admitted_to_wait_for_it() {
+    let mut world = World::new();
+    world.round_trip = 50 * MILLISECOND;
+    let client = world.client(true, PATIENCE);
+    let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
+    let calls = Vec::from_iter((0..8000).map(pay));
+    let errors = calls.into_iter().filter_map(|call| world.wait(call).err());
+    let timeouts = errors.filter(|error| error.kind() == ErrorKind::Timeout).count();
+    assert!(timeouts <= 1536, "{timeouts} timed out, which is over three attempts' worth");
 }

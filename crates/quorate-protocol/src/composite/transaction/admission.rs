@@ -75,7 +75,12 @@ impl Admission {
 
     /// Notes the time from an attempt's intents to its end. Its members had so many `places`, so there are
     /// twice or half as many once all have been used.
-    pub(super) fn time(&mut self, places: usize, duration: Micros, was_unloaded: bool) {
+    pub(super) fn time(
+        &mut self,
+        places: usize,
+        duration: Micros,
+        (was_unloaded, may_grow): (bool, bool),
+    ) {
         // An attempt that spans a stall, or a pause of this process, says little of the next.
         let sample = duration.min(2 * self.usual + 4 * self.slack);
         self.usual = if self.usual == 0 { duration } else { (7 * self.usual + sample) / 8 };
@@ -83,7 +88,7 @@ impl Admission {
         self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
         if self.is_slow(duration) {
             self.shrink(places);
-        } else if !self.queue.is_empty() {
+        } else if may_grow && !self.queue.is_empty() {
             self.places = (self.places + places).min(MAX_PLACES);
         }
     }

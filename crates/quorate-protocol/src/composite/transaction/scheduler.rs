@@ -197,6 +197,11 @@ impl Scheduler {
         !self.taken.contains_key(&id) && !self.wanted.contains_key(&id)
     }
 
+    /// Whether so many wait for keys that more would only wait longer, until they were too late.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.waiting.len() >= MAX_MERGED_KEYS / 2 && self.wanted.len() >= MAX_MERGED_KEYS
+    }
+
     pub(super) fn is_wanted(&self, id: &Id) -> bool {
         self.wanted.contains_key(id)
     }
