@@ -50,8 +50,8 @@ These are the other 21.
 |---|---|
 | `wrong_clock_fails_merged_transactions_without_deadlines` | Failed, and passes with the fix |
 | `updates_before_a_change_pause_the_moving_keys_for_many_seconds` | Its first change did not end, on all three commits. That is the distant copy above |
-| `changes_and_old_disks_under_heavy_load` | A change outlasted its 70 s, and `status` then showed it settled and healthy. This was not diagnosed, and the history was not checked |
-| `reboot_during_a_copy_does_not_vote_until_it_ends` | Its import outlasted 90 s, as it sometimes did before |
+| `changes_and_old_disks_under_heavy_load` | A change outlasted its 70 s, and `status` then showed it settled and healthy. Its list of servers needs `--trust-providers`. With that it passed on a later commit, with no wrong answer |
+| `reboot_during_a_copy_does_not_vote_until_it_ends` | Its import outlasted 90 s, as it sometimes did before. On a later commit with 400,000 keys, the member voted after 1.7 s of a copy of 6.1 s, which the script calls too short for a verdict |
 | `open_proposals_survive_merges_and_moves` | Passes with `--trust-providers` |
 | `overwriting_restore_overloads_replicas_when_live_values_grew` | Passes with `import --overwrite` |
 | `killed_import_overwrites_live_writes_when_resumed` | Passes with `--keep-changes` and 150,000 keys. With its 600,000, the resumed import outlasted 100 s |
