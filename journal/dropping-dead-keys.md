@@ -9,7 +9,7 @@ A deleted or expired key [kept its record for ever](bugs/deleted-keys-keep-their
 | The first write of a key ended as unknown if an era's horizon passed it | An era drops nothing |
 | A hurried era could drop [a gateway's cutoffs](given-up-writes.md), so annotated writes were kept for a day whatever the grace was | The same, and the gateway learns the grace |
 | Clients rounded discard times to a day whatever the grace was | They learn it |
-| An old owner's leftovers could bring dropped keys back | A salvage takes none while any member of its own group is intact |
+| An old owner's leftovers could bring dropped keys back | A salvage takes none while f+1 members of its own group are intact |
 | Restores had not been tested with drops | They are, on real processes and in the simulator |
 
 ## An era drops nothing
@@ -51,7 +51,7 @@ These were found by running it.
 
 | Found by | How it showed | Fix |
 |---|---|---|
-| A mutant that escaped | Leftovers were at first refused only beside f+1 intact members, where they do no harm. Beside one, which had dropped a leftover key, no candidate was current, and the salvage never ended | Any intact member will do. A lone survivor that lies could already replace every key |
+| A mutant that escaped | Leftovers were at first refused only beside f+1 intact members, where they do no harm. Beside one, which had dropped a leftover key, no candidate was current, and the salvage never ended | Any intact member would then do, which [lost keys](bugs/salvage-erases-the-last-copy.md#leftovers). It takes f+1 again, and a salvage ignores horizons |
 | The simulator's new check of horizons | A namespace that had only had readers endorsed a watermark that was on no disk | It endorses nothing |
 | The author of the merges, in the simulator | A restore's floor skipped the copies from before a namespace began, so no watermarks backed their horizon | Such a copy shows a watermark of zero |
 | The simulator | A horizon reached two of seven members just before one was swapped. The others could not check its certificate, and never counted those two | A change remembers its earlier members until it ends |

@@ -30,3 +30,10 @@ The first replaces a test that had the same set-up and demanded the loss. `a_sal
 **Cost.** Nothing outside a salvage. In one, a key on which an intact member and an `unproven` copy differ needs a writer.
 
 **What is left.** On real processes, the key came back beside one intact member and one, two or three old copies, and stayed deleted beside two intact members. With three old copies, the intact member lacked it and showed as `stale` until `cluster restore`.
+
+## Leftovers
+
+The same tester restored a group from before a grow, emptied three disks of the new group, and had its fourth member lie. After `salvage` every moved key read as absent, and the old owners dropped their copies.
+One member's word that it was intact had kept the salvage from asking for leftovers. That now takes f+1, so beside fewer a dropped key comes back.
+
+`a_salvage_gives_up_no_leftovers_on_one_members_word` tests it, with the mutant `one-member-refuses-leftovers`. Its set-up was that of `a_salvage_takes_no_dropped_key_from_restored_old_owners`, which now leaves two disks intact.

@@ -137,8 +137,8 @@ fn copies_from_both_sides_of_a_drop_bring_no_key_back() {
     assert_every_other_is_left(&dev);
 }
 
-#[test]
-fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
+/// Salvages a group that has dropped every other key and `lost` some disks, beside its restored old owners.
+fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
     let (mut dev, client) = start();
     put_all(&client);
     with_disks(&mut dev, |_, node| copy(node));
@@ -153,13 +153,24 @@ fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
         restore(node);
         empty(&node.runtime_dir);
     }
-    new[..3].iter().for_each(|node| empty(&node.data_dir));
+    new[..lost].iter().for_each(|node| empty(&node.data_dir));
     let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
     eventually("it is salvaged", || {
         dev.run("salvage --group 1 --accept-loss");
         dev.run("cluster status --strict").code == 0
     });
     for (place, name) in names().enumerate().filter(|(_, name)| has_moved(name)) {
-        assert_eq!(client.get(&name).wait().unwrap().is_some(), place % 2 == 1, "{name}");
+        assert_eq!(client.get(&name).wait().unwrap().is_some(), is_kept(place), "{name}");
     }
+}
+
+#[test]
+fn a_salvage_takes_no_dropped_key_from_restored_old_owners() {
+    salvage_beside_leftovers(2, |place| place % 2 == 1);
+}
+
+/// A lone survivor that has dropped a key answers just as a liar that hides it.
+#[test]
+fn a_salvage_gives_up_no_leftovers_on_one_members_word() {
+    salvage_beside_leftovers(3, |_| true);
 }

@@ -44,14 +44,15 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Whether a member of its group says that it has its keys, and so all that the old owners had. A salvage takes
-    /// its word in any case, and would never agree with it on a leftover key that it has dropped.
-    fn has_intact_mate(&self) -> bool {
-        let mut standings = self.peers.mates().filter_map(|mate| self.peers.standing(mate));
-        let is_intact = |it: &Standing| {
+    /// Whether f+1 members of its group say that they have their keys, and so all that the old owners had. The
+    /// leftovers could then only bring back dropped keys. Fewer may all lie, and leave those as the last copies.
+    fn has_intact_mates(&self) -> bool {
+        let standings = self.peers.mates().filter_map(|mate| self.peers.standing(mate));
+        let is_intact = |it: &&Standing| {
             it.map == self.state.map.digest() && it.condition != Condition::Lost && !it.adopting
         };
-        self.state.map.phase == Phase::Settled && standings.any(is_intact)
+        self.state.map.phase == Phase::Settled
+            && standings.filter(is_intact).count() > self.state.map.faults()
     }
 
     /// The groups that it has yet to ask for leftovers, while it is being salvaged.
@@ -61,7 +62,7 @@ impl<S: Storage> Replica<S> {
             && !overrides.has_asked_donors
             && !(self.state.is_voting() || self.peers.merge.has_facts)
             && map.epoch() > MAPS_IN_A_CHANGE
-            && !self.has_intact_mate();
+            && !self.has_intact_mates();
         let own = me.and_then(|me| map.layout.group_with(me));
         map.layout.groups.iter().filter(move |(group, _)| is_due && Some(**group) != own)
     }
