@@ -61,8 +61,7 @@ Only a deadline that a transaction may have given to several keys needs the 100 
 **A wrong guess.** The first tests counted one round too many, and overload tests ran for minutes. The executor's set of tasks stops after two that wake themselves, as each wait for several calls does once.
 So one turn of a client's loop began only about two transactions. It now runs all that are ready.
 
-**What became worse.** A function that runs again holds turns where it held locks, and a turn lapses after 250 ms. In 0.3.0 it could keep its keys for up to a second.
-`known_issue_another_clients_puts_starve_a_function_that_outlasts_a_turn` shows it. Saving intents that change nothing before such a run would end it, and was not built.
+**What became worse.** A function that runs again holds turns where it held locks. That [starved slow ones](bugs/puts-starve-a-slow-function.md) until they asked for longer turns.
 
 Overload has [its own entry](bugs/transactions-time-out-together.md).
 
@@ -86,6 +85,31 @@ These are single runs of 5 s on three cores of a busy machine, with four members
 | One merchant from one client, and from eight | 765 and 231 a second | 1,224 and 503 |
 | Zipf accounts through four gateways | 231 a second, and 33% failed | 779, and 0.2% failed |
 
+## The cost of a transfer
+
+The target was eight times the transfers a CPU-second of 0.3.0, and it is missed. Alternating runs through one gateway on four busy cores, with three `stale` liars, gave 644, 577 and 603 for 0.3.0, and 1,208, 939 and 1,143 now.
+Replicas take two thirds of that CPU, for ten writes on each of ten members. Neither profile has a peak: the largest items are copying in the gateway, with 11%, and hashing in a replica, with 8%.
+
+- **Kept promises.** A client kept only 512, so past 100 transfers most tidying prepared its key again. Keeping 32 MiB of them raised transfers a CPU-second from 647 to 761, in one run of each on 8 idle cores.
+- **The time.** A payment whose idempotency key expires read the clocks first. It now does so beside its first round, and takes 3.1 to 3.2 round trips where it took 4.2 to 4.3.
+- **Pipelines.** One connection's transactions on a key are now merged, as its scripts were. At 100 ms, 1,000 payments to one merchant take 4.2 s, where three rounds each would be 300 s. They share an unknown outcome.
+
+At 100 ms with three liars, a payment by `MULTI` or a script takes 3.1 to 3.2 round trips, and a renewal 4.1 to 4.2. The first of each series, and one renewal of the other eight, took one or two more.
+
+## Why every key is tidied
+
+[untidied-intents.patch](../experiments/untidied-intents.patch) leaves a committed intent in place unless its key is deleted or expires. Both forms ran alternately on 8 idle cores, through two gateways with three `mixed` liars.
+The last two rows are the tests `what_transactions_have_written_…`, on the model's registers. There 64 clients each commit a key in two groups, and a new client reads the first group's keys a second later.
+
+| | Tidying every key | The patch |
+|---|---|---|
+| Transfers a CPU-second | 735, 872, 847 | 1,268, 988, 1,181 |
+| Transfers a second | 5,129, 5,844, 5,386 | 7,925, 6,613, 7,234 |
+| Keys that can be read while the other group stalls | 64 | 33 |
+| Keys that remain once the other group's status records are set back, as by a restore | 64 | 33 |
+
+The patch gains about 1.4 times. But an intent whose entry a restore has erased must count as aborted, so restoring one group would undo saved writes in all the others. That decided it.
+
 ## What was checked
 
 `tests/commits` has a table for each rule, and the mutants of `mutants/commits.toml` fail there. A bank also races the real modules on honest registers, with lost replies, late writes, crashes and sweeps that never wait.
@@ -98,8 +122,6 @@ In a test build on a busy machine, with the stamp written out, encoding 100 byte
 
 ## Left to build
 
-- The form that tidies only deleted and expiring keys. The reading rules already allow an intent with no entry, so it needs only a commit that shortens the entry's keys.
-- Homes for hot keys, and forwarding to them.
 - One read pass for a gateway's `MGET` of idle keys. Its first gets don't note the watermarks from before them.
 
 ## Failures in a merged transaction, as built

@@ -121,7 +121,7 @@ The load is that of the table above, with one run of a test build for each cell.
 Carrying has no part in the last row, whose difference is noise.
 
 Any transaction that set a lifetime had the same fault: it counted as running while it read the time, so a later one could pass it. Of a half-closed crowd's `MSETEX`s on one gateway, 12 of 1,009 were refused, and of its `EXEC`s 3 to 23 of 1,057.
-It now reads the time in its lane, as an update does: `a_transaction_keeps_its_place_while_it_reads_the_time`. Two runs then had no refusal. They served 865 to 913 of either, which is about a seventh fewer, on a machine that was also building.
+It then read the time in its lane, as an update does. Today it goes to the client at once, and reads the time beside its first round: `a_transaction_keeps_its_place_while_it_reads_the_time`. Two runs of the first fix had no refusal. They served 865 to 913 of either, which is about a seventh fewer, on a machine that was also building.
 
 Some crowds still take turns, and are refused in part: `known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns`. A carried write must fail a `WATCH` of its key, and a script has several runs. An `EXEC` of a caller that is not named, or a pipeline that may wait out a stall, could keep a carried reply past its timeout.
 The two commands must also have been read together, with under 16 keys and no other transaction or `MGET` between them.

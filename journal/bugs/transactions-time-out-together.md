@@ -46,13 +46,32 @@ These are transfers a second with 16,000 in flight, on 8 cores with ten members 
 | Two gateways | 0, 0, 0 | 2,324, 2,452, 3,979 | 3,435, 4,048, 5,391 |
 
 **Tests.** [overload.rs](../../crates/quorate-protocol/tests/transactions/overload.rs) has a burst, ten times the capacity with a stall of 3 s, and the distances that undid the first fix.
-The mutants `every-transaction-begins` and `distance-is-overload` fail there. No stall was timed on real processes.
+The mutants `every-transaction-begins` and `distance-is-overload` fail there.
+
+## Two later fixes
+
+The author of `bench/overload` found both with it, on four cores of a busy machine.
+
+- **A standing queue gave every place to one with no time to spare.** With 16,000 in flight through the library, 312 ended as unknown, and the rate was 76% of capacity. While a newer one waits, a transaction now needs twice the margin. Two runs then had no unknown outcome, at 106% and 120%. No test shows this.
+- **A hot key let the limit grow without end,** since its attempts stay prompt. Nearly all who were admitted then waited too long for the key, and were told that it was locked. With 16,000 callers one merchant got 28% of its capacity.
+  The limit now stops growing while 512 wait for keys, which gave 94%. `a_crowd_on_one_key_is_refused_as_overload_and_not_admitted_to_wait_for_it` fails without that.
+
+These are single runs of uniform transfers through two gateways, with ten members and three `mixed` liars on an idle machine. The build has the first of those fixes. None ended as unknown.
+
+| Load | 32 cores | 8 cores |
+|---|---|---|
+| 512 in flight | 6,227 a second | 5,958 |
+| 16,000 in flight | 97% of that | 64% |
+| Ten times the capacity | 111% | |
+
+On 8 cores the gateways share the CPU with the replicas, and spend about 200 µs on each of 10,000 refusals a second. That cost has no peak, and lies in reading, parsing and answering seven commands.
+An earlier build, which was slower with 512 in flight and set no timer to [recall](../homes.md) a transaction, kept 76% there.
+
+With 16,000 connections that offered 3,113 a second and retried, all replicas were stopped for 3 s. The next four seconds served 4,623, 6,622, 6,330 and 4,041.
 
 ## What stays a limit
 
 - **A client whose rounds take over 3 s can be aborted on every try,** if another wants its keys. Nobody can tell it from a client that has crashed, and those may hold a key for only 10 s. A sign of life would itself take three rounds.
-- **Transfers to one merchant from one pipeline made about 90 a second in 0.3.0.** A connection's commands on one key must take effect in order, so each is an attempt of its own. With 256 in flight the wait passes the timeout.
-  A new run had 798 errors in 8 s. All were `NOTAPPLIED` before the command had started, which is what the manual promises for overload. Joining a connection's transactions into one would be faster, and was not tried, since no answer is wrong.
 
 ## The figures of the fix that was undone
 
