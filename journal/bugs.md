@@ -76,3 +76,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
 - [Some mutants](mutants-on-ballots.md#still-not-caught) are caught by nothing.
+- A restore forgets the horizons that moved slots had of their own, so its request for consent may miss dropped keys. Past 128 such horizons in a namespace, an undecided key may stall.
+- A restore of only some groups may damage a long list, or show a copy's entries in it. No import of a long list has been killed.
+- One recorded run stalled for about 25 s beside a mixed liar.

@@ -8,3 +8,5 @@ No data was at risk, but ciphertext under a retired key stayed on the disk. The 
 **Fix.** The first commit after an upgrade starts a new segment, unless the disk is nearly full. That costs one checkpoint.
 
 **Test.** `no_later_write_keeps_a_segment_of_an_earlier_release`, and the stage, which passes.
+
+**Again.** The stage failed once more after the log had gained slack, since no compaction was then due. A store now has no slack while it has a segment of an earlier release. Only the stage tests that.

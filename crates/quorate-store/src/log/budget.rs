@@ -42,6 +42,10 @@ pub fn pressure(state: &State, slack_percent: u32, free: u64) -> Pressure {
     let allowed = segments.order.iter().map(|segment| segment.live_size()).sum::<u64>() as f64;
     let (allowed, used) =
         (allowed.clamp(needed, needed * MAX_UNUSED), segments.disk_bytes() as f64);
+    // An earlier release's segments should go soon after a rotation.
+    let is_upgrading =
+        segments.order.iter().any(|it| it.form() == Form::Record && it.live_size() > 0);
+    let slack_percent = if is_upgrading { 0 } else { slack_percent };
     let slack = (allowed * f64::from(slack_percent) / 100.0).min((free / FREE_PER_SLACK) as f64);
     match (used - slack) / allowed {
         share if share > OVERDUE => Pressure::Overdue,

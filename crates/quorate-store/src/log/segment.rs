@@ -126,7 +126,7 @@ impl Segment {
         Layout { start: self.length(), count: self.count(), form: self.form() }
     }
 
-    fn form(&self) -> Form {
+    pub fn form(&self) -> Form {
         if self.has_writes.load(Acquire) { Form::Write } else { Form::Record }
     }
 
