@@ -1,5 +1,6 @@
 //! What a follower has learned from one peer about one namespace.
 
+use super::api::Settings;
 use super::hints::Hints;
 use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Rank};
@@ -11,6 +12,10 @@ use crate::record::Id;
 use crate::rules::pass::Cover;
 use crate::time::Micros;
 use crate::wire::Cursor;
+
+/// A voter slows a peer's listings after so many in a row have shed a hint, or so many full lookups were in vain.
+const WASTED_LISTINGS: usize = 32;
+const WASTED_LOOKUPS: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -38,11 +43,17 @@ pub(super) struct Session {
     cursor: Option<Cursor>,
     /// How many of its hints have lately come to nothing.
     vain_hints: usize,
+    /// How many listings in a row have shed a hint and brought no write.
+    wasted_listings: usize,
 }
 
 /// What lasts for one incarnation of the peer.
 pub(super) struct Source {
     pub(super) session: Session,
+    /// How many lookups in a row have left one of its hints standing, and brought no write.
+    wasted_hints: usize,
+    /// No listing of it begins before this, unless a merge needs one.
+    pub(super) rests_until: Micros,
     /// The highest watermark that it has shown.
     pub(super) claim: Ballot,
     pub(super) endorsement: Option<Signed<Endorsement>>,
@@ -53,10 +64,31 @@ pub(super) struct Source {
 }
 
 impl Source {
+    /// See [`Session::settle`].
+    pub(super) fn settle(&mut self, id: Id, current: Rank, through: Ballot, was_vain: bool) {
+        if self.session.hints.get(&id).is_some() {
+            self.session.settle(id, current, through, was_vain);
+            let stands = usize::from(self.session.hints.get(&id).is_some());
+            self.wasted_hints = if was_vain { self.wasted_hints + stands } else { 0 };
+        }
+    }
+
+    /// Drops the hints of a peer that seems to invent keys, and does without it for a while. A hint just below the
+    /// ceiling is otherwise looked up again until the minimum ballot passes it.
+    pub(super) fn rest_if_wasteful(&mut self, now: Micros, settings: &Settings, seed: u64) {
+        if self.wasted_hints > WASTED_LOOKUPS * settings.page {
+            (self.wasted_hints, self.rests_until) = (0, now + 32 * settings.longest_pause);
+            self.session.unlist(0);
+            self.session.hints = Hints::new(seed);
+        }
+    }
+
     pub(super) fn new(seed: u64) -> Self {
         let (session, evidence) = (Session::new(seed), Evidence::default());
         Self {
             session,
+            wasted_hints: 0,
+            rests_until: 0,
             claim: Ballot::ZERO,
             endorsement: None,
             evidence,
@@ -77,6 +109,7 @@ impl Session {
             hints: Hints::new(seed),
             cursor: None,
             vain_hints: 0,
+            wasted_listings: 0,
         }
     }
 
@@ -129,10 +162,12 @@ impl Session {
     }
 
     /// When a listing may begin, if one is of use. Only a merge has any for a peer that does not vote.
-    pub(super) fn listing_due(&self, is_merging: bool, most_hints: usize) -> Option<Micros> {
+    pub(super) fn listing_due(&self, is_merging: bool, settings: &Settings) -> Option<Micros> {
         let Stage::Unlisted(at) = self.stage else { return None };
         let is_of_use = is_merging || self.stance?.condition == Condition::Voting;
-        (is_of_use && self.stance.is_some() && self.hints.len() <= most_hints / 2).then_some(at)
+        let is_futile = !is_merging && self.wasted_listings > WASTED_LISTINGS;
+        let at = at + if is_futile { settings.longest_pause } else { 0 };
+        (is_of_use && self.stance.is_some() && self.hints.len() <= settings.hints / 2).then_some(at)
     }
 
     /// Returns where the listing may begin.
@@ -153,6 +188,7 @@ impl Session {
     /// `is_fenced` says whether the peer knew the latest incarnations. Members that don't vote count only
     /// then, since at most f of their disks were old at one time.
     pub(super) fn end_listing(&mut self, is_fenced: bool, retry_at: Micros) {
+        self.wasted_listings = if self.is_listing() { 0 } else { self.wasted_listings + 1 };
         let counts = |it: &Stance| is_fenced || it.condition == Condition::Voting;
         match self.stance.filter(|it| self.is_listing() && counts(it)) {
             Some(stance) => (self.stage, self.listed) = (Stage::Following, Some(stance)),
@@ -196,6 +232,9 @@ impl Session {
             return;
         }
         self.vain_hints += usize::from(was_vain);
+        if !was_vain {
+            self.wasted_listings = 0;
+        }
         self.hints.dismiss(&id, |hint| hint.is_covered_by(current));
         self.hints.looked_up(id, through);
     }

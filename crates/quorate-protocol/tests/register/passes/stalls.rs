@@ -195,3 +195,52 @@ fn a_newcomer_waits_for_no_writer_while_too_few_of_the_old_group_vote() {
     assert!(bench.member.passes.has_merged());
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
 }
+
+/// No ceiling covers the peer's top, so each listing sheds it.
+#[test]
+fn a_voter_seldom_repeats_a_listing_that_always_fails() {
+    let mut bench = Bench::new();
+    bench.peer(3).hold(&put(10), Accepted);
+    bench.run_for(10_000 * MILLISECOND);
+    bench.peer(3).requests.clear();
+    bench.run_for(5000 * MILLISECOND);
+    let begins = |it: &&Request| matches!(it, Request::Pull { list, .. } if !list.is_empty());
+    let listings = bench.peer(3).requests.iter().filter(begins).count();
+    assert!((1..=5).contains(&listings), "{listings}");
+}
+
+/// The slots came from a restored group that has since left the map, so no certificate applies to this one.
+#[test]
+#[should_panic(expected = "the merge never ends")]
+fn known_issue_a_lost_disk_cannot_merge_slots_whose_restore_was_unfinished_when_they_moved() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.each(PEERS, |peer| peer.stance.restored = Ballot::first_of(Era(2)));
+    assert!(votes_in_the_end(&mut bench), "the merge never ends");
+}
+
+#[test]
+#[should_panic(expected = "the merge never ends")]
+fn known_issue_a_newcomer_that_has_got_past_the_old_group_cannot_merge_from_it_again() {
+    let mut bench = Bench::with(4, quick());
+    bench.seal(PEERS, 30);
+    bench.run();
+    bench.seal(PEERS, 20);
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.member.passes.set_overridden(true);
+    enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    assert!(bench.member.passes.has_merged(), "the merge never ends");
+}
+
+#[test]
+fn a_voter_stops_looking_up_the_keys_that_a_liar_has_invented() {
+    let mut bench = Bench::with(0, Settings { page: 1, ..quick() });
+    bench.seal(PEERS, 20);
+    bench.seal([], 40);
+    bench.peer(3).hold(&batch((1..=100).map(|name| write(key(name), 30, &[], b"v"))), Accepted);
+    bench.peer(3).answers_absent = true;
+    bench.run();
+    bench.reconnect(3);
+    bench.peer(1).requests.clear();
+    bench.run();
+    assert!(!bench.peer(1).requests.iter().any(super::bench::is_lookup));
+}

@@ -112,6 +112,9 @@ impl Pass {
         let (view, faults) = (cx.view, cx.view.faults());
         for member in 0..view.size() {
             self.take_evidence(cx, member);
+            if !self.books.is_merging() {
+                self.sources[member].rest_if_wasteful(cx.now, &view.settings, view.seed);
+            }
         }
         self.follow_ceilings(view);
         self.follow_horizons(view);

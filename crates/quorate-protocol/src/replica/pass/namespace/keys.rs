@@ -100,7 +100,7 @@ impl Pass {
         self.has_gained |= !was_vain
             && !self.has_gained
             && view.faults().include_honest((0..view.size()).filter(blocks));
-        self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, was_vain));
+        self.sources.iter_mut().for_each(|it| it.settle(id, current, through, was_vain));
     }
 
     /// Notes that a merge need not wait for the key, though the watermark must.

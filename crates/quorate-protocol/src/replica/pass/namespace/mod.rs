@@ -224,7 +224,9 @@ impl Pass {
     }
 
     pub(super) fn listing_due(&self, view: &View, member: usize) -> Option<Micros> {
-        self.session(member).listing_due(self.books.is_merging(), view.settings.hints)
+        let Source { session, rests_until, .. } = &self.sources[member];
+        let due = session.listing_due(self.books.is_merging(), &view.settings)?;
+        Some(if self.books.is_merging() { due } else { due.max(*rests_until) })
     }
 
     /// Whether the member's answers could count in a lookup.
