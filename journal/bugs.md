@@ -7,7 +7,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Stalled merges | After several faults at once, a merge or a change of the map can stall for good. | The simulator's two tests of seeds, which fail | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
+| Stalled merges | After several faults around a change of the map, a merge can stall for good. About one simulated seed in 2,800 fails, from this or other stalls. | [known_issue_a_lost_disk_cannot_merge_slots_whose_restore_was_unfinished_when_they_moved](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_newcomer_that_has_got_past_the_old_group_cannot_merge_from_it_again](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
+| Lost disks beside liars | If f honest members lose their disks while f liars are merging too, the group can stay without a quorum. | The stage `storm` of [the promises](../tests/promises/run), in some runs | Nothing. See [lost-disks-wait-beside-merging-liars](bugs/lost-disks-wait-beside-merging-liars.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |

@@ -15,4 +15,4 @@ The models can't show this, since their passes take no time.
 
 ## Fix
 
-Listings, questions and fetches each get a turn. `lookups_of_undecided_keys_leave_a_listing_its_turn` fails without either of the two new turns. The bytes of catching up stayed within the limits of `passes::costs`.
+Listings, questions and fetches each get a turn. `lookups_of_undecided_keys_leave_a_listing_its_turn` failed before. Sessions have since been given several requests at a time, so `a_listing_goes_on_though_undecided_keys_fill_half_of_its_hints` now catches the mutant. The bytes of catching up stayed within the limits of `passes::costs`.
