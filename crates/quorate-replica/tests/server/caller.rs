@@ -105,8 +105,11 @@ impl Caller {
     pub fn ask(&mut self, request: Request) -> Option<Reply> {
         self.send(request);
         let is_unasked = |reply: &Reply| {
-            use Reply::{Bounds, Map, Offer, Standing, WantVotes, Writer};
-            matches!(reply, Standing(_) | Map(_) | Writer(_) | Bounds(_) | Offer(_) | WantVotes(_))
+            use Reply::{Bounds, Map, Offer, Standing, WantClock, WantVotes, Writer};
+            matches!(
+                reply,
+                Standing(_) | Map(_) | Writer(_) | Bounds(_) | Offer(_) | WantClock | WantVotes(_)
+            )
         };
         std::iter::from_fn(|| self.reply()).find(|reply| !is_unasked(reply))
     }
