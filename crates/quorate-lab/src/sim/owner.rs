@@ -165,7 +165,12 @@ impl World {
         self.owner.is_scheduled = !self.owner.is_done();
         if self.owner.is_scheduled {
             let latency = self.plan.weather.latency;
-            let pause = self.env.between(latency, 30 * latency) + self.env.now / 64;
+            // After the faults it backs off only while it waits. A real rotation does not sleep between keys.
+            let is_working = self.nemesis.over
+                && matches!(self.owner.stage, Stage::Reencrypting(_))
+                && !self.users[OWNER].runs(Kind::Reencrypt);
+            let back_off = if is_working { 0 } else { self.env.now / 64 };
+            let pause = self.env.between(latency, 30 * latency) + back_off;
             self.env.after(pause, Task::Owner);
         }
         let (charter, patience) =
