@@ -8,7 +8,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Decision | Entries |
 |---|---|
 | Every write is a ballot of one register, in two rounds | [ballots](ballots.md), [client-on-ballots](client-on-ballots.md), [serving-ballots](serving-ballots.md), [single-key-calls](single-key-calls.md), [promises-without-fsync](promises-without-fsync.md), [switching-cores](switching-cores.md) |
-| Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [replica-and-passes](replica-and-passes.md), [pipelined-sessions](pipelined-sessions.md) |
+| Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [replica-and-passes](replica-and-passes.md), [dropping-dead-keys](dropping-dead-keys.md), [pipelined-sessions](pipelined-sessions.md) |
 | A revocation, rotation or restore begins an era | [eras](eras.md), [credential-bounds](credential-bounds.md) |
 | A transaction takes three rounds, and runs in its client | [commits](commits.md), [composite-operations](composite-operations.md) |
 | A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [what-a-client-keeps](what-a-client-keeps.md) |
@@ -19,7 +19,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
 | Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
 | Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
-| The gateway keeps each key's commands in order, and guesses nothing | [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md) |
+| The gateway keeps each key's commands in order, and guesses nothing | [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
 | Scripts and collections run on the trusted side | [scripts](scripts.md), [collections](collections.md), [long-lists](long-lists.md), [import-from-redis](import-from-redis.md) |
 | A backup is a signed snapshot, and bulk jobs resume | [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [incremental-backups](incremental-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |
@@ -33,7 +33,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Simulation | [simulator](simulator.md), [simulator-on-ballots](simulator-on-ballots.md), [simulator-excuses](simulator-excuses.md), [sweep-failures](sweep-failures.md), [sweep-rotations](sweep-rotations.md), [sweep-transactions](sweep-transactions.md), [final-check-simulator](final-check-simulator.md) |
 | Real processes | [chaos](chaos.md), [liars-on-ballots](liars-on-ballots.md), [history-checker](history-checker.md), [careless-operator](careless-operator.md), [independent-check](independent-check.md), [promises-and-tests](promises-and-tests.md), [checks-after-the-switch](checks-after-the-switch.md), [final-check-scripts](final-check-scripts.md) |
 | Other tests | [fast-ci](fast-ci.md), [fuzzing](fuzzing.md), [review](review.md), [porting-the-hostile-tests](porting-the-hostile-tests.md), [changed-fault-tests](changed-fault-tests.md), [mutants-on-ballots](mutants-on-ballots.md), [second-reading-of-fault-tests](second-reading-of-fault-tests.md) |
-| Speed | [baseline](baseline.md), [versus-etcd](versus-etcd.md), [get-path](get-path.md), [store-cpu](store-cpu.md), [store-roofline](store-roofline.md), [store-under-puts](store-under-puts.md), [large-store](large-store.md), [figures-of-0.1.0](figures-of-0.1.0.md), [figures-of-0.2.0](figures-of-0.2.0.md), [speed-against-the-release](speed-against-the-release.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-the-last-fixes](cost-of-the-last-fixes.md), [cost-of-the-stall-fixes](cost-of-the-stall-fixes.md) |
+| Speed | [baseline](baseline.md), [versus-etcd](versus-etcd.md), [get-path](get-path.md), [store-cpu](store-cpu.md), [tuning-the-replica](tuning-the-replica.md), [store-roofline](store-roofline.md), [store-under-puts](store-under-puts.md), [large-store](large-store.md), [figures-of-0.1.0](figures-of-0.1.0.md), [figures-of-0.2.0](figures-of-0.2.0.md), [speed-against-the-release](speed-against-the-release.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-the-last-fixes](cost-of-the-last-fixes.md), [cost-of-the-stall-fixes](cost-of-the-stall-fixes.md) |
 
 ## Designs that were replaced
 

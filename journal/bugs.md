@@ -9,6 +9,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Stalled merges | After several faults around a change of the map, a merge can stall for good. About one simulated seed in 2,800 fails, from this or other stalls. | [known_issue_a_lost_disk_cannot_merge_slots_whose_restore_was_unfinished_when_they_moved](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_newcomer_that_has_got_past_the_old_group_cannot_merge_from_it_again](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
 | Lost disks beside liars | If f honest members lose their disks while f liars are merging too, the group can stay without a quorum. | The stage `storm` of [the promises](../tests/promises/run), in some runs | Nothing. See [lost-disks-wait-beside-merging-liars](bugs/lost-disks-wait-beside-merging-liars.md) |
+| Idle cursor | A change stream can be refused as too old when keys move from a group that has had no writer for a grace. | [known_issue_a_fresh_cursor_is_refused_once_an_idle_groups_slots_join_a_busy_ones](../crates/quorate-lab/tests/cluster/changes.rs) | [live-stream-is-refused-at-a-move](bugs/live-stream-is-refused-at-a-move.md) |
 | Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
@@ -80,3 +81,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - A restore forgets the horizons that moved slots had of their own, so its request for consent may miss dropped keys. Past 128 such horizons in a namespace, an undecided key may stall.
 - A restore of only some groups may damage a long list, or show a copy's entries in it. No import of a long list has been killed.
 - One recorded run stalled for about 25 s beside a mixed liar.
+- A change of the map takes two to four times as long as in 0.3.0, and its longest operation ten times as long. [Neither is diagnosed](pipelined-sessions.md).
+- A replica says that it votes while a namespace that waits for a writer is unmerged, so that alone does not show that the next disk may go.
+- A home that is cut off from the servers may fail writes for 4 s.

@@ -33,7 +33,20 @@ All have three liars. The first six rows are from alternate runs on an idle mach
 The old core, once its puts were updates, made 6,030 to 6,670 puts a CPU-second in other runs. An earlier build ran the wallet mix at 18,000 to 23,000, beside 30,000 to 37,000 for 0.3.0. Neither the replica's profile nor the client's has one peak.
 A replica's memory under puts doubled. [serving-ballots](serving-ballots.md) and [client-on-ballots](client-on-ballots.md) have the profiles and options.
 
-## What an independent tester found
+## Costs once it had landed
+
+After [a first tuning](tuning-the-replica.md), these are the ratios of medians to 0.3.0, from [three alternate runs of each](../docs/performance.md#cost-at-saturation). Every target is missed.
+
+| For each CPU-second | Ratio | Target |
+|---|---|---|
+| The wallet mix: pipelined; unpipelined | 0.99; 1.13 | 2.7; 2.3 |
+| `SET`; a transfer | 1.58; 1.95 | 4; 8 |
+| A get: library; gateways | 0.88; 0.88 | 1.5; 1.2 |
+| The library's put; get and swap | 0.64; 1.33 | 1.3; 4 |
+
+The wallet mix sends 3,060 B for each operation, where 0.3.0 sent 2,337, and the target was half of that.
+
+## What an independent tester found in the first try
 
 A tester, a model that had only the brief and the list of bugs, recorded 855,777 operations under faults with no violation. It found four bugs, and none needed a liar.
 
