@@ -252,3 +252,15 @@ The author of the change stream read these three changes to the simulator.
 | `Drained`, for staged bytes | Wall clocks stop meanwhile, in runs that drop keys | Sound. Running clocks are endorsed for ever, by design |
 | `Drained`, for remembered entries beside liars | It no longer tries for a second before it stops the liars | As strict, since a failure of that try was excused |
 | The count of lost members | Another namespace's unreadable keys count too | As in 0.3.0, where such a member was lost as a whole. Such a run no longer shows that the first namespace goes on |
+
+## The last changes before dead keys were dropped
+
+A model that wrote none of these read them, and ran nothing.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulated owner | After the faults, it no longer sleeps between the keys of a rotation. That is a change of timing, made since seed 554 of `--eras` used up its steps | Justified, since the harness charged its own sleep to the run. It gave failed keys quicker retries too, which was taken back. The idle pulls that filled the run are the product's, and remain |
+| `a_salvage_takes_the_only_survivors_word…` | Its verdict is now a known issue | Sound, since it demanded trust in a possible liar |
+| `a_salvage_takes_no_dropped_key_from_restored_old_owners` | Two disks are intact, where one was | Justified, but looser. It probably passes without `has_intact_mates`, and no mutant turns that off. Nobody has checked |
+| `a_session_gets_few_costly_answers_in_a_turn` | Late answers are allowed | Sound for passes. Other requests are allowed none again |
+| The harnesses' order of sessions, two tests of watermarks, `complete_without_member_3`, and those that long lists changed | | Sound. One test of the library compares a list's length, where it compared contents |

@@ -33,7 +33,7 @@ A seed's schedule changes with the code, so sweep again before using these numbe
 | 402923 | One member had dropped a key, and the two other honest ones never reached its horizon. The cause is not known | None |
 | 403061 | A delete missed its deadline, with room for one reply and a minimum ballot that lagged by 30 ms. The cause is not known | None |
 | 302028 | An update under a kept promise lost to a rival that had found the key dropped, and ended as unknown. It takes a grace of seconds | None |
-| 409120; 554 and 200896, `--eras` | The run uses up its steps. The last two are at f = 3, and most of their messages are idle pulls. In 554 the simulated owner slept for over a second between keys. 409120 was not traced | None |
+| 409120; 554 and 200896, `--eras` | The run uses up its steps. The last two are at f = 3, and most of their messages are idle pulls. In 554 the simulated owner slept for over a second between keys. It passes only since [the harness was changed](second-reading-of-fault-tests.md#the-last-changes-before-dead-keys-were-dropped). 409120 was not traced | None |
 
 Not queueing a poll twice cut the steps by a fifth, saved no CPU, and was taken out.
 

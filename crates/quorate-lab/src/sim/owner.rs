@@ -49,13 +49,15 @@ pub struct Owner {
     /// What honest servers have said since its last charter, and in which epoch.
     pub reports: BTreeMap<usize, (Epoch, EraReport)>,
     is_scheduled: bool,
+    /// The key that it last tried to re-encrypt.
+    tried: Option<usize>,
 }
 
 impl Owner {
     pub fn new(namespace: Namespace) -> Self {
         let (agenda, unreachable, reports, is_scheduled) = Default::default();
         let (eras, stage) = (Eras::new(namespace), Stage::Idle);
-        Self { eras, agenda, stage, unreachable, reports, is_scheduled }
+        Self { eras, agenda, stage, unreachable, reports, is_scheduled, tried: None }
     }
 
     pub fn is_done(&self) -> bool {
@@ -165,9 +167,9 @@ impl World {
         self.owner.is_scheduled = !self.owner.is_done();
         if self.owner.is_scheduled {
             let latency = self.plan.weather.latency;
-            // After the faults it backs off only while it waits. A real rotation does not sleep between keys.
+            // After the faults it backs off only to wait or retry. A real rotation does not sleep between keys.
             let is_working = self.nemesis.over
-                && matches!(self.owner.stage, Stage::Reencrypting(_))
+                && matches!(&self.owner.stage, Stage::Reencrypting(keys) if keys.first() != self.owner.tried.as_ref())
                 && !self.users[OWNER].runs(Kind::Reencrypt);
             let back_off = if is_working { 0 } else { self.env.now / 64 };
             let pause = self.env.between(latency, 30 * latency) + back_off;
@@ -211,6 +213,7 @@ impl World {
                 let key = keys[0];
                 self.renew_client(OWNER);
                 if !self.users[OWNER].runs(Kind::Reencrypt) {
+                    self.owner.tried = Some(key);
                     self.submit(OWNER, key, Kind::Reencrypt, patience);
                 }
             }

@@ -167,7 +167,8 @@ fn a_session_gets_few_costly_answers_in_a_turn() {
         assert!((1..=4).contains(&served), "{served} of {costly:?}");
         // Requests that are in flight get their answers in later turns.
         group.run(SECOND / 10);
-        assert!(group.replies(caller).iter().filter(is_served).count() < pass::MAX_IN_FLIGHT);
+        let room = if matches!(costly, Request::Pass { .. }) { pass::MAX_IN_FLIGHT } else { 1 };
+        assert!(group.replies(caller).iter().filter(is_served).count() < room, "{costly:?}");
     }
 }
 
