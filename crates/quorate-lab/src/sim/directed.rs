@@ -3,6 +3,7 @@
 //! Each leads up to the moment at which a broken rule would do harm, and then ends as a seed does,
 //! with the calm and every check. Voters' passes are held up, unless a schedule lets them run.
 
+mod absorption;
 mod damage;
 mod drops;
 mod eras;
@@ -89,6 +90,9 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("put-after-unknown-put", |world| unknown::write_after_unknown_put(world, Put)),
     on_four("update-after-unknown-put", |world| unknown::write_after_unknown_put(world, Update)),
     on_four("put-after-anothers-unknown-put", unknown::put_follows_anothers_unknown_put),
+    on_four("put-behind-a-promise", absorption::behind_a_promise),
+    on_four("put-behind-a-kept-promise", absorption::behind_a_kept_promise),
+    on_four("put-behind-a-preempted-write", absorption::behind_a_preempted_write),
     on_four("unknown-put-is-finished", unknown::put_is_finished),
     on_four("unknown-put-meets-the-owner", eras::unknown_put_meets_the_owner),
     on_four("offered-loser-meets-a-rotation", eras::offered_loser_meets_a_rotation),

@@ -470,7 +470,7 @@ impl World {
             let detail = format!("operation {} found the settled write {token}", entry.start);
             self.oracle.fail(Check::Settled, detail);
         }
-        if success.ballot.is_some() {
+        if success.certificate.is_some() {
             let settled = self.oracle.unknowns.settle(entry, kind, &found);
             self.env.add("operation: settled an unknown write", settled);
         }

@@ -45,8 +45,7 @@ impl Operation {
         let (bytes, flags) = (plaintext.len(), Flags { is_blind: true, is_intent: false });
         let replacement = Replacement { flags, ..Replacement::new(plaintext) };
         let write = Write::new(move |_| Decision::Write(replacement.clone()));
-        Write { goal: Goal::Overwrite, bytes, takes_rubbish: true, ignores_ballot: true, ..write }
-            .into()
+        Write { goal: Goal::Overwrite, bytes, takes_rubbish: true, ..write }.into()
     }
 
     /// An update whose function maps the plaintext, if any, to a new one, or to `None` to write nothing.
@@ -54,9 +53,7 @@ impl Operation {
         mut function: impl FnMut(Option<&[u8]>) -> Option<Vec<u8>> + Send + 'static,
     ) -> Self {
         let write = |plaintext| Decision::Write(Replacement::new(plaintext));
-        let update =
-            Write::new(move |turn| function(turn.found.bytes()).map_or(Decision::Keep, write));
-        Write { ignores_ballot: true, ..update }.into()
+        Write::new(move |turn| function(turn.found.bytes()).map_or(Decision::Keep, write)).into()
     }
 
     /// An identity write, after which no earlier write of the key can take effect.
@@ -86,9 +83,6 @@ pub struct Write {
     pub bytes: usize,
     /// Whether it is called with [`Found::Rubbish`]. If not, it fails on a write that does not decrypt.
     pub takes_rubbish: bool,
-    /// Whether its function's result holds under any ballot. If its write is preempted and the key stays
-    /// as it was, that result is then sent again, which saves a round.
-    pub ignores_ballot: bool,
     /// Its ballot must be above this, if that is of the latest era.
     pub above: Ballot,
     /// Whether the client keeps its promise for a few seconds, so that the key's next write takes one
@@ -110,7 +104,6 @@ impl Write {
             goal: Goal::Update,
             bytes: 0,
             takes_rubbish: false,
-            ignores_ballot: false,
             above: Ballot::ZERO,
             keeps_promise: false,
             longest_hold: 100 * MILLISECOND,
@@ -187,7 +180,7 @@ pub enum Decision {
 /// A new plaintext, and what servers and other writers must know of it.
 #[derive(Clone, Debug)]
 pub struct Replacement {
-    /// Its origin will be [`Parent::ballot`]. See also [`Write::ignores_ballot`].
+    /// Its origin will be [`Parent::ballot`].
     pub plaintext: Bytes,
     /// The time from which its discard time is rounded up. Without one it is never dropped.
     pub discard_after: Option<Micros>,

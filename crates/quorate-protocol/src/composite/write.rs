@@ -87,15 +87,12 @@ impl Writer {
 
     /// One try at it.
     pub(super) fn operation(&self) -> Operation {
-        let Update { mode, is_slow, needs_times, bytes, is_admitted, .. } = self.lock().update;
+        let Update { mode, is_slow, bytes, is_admitted, .. } = self.lock().update;
         let own = self.clone();
         let plain = Write::new(move |turn| own.decide(turn));
         let longest_hold = if is_slow { plain.longest_hold } else { LONGEST_HOLD };
         let (goal, takes_rubbish) = (mode.goal(), mode.ignores_content());
-        // A lifetime counts from the turn in which it is written.
-        let ignores_ballot = !needs_times;
-        let mut operation =
-            Write { goal, bytes, takes_rubbish, ignores_ballot, longest_hold, ..plain }.into();
+        let mut operation = Write { goal, bytes, takes_rubbish, longest_hold, ..plain }.into();
         if mode == Mode::Settle {
             operation = Operation::Overdraw(Growth::Create, Box::new(operation));
         }

@@ -128,8 +128,8 @@ pub enum Tell {
         verdict: Verdict,
         /// The highest ballot that the key has been asked for, or the minimum ballot.
         tail: Ballot,
-        /// The top, with [`Verdict::Queued`] and [`Verdict::Promised`]. With the former, any ballot above
-        /// the one shown is at least every promise that the replica has given.
+        /// The top, with [`Verdict::Queued`] and [`Verdict::Promised`]. With the former, the ballot
+        /// shown is at least every promise that the replica has given.
         shown: Option<Box<Shown>>,
     },
     /// Answers a watch. One also precedes the answer to a read, if the replica has it.

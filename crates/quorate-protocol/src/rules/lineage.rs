@@ -81,8 +81,9 @@ pub fn outranks(ballot: Ballot, attempts: &[Arc<HashedWrite>]) -> bool {
 
 /// Whether a chosen write absorbs a put, which then takes effect just before it.
 ///
-/// `since_start` holds answers that were asked for after the put began. They show that the write was
-/// chosen later than that.
+/// The write must have been made after the put began. Its own put was unanswered then, so the two overlap.
+/// `since_start` holds answers that were asked for after the put began, and shows that the write got its
+/// promises later. A write under a kept promise needed none, so it absorbs nothing.
 pub fn absorbs(
     chosen: Rank,
     flags: Flags,
@@ -90,6 +91,7 @@ pub fn absorbs(
     since_start: &Tally,
 ) -> bool {
     flags.is_blind
+        && chosen.ballot.step == 0
         && outranks(chosen.ballot, attempts)
         && since_start.has_quorum(|answer| answer.bound() < chosen.ballot)
 }

@@ -1,6 +1,7 @@
 //! What a liar, a stranger, the operator or another namespace's writer can do that the simulator's
 //! checks of answers would miss.
 
+mod absorption;
 mod audits;
 mod backlog;
 mod catch_up;

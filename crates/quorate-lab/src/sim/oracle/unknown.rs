@@ -1,7 +1,7 @@
 //! Checks that a write of unknown outcome can't take effect once it has been settled.
 //!
 //! Linearizability lets such a write take effect at any later time. Quorate promises more: a saved
-//! write or settle ends every write of its key that had failed or crashed before it began, unless
+//! write or settle ends every write of its key that had failed or crashed before it began, even if
 //! it was absorbed.
 
 use super::super::user::{CALLS, Kind};

@@ -35,7 +35,8 @@ pub enum Purpose {
 pub struct Parent {
     /// The ballot of the write to come, to which its ciphertext must be bound.
     pub ballot: Ballot,
-    /// The key's write. It is `None` if the key is absent, and for an overwrite unless it may be an intent.
+    /// The key's write. It is `None` if the key is absent, and for an overwrite unless it may be an intent
+    /// or the call is in doubt.
     pub write: Option<Arc<HashedWrite>>,
     /// Whether it is known to be chosen. If not, it takes effect only if a child does.
     pub is_decided: bool,

@@ -445,7 +445,7 @@ impl Proposer {
             _ => {}
         }
         let needs_value =
-            found.is_some() || self.goal == Goal::Update || self.may_be_intent(cx, top);
+            self.is_in_doubt() || self.goal == Goal::Update || self.may_be_intent(cx, top);
         let write = self.known.value(top).or(self.recovery.own(top).map(|(_, own)| own));
         let write = write.filter(|_| needs_value).cloned().map(Arc::new);
         if needs_value && write.is_none() && !parent.rank.is_absent() {

@@ -78,6 +78,11 @@ impl Recovery {
         self.attempts.push(attempt);
     }
 
+    /// The last of the writes that may still take effect.
+    pub(super) fn latest(&self) -> Option<&Arc<HashedWrite>> {
+        self.attempts.last()
+    }
+
     /// The call's own write with this fingerprint.
     pub(super) fn own(&self, fingerprint: Fingerprint) -> Option<(Found, &HashedWrite)> {
         let at = self.attempts.iter().position(|own| own.rank().fingerprint == fingerprint)?;
@@ -159,7 +164,7 @@ impl Recovery {
 
     /// The lowest ballot of a chosen write that would tell whether the call's own have taken effect.
     pub(super) fn telling_ballot(&self) -> Option<Ballot> {
-        self.attempts.last().map(|own| own.header().ballot)
+        self.latest().map(|own| own.header().ballot)
     }
 
     /// The lowest ballot of a write that could absorb the call.

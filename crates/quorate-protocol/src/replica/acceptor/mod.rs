@@ -267,14 +267,14 @@ impl Acceptor {
         (self.staged_tops(id) == 0).then_some(write)
     }
 
-    /// What a prepare that must wait is shown of `top`. Any higher ballot is at least every promise given.
+    /// What a prepare that must wait is shown of `top`. Any higher ballot is above every promise given.
     ///
-    /// So a write that absorbs a put also ends the writes of unknown outcome that were signed before the put.
+    /// So a write that absorbs a put was made after that began, and ends the writes that were signed before.
     pub fn bound_for_queued(&self, id: &Id, top: Rank) -> Rank {
         let promised = self.active.get(id).map(|active| active.queue.promised());
         let accepted = self.tops.get(id).map(|latest| latest.rank.ballot);
         let highest = promised.into_iter().chain(accepted).fold(self.minimum, Ballot::max);
-        Rank { ballot: top.ballot.max(highest.previous()), ..top }
+        Rank { ballot: top.ballot.max(highest), ..top }
     }
 
     /// The open tops below the minimum ballot, lowest first. A watermark may not pass one.

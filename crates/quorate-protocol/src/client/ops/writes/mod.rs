@@ -31,25 +31,18 @@ use crate::client::jobs::{JobId, Jobs, News};
 use crate::client::policy::bandwidth::LARGE;
 use crate::client::{Cause, Cipher, Found, Replacement};
 use crate::formats::ballot::Ballot;
-use crate::formats::bounds::{Bounds, Horizon};
+use crate::formats::bounds::Bounds;
 use crate::formats::messages::{Shown, Tell};
-use crate::record::{Fingerprint, Id};
+use crate::record::Id;
 use crate::register::{Goal, KeptPromise, Outcome, Parent, Purpose, Read};
 use crate::time::Micros;
 use crate::wire::{Refusal, RequestId};
 
-/// What a write was built on: its parent's fingerprint, or the horizon under which its key was absent.
-type Footing = (Option<Fingerprint>, Option<Horizon>);
-
-fn footing(parent: &Parent) -> Footing {
-    (parent.write.as_ref().map(|write| write.rank().fingerprint), parent.missing_under)
-}
-
 /// A call, and what its operations have made of its offers.
 struct Running {
     call: Call,
-    /// The write that gives the operations their effects, while it may take effect.
-    staked: Option<(Replacement, Footing)>,
+    /// The size of the one write that gives the operations their effects, while it may take effect.
+    staked: Option<usize>,
     /// Whether the call's last write only shuts that one out, so that the functions can run again.
     /// If so, this is the size of the first.
     clearing: Option<usize>,
@@ -247,26 +240,14 @@ impl Writes {
         let Call { group, goal, began, .. } = running.call;
         let mut scene = Scene::new(cx, running.call.offer.clone().expect("an offer stands"))?;
         // No function runs while an earlier result of it may take effect, so only its last call counts.
+        // Nor is that result signed again, since its operation may have been answered, and must not overtake a later one.
         running.clearing = None;
-        if let Some((staked, first)) = running.staked.clone() {
-            // Parents that were not read all have the same footing.
-            let is_unchanged = scene.found != Found::Unread
-                && running.call.offer.as_ref().map(footing) == Some(first)
-                && self.merged.iter().flat_map(|entry| &entry.write).all(|it| it.ignores_ballot);
-            let is_blind = scene.found == Found::Unread
-                || staked.flags.is_blind && scene.found == Found::Absent;
-            // A put that has been answered as unknown may have been settled since, and must not come back.
-            let last = self.merged.iter().rfind(|entry| entry.wrote.is_some());
-            if is_unchanged
-                || is_blind && last.is_some_and(|it| cx.jobs.has_time(it.job, cx.now.steady))
-            {
-                self.write(cx, staked);
-            } else if scene.found == Found::Unread {
+        if let Some(bytes) = running.staked {
+            if scene.found == Found::Unread {
                 return Err(Cause::Forgotten);
-            } else {
-                running.clearing = Some(staked.plaintext.len());
-                self.repeat(cx);
             }
+            running.clearing = Some(bytes);
+            self.repeat(cx);
             return Ok(true);
         }
         scene.shortage = cx.check_room(group).err();
@@ -327,12 +308,12 @@ impl Writes {
     fn write(&mut self, cx: &mut Context<impl Cipher>, replacement: Replacement) {
         let running = self.running.as_mut().expect("a call has made an offer");
         let parent = running.call.offer.as_ref().expect("an offer stands");
-        let (draft, footing) = (cx.seal(self.id, parent.ballot, &replacement), footing(parent));
+        let draft = cx.seal(self.id, parent.ballot, &replacement);
         running.call.write(cx, draft, replacement.purpose);
         if replacement.purpose == Purpose::Effect {
             let effects = self.merged.iter().filter(|entry| entry.wrote == Some(Purpose::Effect));
             effects.for_each(|entry| cx.jobs.set_may_apply(entry.job, true));
-            running.staked = Some((replacement, footing));
+            running.staked = Some(replacement.plaintext.len());
         }
     }
 
