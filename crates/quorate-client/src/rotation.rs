@@ -85,6 +85,8 @@ pub struct Rotator {
     eras: Eras,
     /// The data keys of every charter that it has seen, which may be one that a restore had erased.
     data_keys: BTreeSet<Era>,
+    /// Whether its charter is one that the cluster has had, and not just the one that it was opened with.
+    has_delivered: bool,
 }
 
 impl Rotator {
@@ -103,6 +105,7 @@ impl Rotator {
             client: Client::new(map, &owner.own_access(), options)?,
             eras: Eras::new(owner.namespace()),
             data_keys: BTreeSet::new(),
+            has_delivered: false,
         };
         let is_own = known.is_none_or(|known| rotator.learn(known.clone()));
         if is_own { Ok(rotator) } else { Err(OpenError::ForeignCharter) }
@@ -224,9 +227,11 @@ impl Rotator {
 
     /// Exchanges certificates with the replicas, until 2f+1 voters of every group have them all on disk.
     fn deliver(&mut self) -> Result<Surveys, RotationError> {
-        self.wait_until(self.timeout, |faults, _, reports| {
+        let surveys = self.wait_until(self.timeout, |faults, _, reports| {
             faults.is_quorum(reports.iter().map(|(member, _)| *member))
-        })
+        })?;
+        self.has_delivered = true;
+        Ok(surveys)
     }
 
     /// Returns once no value of a signer that the charter voids can appear any more.

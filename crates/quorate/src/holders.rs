@@ -74,5 +74,6 @@ fn key_in_file(owner: &Owner, name: &str) -> anyhow::Result<PublicKey> {
 
 /// The keys that are listed as issued, or that the last rotation lists.
 fn known_keys(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeSet<PublicKey>> {
-    Ok(issued::read(owner_file, owner)?.into_keys().collect())
+    let unread = "can't check the key; name the credential's file, or add --unlisted";
+    Ok(issued::read(owner_file, owner).context(unread)?.into_keys().collect())
 }

@@ -50,14 +50,14 @@ pub(crate) fn record_revocation(owner_file: &Path, holder: Holder) -> anyhow::Re
     append(owner_file, &public_line(REVOKED, &holder))
 }
 
-/// The credentials that the list or the last rotation names. Lines that are cut short, or of
+/// The credentials that the list or the last rotation names. Lines that are damaged, or of
 /// another namespace, count for nothing.
 pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<PublicKey, Entry>> {
     let mut entries: BTreeMap<Holder, Entry> = BTreeMap::new();
     if let Some(path) = path(owner_file).ok().filter(|path| path.exists()) {
         let mut read_lines = || {
-            for line in BufReader::new(File::open(&path)?).lines() {
-                add_line(&mut entries, &line?);
+            for line in BufReader::new(File::open(&path)?).split(b'\n') {
+                add_line(&mut entries, &String::from_utf8_lossy(&line?));
             }
             io::Result::Ok(())
         };

@@ -10,7 +10,7 @@ use borsh::BorshDeserialize;
 use quorate_client::Options;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::{Charter, Era, EraCertificate, RotationError, Rotator};
-use quorate_files::{Cause, parse_public_line};
+use quorate_files::read_public;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::rotation::Decree;
 use serde_json::json;
@@ -52,27 +52,14 @@ pub(crate) fn last_charter(owner: &Path) -> Option<Charter> {
 }
 
 fn recorded_charter(path: &Path) -> Option<Charter> {
-    parse_record(&quorate_files::read_text(path).ok()?).ok()?.charter()
+    read_record(path).ok()??.charter()
 }
 
-fn parse_record(text: &str) -> Result<EraCertificate, Cause> {
-    let old =
-        parse_public_line(OLD_RECORD_FILE, text).map(|OldRecord(it)| EraCertificate::Decree(it));
-    old.or_else(|_| parse_public_line(RECORD_FILE, text))
-}
-
-/// A record that is cut short counts as lost. The cluster has the charter too.
-fn read_record(path: &Path) -> anyhow::Result<Option<EraCertificate>> {
-    if !path.exists() {
-        return Ok(None);
-    }
-    match parse_record(&quorate_files::read_text(path)?) {
-        Ok(certificate) => Ok(Some(certificate)),
-        Err(Cause::Damaged | Cause::Unrecognised(_)) => {
-            note(format_args!("{} is damaged, so the cluster's record is used", path.display()));
-            Ok(None)
-        }
-        Err(cause) => Err(cause).with_context(|| path.display().to_string()),
+fn read_record(path: &Path) -> Result<Option<EraCertificate>, quorate_files::Error> {
+    let old = read_public(path, OLD_RECORD_FILE).map(|OldRecord(it)| EraCertificate::Decree(it));
+    match old.or_else(|_| read_public(path, RECORD_FILE)) {
+        Err(error) if error.is_not_found() => Ok(None),
+        read => read.map(Some),
     }
 }
 
@@ -80,17 +67,20 @@ fn read_record(path: &Path) -> anyhow::Result<Option<EraCertificate>> {
 struct Session {
     path: PathBuf,
     rotator: Rotator,
-    json: bool,
 }
 
 impl Session {
     fn open(owner: &Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
         let path = record_path(&target.owner);
-        let recorded = read_record(&path)?;
+        // The cluster has the charter too, and a thief must be shut out whatever has become of this file.
+        let recorded = read_record(&path).unwrap_or_else(|error| {
+            note(format_args!("{error}. The cluster's record is used"));
+            None
+        });
         let options = Options { timeout: TIMEOUT, ..Options::default() };
         let rotator = Rotator::open(owner, target.map(global)?, options, recorded.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
-        Ok(Self { path, rotator, json: global.json })
+        Ok(Self { path, rotator })
     }
 
     /// Takes a step, and records the charter even if the step fails.
@@ -111,8 +101,8 @@ impl Session {
         outcome
     }
 
-    /// Encrypts again the keys that are left, and ends the rotation.
-    fn finish(&mut self, may_resume: bool) -> anyhow::Result<()> {
+    /// Encrypts again the keys that are left, and ends the rotation. Returns how many it covered.
+    fn finish(&mut self, may_resume: bool) -> anyhow::Result<u64> {
         let path = self.path.with_added_extension("bookmark");
         let start = quorate_files::read_public(&path, BOOKMARK_FILE).ok().filter(|_| may_resume);
         let (bar, mut saved_at) = (Progress::new(), Instant::now());
@@ -134,9 +124,7 @@ impl Session {
         });
         let keys = keys.context("the rotation has stopped; run this again to resume")?;
         _ = std::fs::remove_file(path);
-        let Era(generation) = self.rotator.charter().keyring.current;
-        let text = format!("rotated to generation {generation}; this run covered {keys} keys");
-        Ok(report(self.json, json!({ "generation": generation, "keys": keys }), text)?)
+        Ok(keys)
     }
 }
 
@@ -162,36 +150,61 @@ pub(crate) fn rotate(
     let keep = target.holders(&owner, keep)?;
     let _lock = lock::take(&record_path(&target.owner).with_added_extension("lock"))?
         .context("another command is rotating this namespace's key")?;
+    if is_restored && keep.is_empty() {
+        read_record(&record_path(&target.owner)).context(
+            "only the rotation record shows what the restore has undone. Without it, repeat the \
+             revocations, and add --keep",
+        )?;
+    }
     let mut session = Session::open(&owner, target, global)?;
     let recorded = session.rotator.charter().keyring.current;
     let last = session.run(|rotator| rotator.latest().cloned())?;
     session.run(|rotator| rotator.check_unrevoked(&keep))?;
     let (Era(generation), is_rotating) = (last.keyring.current, last.keyring.is_rotating);
-    let members =
-        BTreeSet::from_iter(keep.iter().copied().chain([owner.own_access().key.public()]));
-    let is_same = keep.is_empty() || last.members().eq(&members);
+    ensure!(
+        is_rotating || is_restored || !keep.is_empty(),
+        "no rotation is under way; to begin one, name each credential that stays with --keep"
+    );
+    let revoked = session.run(Rotator::revoked_holders)?;
+    let members = BTreeSet::from_iter(last.members().copied().filter(|key| !revoked.contains(key)));
+    let wanted = match keep.is_empty() {
+        true => members.clone(),
+        false => keep.iter().copied().chain([owner.own_access().key.public()]).collect(),
+    };
+    let left_out = Vec::from_iter(members.difference(&wanted).map(ToString::to_string));
+    if is_rotating && wanted != members && recorded < last.keyring.current {
+        return Err(RotationError::Overtaken).context(format!(
+            "a rotation to generation {generation} is under way, and keeps other credentials; run \
+             this again to finish that one and then make yours"
+        ));
+    }
+    if !left_out.is_empty() {
+        note(format_args!("these have the data key, and will lose access: {}", left_out.join(" ")));
+    }
     if is_rotating {
-        if !is_same && recorded < last.keyring.current {
-            return Err(RotationError::Overtaken).context(format!(
-                "a rotation to generation {generation} is under way, and keeps other credentials; run \
-                 this again to finish that one and then make yours"
-            ));
-        }
         note(format_args!("resuming the rotation to generation {generation}"));
     }
+    let mut keys = 0;
     if is_rotating || keep.is_empty() {
-        ensure!(
-            is_rotating || is_restored,
-            "no rotation is under way; to begin one, name each credential that stays with --keep"
-        );
-        session.finish(!is_restored)?;
-        // One that a restore has brought back may have been shared or followed since.
-        if keep.is_empty() || (is_same && !is_restored) {
-            return Ok(());
-        }
+        keys = session.finish(!is_restored)?;
     }
-    session.run(|rotator| rotator.begin(&keep))?;
-    session.finish(false)
+    // A rotation that a restore has brought back may have been shared or followed since.
+    let is_as_asked = keep.is_empty() || (is_rotating && wanted == members && !is_restored);
+    let is_leaked = is_rotating && !revoked.is_empty();
+    if is_leaked {
+        note(format_args!("a revoked credential has generation {generation}, so another follows"));
+    }
+    if is_leaked || !is_as_asked {
+        // Credentials may have been shared or revoked while that rotation ended.
+        let members = Vec::from_iter(session.rotator.charter().members().copied());
+        let mut keep = if keep.is_empty() { members } else { keep };
+        keep.retain(|key| !revoked.contains(key));
+        session.run(|rotator| rotator.begin(&keep))?;
+        keys = session.finish(false)?;
+    }
+    let Era(generation) = session.rotator.charter().keyring.current;
+    let text = format!("rotated to generation {generation}; this run covered {keys} keys");
+    Ok(report(global.json, json!({ "generation": generation, "keys": keys }), text)?)
 }
 
 pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow::Result<()> {

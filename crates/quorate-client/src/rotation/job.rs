@@ -41,7 +41,8 @@ fn is_disk_full(error: &Error) -> bool {
 
 impl Rotator {
     /// Encrypts every key under the current data key, hidden and deleted ones too, and ends the rotation.
-    /// After a restore from before its end, a rotation can be finished a second time.
+    /// After a restore from before its end, a rotation can be finished a second time. It fails if another
+    /// rotation has begun since [`begin`](Self::begin) or [`latest`](Self::latest).
     ///
     /// A few times a second, `progress` gets the number of keys so far, and a bookmark from which another call
     /// can resume. It returns the last such number.
@@ -50,7 +51,11 @@ impl Rotator {
         mut bookmark: Option<Bookmark>,
         mut progress: impl FnMut(u64, &Bookmark),
     ) -> Result<u64, RotationError> {
+        let meant = self.has_delivered.then(|| self.charter().keyring.current);
         let (data_key, mut keys) = (self.latest()?.keyring.current, 0);
+        if meant.is_some_and(|meant| meant != data_key) {
+            return Err(RotationError::Overtaken);
+        }
         while self.certificate().is_some() {
             self.shut_out()?;
             let under = (data_key, self.eras.last_recovery());

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use quorate_protocol::credential::{Holder, Revocation};
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::formats::era::MAX_MEMBERS;
+use quorate_protocol::formats::era::{Listing, MAX_MEMBERS};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::{CharterError, RotationError, Rotator};
@@ -51,6 +51,20 @@ impl Rotator {
             Some(key) => Err(CharterError::Revoked(*key).into()),
             None => Ok(()),
         }
+    }
+
+    /// The revoked credentials that had been given the current data key. Only a new rotation takes it from them.
+    pub fn revoked_holders(&mut self) -> Result<BTreeSet<PublicKey>, RotationError> {
+        let members = Vec::from_iter(self.charter().members().copied());
+        // The charter still lists one that has only had its sessions ended.
+        let mut revoked = self.exchange_revocations(&[], &members)?;
+        let charter = self.charter();
+        revoked.retain(|key| charter.allows(key, charter.keyring.current));
+        revoked.extend(charter.listed.iter().filter_map(|(key, listing)| {
+            matches!(listing, Listing::Revoked(era) if *era > charter.keyring.current)
+                .then_some(key)
+        }));
+        Ok(revoked)
     }
 
     /// Gives every replica the revocations of `revoked`. Returns those of `asked` that a quorum of any group

@@ -3,6 +3,7 @@
 mod carries;
 mod endings;
 mod forgotten;
+mod interrupted;
 mod lockout;
 mod owners;
 pub(crate) mod restores;

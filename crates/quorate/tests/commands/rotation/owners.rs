@@ -118,3 +118,36 @@ fn the_manuals_commands_lock_out_a_stolen_credential() {
         assert_eq!(forgotten.get(name).wait(), Err(left_behind(&dev)));
     }
 }
+
+fn flip(dev: &Dev, name: &str, byte: usize, bit: u8) {
+    let mut bytes = fs::read(dev.path(name)).unwrap();
+    bytes[byte] ^= bit;
+    fs::write(dev.path(name), bytes).unwrap();
+}
+
+#[test]
+fn a_flipped_bit_in_a_side_file_blocks_no_revocation() {
+    let dev = Dev::start("--gateways 0");
+    issue(&dev, "first", "writer");
+    dev.run(&format!("namespace revoke first {OWNER}")).ok();
+    let [kind, version] = ["quorate-public:", "quorate-public:charter:"].map(str::len);
+    for (byte, bit) in [(60, 0x80), (kind, 1), (version, 2)] {
+        let (key, thief) = issue(&dev, &format!("thief{byte}"), "writer");
+        flip(&dev, RECORD, byte, bit);
+        flip(&dev, "cluster/client/dev.owner.issued", byte, bit);
+        dev.run(&format!("namespace revoke {key} {OWNER}")).ok();
+        assert!(thief.put("k", "value").wait().is_err());
+    }
+}
+
+/// Only the record knows what the restore has undone.
+#[test]
+fn a_damaged_rotation_record_does_not_pass_for_mending_a_restore() {
+    let dev = Dev::start("--gateways 0");
+    ["kept", "thief"].into_iter().for_each(|name| drop(issue(&dev, name, "writer")));
+    dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+    flip(&dev, RECORD, 60, 1);
+    let line = format!("namespace rotate {OWNER} --disks-restored");
+    dev.run(&line).fails(2, "repeat the revocations");
+    dev.run(&format!("{line} --keep kept")).ok();
+}
