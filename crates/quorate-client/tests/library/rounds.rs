@@ -74,12 +74,15 @@ fn a_get_takes_one_round_and_a_write_two_even_with_a_deadline() {
     let (cluster, count) = counting();
     let client = cluster.client();
     type Call = fn(&Client) -> Result<(), Error>;
-    let calls: [(&str, usize, Call); 9] = [
+    let calls: [(&str, usize, Call); 10] = [
         ("get", 1, |it| it.get("k").wait().map(drop)),
         ("failed swap", 1, |it| it.create("k", "w").wait().map(drop)),
         ("put", 2, |it| it.put("k", "w").wait().map(drop)),
         ("put_expiring", 2, |it| block_on(it.put_expiring("k", "w", PATIENCE)).map(drop)),
         ("update", 2, |it| it.update("k", |_| Change::Set("w".into())).wait().map(drop)),
+        ("update_async", 2, |it| {
+            block_on(it.update_async("k", async |_| (Change::Set("w".into()), ()))).map(drop)
+        }),
         ("swap", 2, |it| it.compare_and_swap("k", Some(b"v"), None).wait().map(drop)),
         ("delete", 2, |it| it.delete("k").wait().map(drop)),
         ("settle", 2, |it| it.settle("k").wait().map(drop)),

@@ -88,7 +88,7 @@ pub struct Write {
     /// Whether the client keeps its promise for a few seconds, so that the key's next write takes one
     /// round. Writes that are already waiting use the promise anyway.
     pub keeps_promise: bool,
-    /// How long its function may be [pending](Decision::Pending).
+    /// How long its function may be [pending](Decision::Pending), counting from the first of its write that was.
     pub longest_hold: Micros,
     /// How long rivals should wait for its turn, if 250 ms may be too short. They wait 2 s at most.
     pub turn: Option<Micros>,

@@ -260,9 +260,10 @@ impl State {
         let is_decided = turn.parent.is_decided || is_unsaved;
         // The client settles the parent of an update that keeps it.
         let parent = Parent { write: None, is_decided, is_settled: true, ..*turn.parent };
-        let (mut verdict, mut shown) = (Ok(None), None);
+        let (mut verdict, mut shown, mut is_pending) = (Ok(None), None, false);
         let step = writes::update(&parent, (found, was_locked), times, |is_live| {
-            verdict = at_once(self.run(shown.insert(found.kept(is_live)), turn.times));
+            let answer = self.run(shown.insert(found.kept(is_live)), turn.times);
+            (is_pending, verdict) = (answer.is_pending(), at_once(answer));
             verdict.as_mut().ok()?.take_if(|_| self.update.mode != Mode::Settle)
         });
         let wrote = matches!(step, UpdateStep::Write(_, Purpose::Effect));
@@ -282,6 +283,7 @@ impl State {
         };
         let shown = shown.expect("the function has run");
         let decision = match (new, settled) {
+            _ if is_pending => Decision::Pending,
             (_, Some(annotation)) if !annotation.is_empty() => {
                 self.write(turn, (found, Version { annotation, ..shown.clone() }), purpose)
             }

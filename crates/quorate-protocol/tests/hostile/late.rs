@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::client::{Client, Failure, Operation, Output, Success, Token};
+use quorate_protocol::client::{
+    Client, Decision, Failure, Operation, Output, Success, Token, Write,
+};
 use quorate_protocol::formats::messages::Tell;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -172,4 +174,17 @@ fn a_put_that_was_given_up_and_settled_does_not_return_with_an_earlier_one() {
     });
     let expected = if wired.finish(1).is_ok() { 1 } else { 3 };
     assert_eq!(wired.perform(1, Operation::Get), Some(vec![expected]));
+}
+
+#[test]
+fn functions_that_have_no_answer_share_one_hold() {
+    let mut wired = Wired::new();
+    wired.perform(1, Operation::put(vec![0]));
+    let now = wired.group.clock();
+    for token in 100..120 {
+        let pending = Write::new(|_| Decision::Pending).into();
+        wired.client.submit(now, token, id(1), pending, now.steady + LONG);
+    }
+    wired.perform(1, Operation::update(|_| Some(vec![1])));
+    assert!(wired.group.now - now.steady < SECOND / 4);
 }

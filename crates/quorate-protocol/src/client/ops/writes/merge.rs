@@ -26,7 +26,6 @@ pub(super) struct Entry {
     /// What its function was last shown, and what it then did.
     found: Found,
     pub(super) wrote: Option<Purpose>,
-    pending_since: Option<Micros>,
 }
 
 impl Entry {
@@ -35,17 +34,8 @@ impl Entry {
     }
 
     pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
-        let (arrival, wrote, pending_since) = Default::default();
-        Self {
-            job,
-            write,
-            growth,
-            must_write: false,
-            arrival,
-            found: Found::Unread,
-            wrote,
-            pending_since,
-        }
+        let (arrival, wrote) = Default::default();
+        Self { job, write, growth, must_write: false, arrival, found: Found::Unread, wrote }
     }
 
     /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
@@ -73,6 +63,8 @@ pub(super) struct Scene {
     pub(super) times: Option<Times>,
     /// Why the namespace can't grow, if it can't.
     pub(super) shortage: Option<Cause>,
+    /// When the first function had no answer. All count their holds from then, or a crowd would keep the key for long.
+    pub(super) held_since: Micros,
 }
 
 impl Scene {
@@ -89,7 +81,7 @@ impl Scene {
             }
             Some(Err(_)) => Found::Rubbish,
         };
-        Ok(Self { parent, found, origin, times: None, shortage: None })
+        Ok(Self { parent, found, origin, times: None, shortage: None, held_since: cx.now.steady })
     }
 }
 
@@ -162,8 +154,7 @@ pub(super) fn merge(
             Decision::Keep | Decision::Later => {}
             Decision::NeedsTimes => return Merged::NeedsTimes(entry.job),
             Decision::Pending => {
-                let until =
-                    entry.pending_since.get_or_insert(now).saturating_add(write.longest_hold);
+                let until = scene.held_since.saturating_add(write.longest_hold);
                 if now < until {
                     return Merged::Pending(until);
                 }
@@ -183,7 +174,6 @@ pub(super) fn merge(
                 }
             },
         }
-        entry.pending_since = None;
     }
     queue.splice(..0, entries.drain(end..).map(|entry| Entry { found: Found::Unread, ..entry }));
     result

@@ -51,6 +51,8 @@ struct Running {
     /// The operation for which the clocks are being read.
     timed: Option<JobId>,
     has_read_clocks: bool,
+    /// Present while a function has no answer.
+    held_since: Option<Micros>,
 }
 
 pub(crate) struct Writes {
@@ -160,11 +162,13 @@ impl Writes {
         (call.is_urgent, call.above) =
             (is_get, writes().map(|it| it.above).max().unwrap_or_default());
         call.turn = writes().filter_map(|it| it.turn).max();
-        let (staked, clearing, read, timed, has_read_clocks) = Default::default();
+        let (staked, clearing, read, timed, has_read_clocks, held_since) = Default::default();
         self.has_run = true;
         &mut self
             .running
-            .insert(Running { call, staked, clearing, read, timed, has_read_clocks }.into())
+            .insert(
+                Running { call, staked, clearing, read, timed, has_read_clocks, held_since }.into(),
+            )
             .call
     }
 
@@ -277,6 +281,7 @@ impl Writes {
             let write = write.map(Arc::unwrap_or_clone);
             running.read = Some(Read { write, watermark, missing_under }.into());
         }
+        scene.held_since = running.held_since.take().unwrap_or(scene.held_since);
         match merge::merge(cx, &scene, &mut self.merged, &mut self.queue) {
             Merged::Keep if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
             Merged::Keep if scene.parent.is_settled => self.succeed(cx, None, false),
@@ -293,6 +298,7 @@ impl Writes {
                 self.write(cx, replacement);
             }
             Merged::Pending(until) => {
+                running.held_since = Some(scene.held_since);
                 cx.alarms.insert((until, self.id));
                 return Ok(false);
             }
