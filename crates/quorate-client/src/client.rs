@@ -340,6 +340,12 @@ impl Client {
         self.shared.link.report().health.clone()
     }
 
+    /// Whether its thread has died. Every call then fails with [`Reason::Stopped`], so a service should
+    /// open another client, or exit.
+    pub fn has_stopped(&self) -> bool {
+        self.shared.link.is_closed()
+    }
+
     /// Its totals.
     pub fn counters(&self) -> Counters {
         self.shared.link.report().counters

@@ -176,6 +176,10 @@ impl Link {
         Ok(())
     }
 
+    pub(crate) fn is_closed(&self) -> bool {
+        lock(&self.shared.queue).closed
+    }
+
     /// The budget for transactions, which reach the thread in another way.
     pub(crate) fn budget(&self, namer: Namer) -> composite::Budget {
         let shared = self.shared.clone();

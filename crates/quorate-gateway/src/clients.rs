@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_client::keys::Access;
 use quorate_client::{Client, Health, OpenError, Options, Reputation};
@@ -14,6 +15,8 @@ use quorate_protocol::time::Micros;
 use tokio::sync::watch;
 
 use crate::probe::checkups::Checkups;
+
+const WATCH_EVERY: Duration = Duration::from_millis(250);
 
 /// The clients of one credential.
 pub(crate) struct Clients {
@@ -77,3 +80,61 @@ impl Clients {
 
 /// The clients of the newest credential.
 pub(crate) type Current = watch::Receiver<Arc<Clients>>;
+
+/// Returns once the thread of any of them has died.
+pub(crate) async fn until_one_stops(current: &Current) {
+    while !current.borrow().all.iter().any(Client::has_stopped) {
+        tokio::time::sleep(WATCH_EVERY).await;
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use futures_util::FutureExt;
+    use quorate_client::Change;
+    use quorate_client::keys::{Owner, Role};
+    use quorate_protocol::crypto::{Cluster, SecretKey};
+    use quorate_protocol::map::Node;
+    use quorate_protocol::placement::first_map;
+
+    use super::*;
+
+    /// Clients of a cluster whose servers never answer, and those servers.
+    pub(crate) fn of_silent_servers(role: Role, count: usize) -> (Clients, impl Sized) {
+        let silent = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let node = |at: u8| Node {
+            name: format!("s{at}"),
+            provider: format!("p{at}"),
+            address: silent[usize::from(at)].local_addr().unwrap().to_string(),
+            key: SecretKey::from_seed([at; 32]).public(),
+        };
+        let operator = SecretKey::from_seed([9; 32]);
+        let cluster = Cluster { operator: operator.public(), nonce: 0 };
+        let map = Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &operator);
+        let access = Owner::create(&cluster, &operator).unwrap().issue(role, None);
+        let clients = Clients::open(&map.unwrap(), &access, &Options::default(), count).unwrap();
+        (clients, silent)
+    }
+
+    /// It is dropped with its update's function, on the client's thread.
+    struct PanicsOnDrop;
+
+    impl Drop for PanicsOnDrop {
+        fn drop(&mut self) {
+            panic!("the client's thread dies");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_death_of_any_client_is_noticed() {
+        let (clients, _servers) = of_silent_servers(Role::Writer, 2);
+        let (last, fatal) = (clients.all[1].with_timeout(Duration::ZERO), PanicsOnDrop);
+        let (_renewals, current) = watch::channel(Arc::new(clients));
+        assert_eq!(until_one_stops(&current).now_or_never(), None);
+        drop(last.update("k", move |_| {
+            let _captured = &fatal;
+            Change::Keep
+        }));
+        tokio::time::timeout(Duration::from_secs(60), until_one_stops(&current)).await.unwrap();
+    }
+}

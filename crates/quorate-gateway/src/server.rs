@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use futures_util::FutureExt;
 use prometheus_client::registry::Registry;
 use quorate_client::ClientConfig;
@@ -25,7 +25,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::admission::{Strangers, max_connections};
 use crate::budget::Budget;
-use crate::clients::{Clients, Current};
+use crate::clients::{Clients, Current, until_one_stops};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Homes, Lease, Origin, Settings};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
@@ -49,7 +49,7 @@ const OTHER_USER: &str = "-DENIED this gateway has no password, so it serves onl
     start it with --password-file, or with --listen unix:PATH and --socket-group\r\n";
 
 /// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
-/// reads its files again.
+/// reads its files again. If one of its clients dies, it stops in the same way, and returns an error.
 ///
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
@@ -158,11 +158,12 @@ async fn serve(
         tls,
         clients: &renewals,
     };
-    tokio::select! {
-        () = accept(listener, threads, tls, own_user, descriptors, &shared, &connections) => {}
-        () = files.reload_on_each(hangups) => {}
-        () = signalled() => {}
-    }
+    let outcome = tokio::select! {
+        () = accept(listener, threads, tls, own_user, descriptors, &shared, &connections) => Ok(()),
+        () = files.reload_on_each(hangups) => Ok(()),
+        () = signalled() => Ok(()),
+        () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
+    };
 
     tracing::info!(connections = connections.len(), "finishing the commands in flight");
     shared.stopping.cancel();
@@ -175,7 +176,7 @@ async fn serve(
     }
     tracing::info!(unfinished_connections = connections.len(), "gateway stopped");
     drop(http);
-    Ok(())
+    outcome
 }
 
 /// Finishes the transactions that crashed clients have left, so that readers need not wait for them.

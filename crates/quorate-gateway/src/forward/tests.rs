@@ -7,11 +7,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
-use quorate_client::Options;
-use quorate_client::keys::{Owner, Role};
-use quorate_protocol::crypto::{Cluster, SecretKey};
-use quorate_protocol::map::{Map, Node};
-use quorate_protocol::placement::first_map;
+use quorate_client::keys::Role;
+use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::wire::write_frame;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -22,7 +19,7 @@ use super::lease::TERM;
 use super::pipe::Pipe;
 use super::{Ending, Homes, Lease, Origin, PROTOCOL, Request, Response, Settings};
 use crate::action::Value;
-use crate::clients::Clients;
+use crate::clients::tests::of_silent_servers;
 use crate::store::{Done, Operation, Queue, Store};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -51,18 +48,8 @@ async fn invent_values(listener: TcpListener, key: SecretKey) -> std::io::Result
 
 /// A gateway with a credential of `role`, and a new lease.
 fn gateway(role: Role) -> (Arc<Homes>, impl Sized) {
-    let silent = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let node = |at: u8| Node {
-        name: format!("s{at}"),
-        provider: format!("p{at}"),
-        address: silent[usize::from(at)].local_addr().unwrap().to_string(),
-        key: SecretKey::from_seed([at; 32]).public(),
-    };
-    let operator = SecretKey::from_seed([9; 32]);
-    let cluster = Cluster { operator: operator.public(), nonce: 0 };
-    let map = Map::sign(first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap(), &operator);
-    let access = Owner::create(&cluster, &operator).unwrap().issue(role, None);
-    let clients = Clients::open(&map.unwrap(), &access, &Options::default(), 1).unwrap();
+    let (clients, silent) = of_silent_servers(role, 1);
+    let access = clients.access.clone();
     let (renewals, clients) = watch::channel(Arc::new(clients));
 
     let lease = Lease::default();
