@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::crypto::{Claim, Digest, HashDomain, Signature, Statement};
 pub use crate::formats::certificate::Certificate;
 use crate::incarnation::Incarnation;
-use crate::map::{Epoch, Map, NodeId};
+use crate::map::{Epoch, MAX_GROUP, Map, NodeId};
 use crate::merkle::{MAX_DEPTH, Path, Tree};
 use crate::record::{Id, Key, Stamp};
+
+/// The most votes in a message or a certificate. A member may cast several for one batch.
+pub const MAX_VOTES: usize = 1024;
 
 /// What a replica signs after an fsync: "of each record in these batches, I hold it or a higher".
 #[derive(Clone, Copy, Debug, BorshSerialize)]
@@ -72,6 +76,7 @@ pub struct Vote {
     /// The replica.
     pub node: NodeId,
     /// The incarnation number that it knew of each member of its group, in the map's order.
+    #[borsh(deserialize_with = "bounded::shared::<MAX_GROUP, _>")]
     pub incarnations: Arc<[u32]>,
     /// From the batch to the root that it signed.
     pub path: Path,

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::crypto::{Digest, HashDomain, Signed, Statement};
-use crate::map::{Epoch, GroupId, Map, NodeId, SlotSet};
+use crate::map::{Epoch, GroupId, MAX_MATES, MAX_NODES, Map, NodeId, SlotSet};
 
 /// One life of a replica, from one merge to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,6 +115,7 @@ pub struct Standing {
     /// How many seconds it lets a dead key stay. Clients round their discard times by it.
     pub grace: u32,
     /// Those that it has on disk of its group's members, its own included.
+    #[borsh(deserialize_with = "bounded::list::<MAX_MATES, _>")]
     pub incarnations: Vec<Signed<Incarnation>>,
 }
 
@@ -161,7 +163,7 @@ pub enum Remedy {
     /// Its disk is intact. If that is wrong, it counts among the f liars.
     Vouch,
     /// These silent servers are among the f faulty, so it needs as many fewer peers.
-    Declare(Vec<NodeId>),
+    Declare(#[borsh(deserialize_with = "bounded::list::<MAX_NODES, _>")] Vec<NodeId>),
     /// It may merge from every other member, however many have lost their disks. A saved write of
     /// which no honest member has a copy left is then gone for good.
     Salvage,
@@ -193,6 +195,7 @@ pub struct Emergency {
     /// A higher one replaces a lower one. It follows the operator's clock, so no restore makes it repeat.
     pub serial: u64,
     /// The servers that were declared faulty. The operator ends an emergency with one that names none.
+    #[borsh(deserialize_with = "bounded::list::<MAX_NODES, _>")]
     pub absent: Vec<NodeId>,
 }
 

@@ -5,6 +5,7 @@
 
 mod allowance;
 pub mod audit;
+mod bounded;
 pub mod certificate;
 pub mod changes;
 pub mod client;

@@ -5,17 +5,28 @@
 //! before it votes. [`Phase::Settled`] lets the old owners go.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::crypto::{Cluster, Digest, HashDomain, PublicKey, SecretKey, Signed, Statement};
 use crate::record::Id;
 
 /// How many slots the keyspace is cut into.
 pub const SLOTS: usize = 4096;
+
+/// The most members of a group, since f is one byte.
+pub const MAX_GROUP: usize = 3 * u8::MAX as usize + 1;
+
+/// The most [mates](MapBody::mates) that a server has in any map.
+pub const MAX_MATES: usize = 2 * MAX_GROUP;
+
+/// More servers, and more epochs, than fit a frame.
+pub const MAX_NODES: usize = 1 << 18;
+const MAX_EPOCHS: usize = 1 << 19;
 
 /// A map's number. The first is 1.
 pub type Epoch = u64;
@@ -117,9 +128,15 @@ impl Node {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Layout {
     /// Each group's 3f+1 members.
+    #[borsh(deserialize_with = "read_groups")]
     pub groups: BTreeMap<GroupId, Vec<NodeId>>,
     /// Each slot's group.
+    #[borsh(deserialize_with = "bounded::list::<SLOTS, _>")]
     pub slots: Vec<GroupId>,
+}
+
+fn read_groups(reader: &mut impl io::Read) -> io::Result<BTreeMap<GroupId, Vec<NodeId>>> {
+    bounded::entries(reader, 1 << GroupId::BITS, bounded::list::<MAX_GROUP, _>)
 }
 
 impl Layout {
@@ -174,10 +191,12 @@ pub struct MapBody {
     /// The cluster.
     pub cluster: Cluster,
     /// The digests of all earlier maps, oldest first. So any two maps show whether they fork.
+    #[borsh(deserialize_with = "bounded::list::<MAX_EPOCHS, _>")]
     pub history: Vec<Digest>,
     /// f, the number of liars that each group tolerates.
     pub faults: u8,
     /// Every server in the layout or the phase.
+    #[borsh(deserialize_with = "bounded::map::<MAX_NODES, _, _>")]
     pub nodes: BTreeMap<NodeId, Node>,
     /// The layout in force.
     pub layout: Layout,

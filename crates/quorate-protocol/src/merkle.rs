@@ -5,6 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::crypto::{Digest, HashDomain};
 
 /// The most siblings that a path may have.
@@ -24,6 +25,7 @@ pub struct Path {
     /// Bit `i` is set if sibling `i` is on the left.
     pub sides: u16,
     /// From the leaf's level upward.
+    #[borsh(deserialize_with = "bounded::list::<MAX_DEPTH, _>")]
     pub siblings: Vec<Digest>,
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::bounded;
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement};
 use crate::formats::ballot::Era;
@@ -39,6 +40,7 @@ pub struct Rotation {
     /// Raised whenever the owner signed another.
     pub serial: u32,
     /// Sorted by key.
+    #[borsh(deserialize_with = "bounded::list::<{ MAX_MEMBERS + 1 }, _>")]
     pub members: Vec<Member>,
 }
 

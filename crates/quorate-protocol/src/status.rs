@@ -4,8 +4,9 @@ mod causes;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::incarnation::{Condition, Standing};
-use crate::map::{Map, NodeId};
+use crate::map::{MAX_GROUP, Map, NodeId};
 use crate::offence::Offence;
 use crate::record::{Id, Namespace};
 use crate::time::{Micros, SECOND};
@@ -16,6 +17,9 @@ pub const STALLED_COMMIT: Micros = 2 * SECOND;
 /// The most namespaces in [`Status::stuck`].
 pub const MAX_STUCK: usize = 16;
 
+/// The most peers that a report names. A new server may follow every other.
+const MAX_PEERS: usize = 1 << 16;
+
 /// A replica's report.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
@@ -24,8 +28,10 @@ pub struct Status {
     /// Present while it merges.
     pub wait: Option<Wait>,
     /// The peers that it follows.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
     pub feeds: Vec<FeedStatus>,
     /// The namespaces whose watermarks are stuck, longest first. A client sees only its own.
+    #[borsh(deserialize_with = "bounded::list::<MAX_STUCK, _>")]
     pub stuck: Vec<Stuck>,
     /// For a client, how many keys of its namespace are in the index, dead ones included.
     pub records: Option<u64>,
@@ -100,8 +106,10 @@ pub struct Wait {
     /// How many more voting peers it must merge from.
     pub needed: u32,
     /// The peers that it has not merged from as voters.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
     pub missing: Vec<NodeId>,
     /// The members with lost disks, itself included.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PEERS, _>")]
     pub lost: Vec<NodeId>,
     /// Whether it would accept the operator's word that its disk is intact.
     pub may_vouch: bool,
@@ -131,11 +139,11 @@ pub enum Cause {
     /// It is comparing every key with its peers.
     Comparing,
     /// It is fetching what it missed, or too few of these members answer and vote.
-    Following(Vec<NodeId>),
+    Following(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// These members have lost their disks. That is too many, unless the operator salvages the group.
-    Lost(Vec<NodeId>),
+    Lost(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// These members have not claimed the watermark, so nobody endorses it.
-    Unclaimed(Vec<NodeId>),
+    Unclaimed(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// An override, a salvage or a move forbids endorsements.
     Suspended,
 }

@@ -15,21 +15,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use lookup::{Cell, Found, Lookup, MANY_READS, MAX_LOOKUP, OpenTop};
 
 use crate::audit::{Challenge, MAX_CHALLENGES, Testimony};
+use crate::bounded;
 use crate::credential::{Credential, Revocation};
 use crate::crypto::{Digest, PublicKey, Signature, Signed};
 use crate::fact::{Fact, Topic};
 use crate::formats::ballot::Ballot;
-use crate::formats::batch::Batch;
+use crate::formats::batch::{Batch, MAX_ITEMS};
 use crate::formats::bounds::{Bounds, Ceiling};
-use crate::formats::era::{EraCertificate, EraReport, EraSummary};
+use crate::formats::era::{EraCertificate, EraReport, EraSummary, MAX_MEMBERS, MAX_SURVEYED};
+use crate::formats::head_start::MAX_HEAD_STARTS;
 use crate::formats::messages::{Ask, Tell, Verdict};
 use crate::formats::pass;
 use crate::formats::votes::{BatchVotes, Bitmap};
 use crate::formats::write::Write;
 use crate::incarnation::{Incarnation, Override, Standing};
-use crate::map::{Draft, Epoch, SignedMap, SlotSet};
+use crate::map::{Draft, Epoch, MapBody, SLOTS, SignedMap, SlotSet};
 use crate::merkle::Path;
-use crate::quota::{NamespaceUsage, Order};
+use crate::quota::{MAX_USAGES, NamespaceUsage, Order};
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::status::Status;
 use crate::storage::Position;
@@ -47,6 +49,18 @@ pub const FRAME_BUDGET: usize = 1 << 20;
 
 /// The most keys in a [`Reply::Offer`].
 pub const MAX_OFFER: usize = 256;
+
+/// The most facts in a [`Reply::Facts`].
+pub const MAX_FACTS: usize = 256;
+
+/// The most ids in a [`Reply::Listed`]. One ends with the page that takes it past half of [`FRAME_BUDGET`].
+pub const MAX_LISTED_IDS: usize = FRAME_BUDGET / 2 / size_of::<Id>() + MAX_PAGE_RECORDS;
+
+/// The most keys that a page of a listing covers.
+pub const MAX_PAGE_RECORDS: usize = 1 << 16;
+
+/// The most sets of slots in a [`Reply::Bounds`].
+const MAX_BOUNDS: usize = SLOTS + MAX_HEAD_STARTS;
 
 /// Pairs a reply with its request. The requester never reuses one for another question.
 pub type RequestId = u64;
@@ -99,16 +113,28 @@ pub enum Request {
         since: Ballot,
     },
     /// Has the replica sign what it holds, for keys that it voted on.
-    Audit { request: RequestId, challenges: Vec<Challenge> },
+    Audit {
+        request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_CHALLENGES, _>")]
+        challenges: Vec<Challenge>,
+    },
     /// The first round of many gets or writes. It also asks for the values of the reads numbered from
     /// `values.0` up to `values.1`. Answered by [`Reply::Found`].
     Lookup { request: RequestId, lookup: Arc<Lookup>, values: (u16, u16) },
     /// From a client: asks for the revocations that its namespace's charter does not list. Answered by
     /// [`Reply::Revoked`], with those of `keys` first, and then those whose signatures still count.
-    Revoked { request: RequestId, keys: Vec<PublicKey> },
+    Revoked {
+        request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_MEMBERS, _>")]
+        keys: Vec<PublicKey>,
+    },
     /// Asks how far the eras of these namespaces have got. A client may name only its own. The answer
     /// follows any certificates that are later than those named.
-    Survey { request: RequestId, known: Vec<EraSummary> },
+    Survey {
+        request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_SURVEYED, _>")]
+        known: Vec<EraSummary>,
+    },
     /// From a client: asks for a commit soon, even an empty one, so that later reports show whether
     /// the disk works. It has no reply.
     Sync,
@@ -180,6 +206,7 @@ pub struct Voted {
     /// The writes that are accepted and durable. Others may get a later vote.
     pub accepted: Bitmap,
     /// Those of them for whose keys a rival waits, each with the key's tail.
+    #[borsh(deserialize_with = "bounded::list::<MAX_ITEMS, _>")]
     pub tails: Vec<(u16, Ballot)>,
     /// From the [subject](crate::formats::votes::AcceptedTree::subject) to the root that is signed.
     pub path: Path,
@@ -204,7 +231,9 @@ pub enum Reply {
     Era(EraCertificate),
     /// To a client: its namespace's bounds in each set of slots that the replica votes on. They apply to
     /// every later answer, so changed ones precede the next answer, even that to an empty lookup.
-    Bounds(Arc<[(SlotSet, Bounds)]>),
+    Bounds(
+        #[borsh(deserialize_with = "bounded::shared::<MAX_BOUNDS, _>")] Arc<[(SlotSet, Bounds)]>,
+    ),
     /// To a writer: the highest signed ceiling, after its signer's credential. It precedes a verdict of
     /// preemption, unless the session has carried it.
     Ceiling(Box<Signed<Ceiling>>),
@@ -224,7 +253,7 @@ pub enum Reply {
     /// Asks the writer of the batch with this root to forward its votes.
     WantVotes(Digest),
     /// Asks a writer to decide these keys, which are at most [`MAX_OFFER`].
-    Offer(Vec<Id>),
+    Offer(#[borsh(deserialize_with = "bounded::list::<MAX_OFFER, _>")] Vec<Id>),
     /// Asks a writer to sign its clock, in a ceiling.
     WantClock,
     /// The value of the lookup's key with this number, or `None` if the replica can't give it.
@@ -239,6 +268,7 @@ pub enum Reply {
     },
     Facts {
         request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_FACTS, _>")]
         facts: Vec<Fact>,
         more: bool,
         /// Covers every fact that it holds now.
@@ -258,8 +288,10 @@ pub enum Reply {
     /// Without `more`, it has listed every id that it holds.
     Listed {
         request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_LISTED_IDS, _>")]
         ids: Vec<Id>,
         /// Of those ids' records, if they were asked for.
+        #[borsh(deserialize_with = "bounded::list::<MAX_LISTED_IDS, _>")]
         fingerprints: Vec<Fingerprint>,
         /// Where to go on. After the last page, it lists what has changed since.
         next: Cursor,
@@ -268,17 +300,19 @@ pub enum Reply {
     /// One for each challenge, or `None` for a key that it does not vote on now.
     Audited {
         request: RequestId,
-        #[borsh(deserialize_with = "read_testimonies")]
+        #[borsh(deserialize_with = "bounded::list::<MAX_CHALLENGES, _>")]
         testimonies: Vec<Option<Signed<Testimony>>>,
     },
     Revoked {
         request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_MEMBERS, _>")]
         revocations: Vec<Signed<Revocation>>,
     },
     /// With the replica's time of day.
     Survey {
         request: RequestId,
         clock: Micros,
+        #[borsh(deserialize_with = "bounded::list::<MAX_SURVEYED, _>")]
         reports: Vec<EraReport>,
     },
     /// To a peer, before any reply that lacks the evicted namespace's records.
@@ -287,6 +321,7 @@ pub enum Reply {
     Shortage(Option<Refusal>),
     Usage {
         request: RequestId,
+        #[borsh(deserialize_with = "bounded::list::<MAX_USAGES, _>")]
         namespaces: Vec<NamespaceUsage>,
     },
     /// Answers a lookup. Deferred values follow it, each as a [`Reply::Deferred`].
@@ -312,16 +347,20 @@ pub enum Reply {
     NewFacts,
 }
 
-/// A `None` takes one byte here and about 200 in memory, so the frame's limit is not enough.
-fn read_testimonies<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
-    let count = u32::deserialize_reader(reader)?;
-    if count as usize > MAX_CHALLENGES {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many testimonies"));
-    }
-    (0..count).map(|_| T::deserialize_reader(reader)).collect()
-}
-
 impl Reply {
+    /// Whether an honest replica could send it under `map`. Its decoder has checked the limits that hold under all.
+    pub fn fits(&self, map: &MapBody) -> bool {
+        match self {
+            Self::Standing(standing) => standing.incarnations.len() <= map.most_mates(),
+            Self::Bounds(sets) => {
+                let groups: usize = map.layouts().map(|layout| layout.groups.len()).sum();
+                sets.len() <= groups + MAX_HEAD_STARTS
+            }
+            Self::Tell { tell, .. } => tell.is_well_formed(),
+            _ => true,
+        }
+    }
+
     /// Whether a key's other callers may be waiting for what its receiver does next.
     pub fn is_awaited_by_others(&self) -> bool {
         match self {

@@ -9,6 +9,7 @@ use quorate_protocol::formats::pass::MAX_ASKED;
 use quorate_protocol::replica::{self, acceptor, pass};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::MAX_FRAME;
+use quorate_protocol::wire::MAX_PAGE_RECORDS;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// A replica takes in writes until twice this waits, and one commit may have them all.
@@ -98,7 +99,7 @@ impl Config {
         for (name, value, range) in [
             ("commit_interval_us", tuning.commit_interval_us, 0..=1_000_000),
             ("pull_interval_us", tuning.pull_interval_us, 1_000..=3_600_000_000),
-            ("page_records", tuning.page_records as u64, 1..=65_536),
+            ("page_records", tuning.page_records as u64, 1..=MAX_PAGE_RECORDS as u64),
             ("proposal_memory_us", tuning.proposal_memory_us, 1_000..=3_600_000_000),
             ("grace_seconds", tuning.grace_seconds, 1..=365 * 24 * 3600),
             ("max_staged_bytes", tuning.max_staged_bytes as u64, 16 << 20..=64 << 30),

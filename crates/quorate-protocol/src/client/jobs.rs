@@ -204,6 +204,11 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { is_peek: true, .. }))
     }
 
+    /// Whether a caller waits for it. Any other get only makes sure that its key is decided, and needs no value.
+    pub(crate) fn has_caller(&self, job: JobId) -> bool {
+        matches!(self.open.get(&job), Some(Job::Operation { token: Some(_), .. }))
+    }
+
     pub(crate) fn is_call(&self, job: JobId) -> bool {
         matches!(self.open.get(&job), Some(Job::Call(_)))
     }

@@ -310,11 +310,10 @@ impl Links {
             return;
         };
         session.numbers = standing.numbers(self.map.layout.members(group)).into();
-        let is_valid = standing.incarnations.len() <= self.map.most_mates()
-            && standing.incarnations.iter().all(|claimed| {
-                claimed.body.number <= self.incarnations.number(claimed.body.node)
-                    || self.incarnations.learn(&self.map, claimed)
-            });
+        let is_valid = standing.incarnations.iter().all(|claimed| {
+            claimed.body.number <= self.incarnations.number(claimed.body.node)
+                || self.incarnations.learn(&self.map, claimed)
+        });
         if !is_valid {
             link.score.lied(Offence::ForgedIncarnation);
             session.standing = None;

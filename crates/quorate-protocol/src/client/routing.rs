@@ -6,7 +6,6 @@ use super::policy::flow::FULL_BYTES;
 use super::policy::retention::weight;
 use super::{Cipher, Client, Event, Obstacle, Output};
 use crate::formats::ballot::Ballot;
-use crate::formats::head_start::MAX_HEAD_STARTS;
 use crate::formats::messages::Tell;
 use crate::map::{GroupId, NodeId};
 use crate::offence::Offence;
@@ -42,9 +41,12 @@ impl<C: Cipher> Client<C> {
 
     fn take_reply(&mut self, node: NodeId, reply: Reply) {
         let (now, cx) = (self.cx.now.steady, &mut self.cx);
-        let most_sets = cx.links.map.layouts().map(|layout| layout.groups.len()).sum::<usize>();
+        let fits = reply.fits(&cx.links.map);
         let Some(session) = cx.links.session(node) else { return };
         match reply {
+            // They may be those of a later map. No answer counts without bounds.
+            Reply::Bounds(_) if !fits => session.bounds = ShownBounds::default(),
+            _ if !fits => cx.caught_lying(node, Offence::UnfitReply),
             Reply::Denied(why) => cx.links.reset(node, None, Some(Obstacle::Denied(why))),
             Reply::Standing(standing) => cx.links.set_standing(now, node, standing),
             Reply::Map(_) | Reply::Writer(_) | Reply::Era(_)
@@ -60,9 +62,6 @@ impl<C: Cipher> Client<C> {
                 if !self.learn_era(certificate) {
                     self.cx.caught_lying(node, Offence::ForgedRotation);
                 }
-            }
-            Reply::Bounds(sets) if sets.len() > most_sets + MAX_HEAD_STARTS => {
-                session.bounds = ShownBounds::default()
             }
             Reply::Bounds(sets) => session.bounds = ShownBounds(sets),
             Reply::Ceiling(ceiling) => session.shown_ceiling = Some(ceiling),
@@ -110,9 +109,6 @@ impl<C: Cipher> Client<C> {
             _ if !counts => return,
             Reply::Tell { id, .. } | Reply::Declined { id, .. }
                 if self.cx.group_of(&id) != group => {}
-            Reply::Tell { tell, .. } if !tell.is_well_formed() => {
-                self.cx.caught_lying(node, Offence::UnfitReply)
-            }
             Reply::Tell { id, tell, clock } => {
                 self.take_tell((group, place), id, tell, (clock, bytes))
             }

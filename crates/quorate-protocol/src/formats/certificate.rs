@@ -1,5 +1,6 @@
 //! The evidence that a call is saved: 2f+1 votes for its write, or for one that took it in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,11 +8,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::ballot::Rank;
 use super::votes::acceptance;
 use super::write::Link;
-use crate::certificate::{AttachedMap, CertificateError, Vote, verify_quorum};
+use crate::bounded;
+use crate::certificate::{AttachedMap, CertificateError, MAX_VOTES, Vote, verify_quorum};
 use crate::crypto::Digest;
 use crate::map::{Epoch, Map};
 use crate::merkle::Path;
 use crate::record::Key;
+
+/// More than a call can trace, since it keeps only about a thousand headers from each member.
+const MAX_ANCESTORS: usize = 1 << 14;
 
 /// Votes that accept the same writes of a batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +24,7 @@ pub struct VoteSet {
     /// From the certified write to the root of their [`AcceptedTree`](super::votes::AcceptedTree).
     pub path: Path,
     /// The votes.
+    #[borsh(deserialize_with = "bounded::shared::<MAX_VOTES, _>")]
     pub votes: Arc<[Vote]>,
 }
 
@@ -40,8 +46,10 @@ pub struct Certificate {
     pub chosen: Link,
     /// Empty if the call's own write was chosen, or absorbed by the chosen one. Otherwise these lead
     /// from the chosen write back to the call's, each named by the trail of the one before.
+    #[borsh(deserialize_with = "bounded::list::<MAX_ANCESTORS, _>")]
     pub ancestors: Vec<Link>,
     /// For the chosen write.
+    #[borsh(deserialize_with = "bounded::list::<MAX_VOTES, _>")]
     pub votes: Vec<VoteSet>,
     /// See [`Certificate::map`].
     #[borsh(skip)]
@@ -67,6 +75,22 @@ impl Certificate {
     /// The write that it certifies.
     pub fn subject(&self) -> &Link {
         self.ancestors.last().unwrap_or(&self.chosen)
+    }
+
+    /// The same with only each member's first vote. [`Certificate::verify`] checks no other, so anyone
+    /// can add more.
+    #[must_use]
+    pub fn with_first_votes(&self) -> Self {
+        let mut voters = BTreeSet::new();
+        let first = |VoteSet { path, votes }: &VoteSet| {
+            let votes: Arc<[_]> =
+                votes.iter().filter(|it| voters.insert(it.node)).cloned().collect();
+            (!votes.is_empty()).then(|| VoteSet { path: path.clone(), votes })
+        };
+        let Self { epoch, key, chosen, ancestors, map, .. } = self;
+        let (chosen, ancestors, map) = (chosen.clone(), ancestors.clone(), map.clone());
+        let votes = self.votes.iter().filter_map(first).collect();
+        Self { epoch: *epoch, key: *key, chosen, ancestors, votes, map }
     }
 
     /// Every vote in it. A member may have cast several.

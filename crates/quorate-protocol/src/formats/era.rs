@@ -4,13 +4,13 @@
 //! to restore or salvage a group. Neither repeats what the other says, so neither can undo it.
 
 use std::collections::BTreeMap;
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::ballot::{Ballot, Era};
 use super::bounds::Bounds;
+use crate::bounded;
 use crate::credential::Admission;
 use crate::crypto::{Cluster, PublicKey, Signed, Statement, Verified};
 use crate::map::GroupId;
@@ -84,26 +84,15 @@ pub struct Charter {
     pub keyring: Keyring,
     /// The data keys before the keyring's, each encrypted under the current one. A restore can bring back
     /// writes that need them.
-    #[borsh(deserialize_with = "ordered")]
+    #[borsh(deserialize_with = "bounded::map::<MAX_RETIRED, _, _>")]
     pub retired: BTreeMap<Era, Bytes>,
     /// By each credential's key.
-    #[borsh(deserialize_with = "ordered")]
+    #[borsh(deserialize_with = "bounded::map::<{ MAX_LISTED + MAX_MEMBERS }, _, _>")]
     pub listed: BTreeMap<PublicKey, Listing>,
     /// From this era on, only members may sign. It is absent until the first rotation.
     pub members_only_from: Option<Era>,
     /// Stored records below this era are void, since a rotation before 0.4.0 left them behind.
     pub records_from: Era,
-}
-
-/// Reads a map whose keys must be in order, so that it has only one encoding.
-fn ordered<K, V>(bytes: &mut impl io::Read) -> io::Result<BTreeMap<K, V>>
-where
-    K: BorshDeserialize + Ord,
-    V: BorshDeserialize,
-{
-    let entries = Vec::<(K, V)>::deserialize_reader(bytes)?;
-    let is_ordered = entries.is_sorted_by(|a, b| a.0 < b.0);
-    is_ordered.then(|| entries.into_iter().collect()).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 impl Statement for Charter {
@@ -347,10 +336,13 @@ impl EraCertificate {
         }
     }
 
-    /// Orders rival charters of one edition, so that everyone keeps the same one.
-    pub(crate) fn tiebreak(&self) -> Option<[u8; 64]> {
-        let Self::Charter(signed) = self else { return None };
-        Some(signed.1.signature.0)
+    /// Orders charters. Signatures order the rivals of one edition, so that everyone keeps the same one.
+    pub(crate) fn precedence(&self) -> Option<(Edition, Option<[u8; 64]>)> {
+        match self {
+            Self::Charter(it) => Some((it.1.body.edition(), Some(it.1.signature.0))),
+            Self::Decree(decree) => Some((decree.edition(), None)),
+            Self::Recovery(_) => None,
+        }
     }
 
     /// Checks its limits, and the chain from the operator.

@@ -4,12 +4,14 @@
 //! can stall a key for good. Slots that had more keep it as a *head start*, until the whole set has caught up.
 
 use std::cmp::Reverse;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::Ballot;
 use super::bounds::{Bounds, Horizon};
+use crate::bounded;
 use crate::map::{SlotSet, slot};
 use crate::record::Id;
 
@@ -51,7 +53,11 @@ impl HeadStart {
 
 /// Those of one namespace in one set, highest horizon first. They may overlap. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HeadStarts(Option<Arc<Vec<HeadStart>>>);
+pub struct HeadStarts(#[borsh(deserialize_with = "read_head_starts")] Option<Arc<Vec<HeadStart>>>);
+
+fn read_head_starts(reader: &mut impl io::Read) -> io::Result<Option<Arc<Vec<HeadStart>>>> {
+    Ok(bounded::optional::<MAX_HEAD_STARTS, _>(reader)?.map(Arc::new))
+}
 
 impl FromIterator<HeadStart> for HeadStarts {
     /// Joins those with the same slots.

@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::Ballot;
 use super::bounds::Horizon;
+use crate::bounded;
 use crate::crypto::{Claim, Cluster, Digest, HashDomain, PublicKey, Signed, Statement};
-use crate::map::{NodeId, SlotSet};
+use crate::map::{MAX_GROUP, NodeId, SlotSet};
 use crate::record::Namespace;
 use crate::rules::quorum::Faults;
 use crate::time::Micros;
@@ -14,6 +15,7 @@ use crate::time::Micros;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Scope {
     /// Its 3f+1 members, in the map's order.
+    #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")]
     pub members: Vec<(NodeId, PublicKey)>,
     /// The slots.
     pub slots: SlotSet,
@@ -50,6 +52,7 @@ pub struct Endorsement {
     /// The lower of the member's clock and the latest time that a writer has signed.
     pub clock: Micros,
     /// The incarnation number that it knew of each member.
+    #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")]
     pub incarnations: Vec<u32>,
 }
 
@@ -59,7 +62,9 @@ impl Statement for Endorsement {
 
 /// The endorsements of 2f+1 members, each beside its signer's index.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HorizonCertificate(pub Vec<(u16, Signed<Endorsement>)>);
+pub struct HorizonCertificate(
+    #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] pub Vec<(u16, Signed<Endorsement>)>,
+);
 
 /// The best certificate that a replica has for its horizon's ballot, for its clock, and for its ripe part.
 pub type Certificates = [Option<HorizonCertificate>; 3];

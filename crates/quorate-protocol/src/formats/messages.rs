@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::bounded;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::formats::certificate::Certificate;
@@ -135,7 +136,7 @@ pub enum Tell {
     /// Answers a watch. One also precedes the answer to a read, if the replica has it.
     Certified(Arc<Certified>),
     /// Answers a request for headers, with at most [`MAX_LINKS`].
-    Headers(Vec<Link>),
+    Headers(#[borsh(deserialize_with = "bounded::list::<MAX_LINKS, _>")] Vec<Link>),
 }
 
 impl Tell {
@@ -145,11 +146,10 @@ impl Tell {
             Self::Shown(_, shown) | Self::Verdict { shown: Some(shown), .. } => {
                 !matches!(&shown.body, Some(Body::Value(write)) if !write.is_well_formed())
             }
-            Self::Verdict { shown: None, .. } => true,
+            Self::Verdict { shown: None, .. } | Self::Headers(_) => true,
             Self::Certified(it) => {
                 it.ciphertext.as_ref().is_none_or(|it| it.len() <= MAX_CIPHERTEXT)
             }
-            Self::Headers(links) => links.len() <= MAX_LINKS,
         }
     }
 }

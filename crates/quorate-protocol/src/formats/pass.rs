@@ -12,9 +12,10 @@ use super::bounds::{Bounds, Ceiling};
 use super::head_start::HeadStarts;
 use super::horizon::{Certificates, Endorsement};
 use super::votes::Bitmap;
+use crate::bounded;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
 use crate::incarnation::Condition;
-use crate::map::{Epoch, NodeId, SlotSet};
+use crate::map::{Epoch, MAX_GROUP, MAX_MATES, NodeId, SlotSet};
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::wire::Cursor;
 
@@ -22,6 +23,7 @@ use crate::wire::Cursor;
 pub const RUN: usize = 32;
 /// The most keys or batches in one request.
 pub const MAX_ASKED: usize = 1024;
+const MAX_RUNS: usize = MAX_ASKED.div_ceil(RUN);
 /// The most receipts in one page, and the most entries.
 pub const MAX_PAGE: usize = 4096;
 /// The most reports in one page.
@@ -50,8 +52,10 @@ pub enum Request {
     /// Asks for a page.
     Pull {
         /// Namespaces to report again, with all their evidence.
+        #[borsh(deserialize_with = "bounded::list::<MAX_NAMESPACES, _>")]
         again: Vec<Namespace>,
         /// Unless it is empty, a listing of these namespaces' tops begins.
+        #[borsh(deserialize_with = "bounded::list::<MAX_NAMESPACES, _>")]
         list: Vec<Wanted>,
         /// How many more tops of the listing the page may have.
         entries: u32,
@@ -61,15 +65,17 @@ pub enum Request {
         /// Their namespace.
         namespace: Namespace,
         /// The keys.
+        #[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")]
         ids: Vec<Id>,
         /// The [digest](run_digest) of each [`RUN`] of tops, if they are as expected. Without these, the
         /// peer gives exact ballots, even if it must read its disk.
+        #[borsh(deserialize_with = "bounded::optional::<MAX_RUNS, _>")]
         expected: Option<Vec<Digest>>,
     },
     /// Asks for these keys' writes.
-    Fetch(Namespace, Vec<Id>),
+    Fetch(Namespace, #[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Id>),
     /// Asks for the batches with these roots.
-    Batches(Vec<(Namespace, Digest)>),
+    Batches(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<(Namespace, Digest)>),
 }
 
 /// Stands for some final tops.
@@ -96,6 +102,7 @@ pub struct Entries {
     /// None of them has a higher ballot.
     pub bound: Ballot,
     /// In the log's order.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PAGE, _>")]
     pub tops: Vec<(Id, Fingerprint)>,
 }
 
@@ -138,8 +145,10 @@ pub struct Report {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page {
     /// In order.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PAGE, _>")]
     pub receipts: Vec<Receipt>,
     /// The next part of the listing.
+    #[borsh(deserialize_with = "bounded::list::<MAX_PAGE, _>")]
     pub entries: Vec<Entries>,
     /// Whether the listing has reached the log's end. Every change of stance has then been reported.
     pub ends_listing: bool,
@@ -163,12 +172,12 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
     /// ones were [accepted in](super::ledger::Ledger::accepted_in).
     Answers(
         #[borsh(serialize_with = "runs::write", deserialize_with = "runs::read")] runs::Runs,
-        Vec<(NodeId, u32)>,
+        #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<(NodeId, u32)>,
     ),
     /// The present tops of the first one or more keys, if they have readable ones.
-    Writes(Vec<Option<W>>),
+    Writes(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<W>>),
     /// The first one or more batches with their signers, if they are still in memory.
-    Batches(Vec<Option<B>>),
+    Batches(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<B>>),
 }
 
 /// What a peer answers.
@@ -177,8 +186,10 @@ pub struct Reply<W = SignedWrite, B = (PublicKey, Batch)> {
     /// The epoch that it has on disk.
     pub epoch: Epoch,
     /// The incarnation numbers that it has on disk. The signed incarnations travel ahead of the reply.
+    #[borsh(deserialize_with = "bounded::list::<MAX_MATES, _>")]
     pub incarnations: Vec<(NodeId, u32)>,
     /// The namespaces in which something has changed, or the one of a lookup.
+    #[borsh(deserialize_with = "bounded::list::<MAX_REPORTS, _>")]
     pub reports: Vec<Report>,
     /// The rest.
     pub body: Body<W, B>,

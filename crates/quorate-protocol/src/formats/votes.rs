@@ -8,7 +8,8 @@ use std::ops::{BitAnd, BitOr, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::certificate::VoteSet;
-use crate::certificate::Vote;
+use crate::bounded;
+use crate::certificate::{MAX_VOTES, Vote};
 use crate::crypto::{Digest, HashDomain};
 use crate::formats::batch::MAX_ITEMS;
 use crate::map::Epoch;
@@ -163,6 +164,7 @@ pub struct BatchVotes {
     /// The epoch of the votes.
     pub epoch: Epoch,
     /// Each vote, with the writes that it accepts.
+    #[borsh(deserialize_with = "bounded::list::<MAX_VOTES, _>")]
     pub votes: Vec<(Bitmap, Vote)>,
 }
 

@@ -305,6 +305,7 @@ impl Listing {
                 }
                 (member.standing, member.postponed, member.state) = (None, None, State::Start(now));
             }
+            Event::Reply(_, reply) if !reply.fits(&self.map) => member.standing = None,
             Event::Reply(_, Reply::Denied(why)) => member.obstacle = Some(Obstacle::Denied(why)),
             Event::Reply(_, Reply::Map(map))
                 if self.newer.is_none() && !member.allowance.is_forging(now) =>
@@ -369,7 +370,7 @@ impl Listing {
             (member.standing, member.postponed) = (None, Some(standing));
             return;
         }
-        for claimed in standing.incarnations.iter().take(self.map.most_mates()) {
+        for claimed in &standing.incarnations {
             self.incarnations.learn(&self.map, claimed);
         }
         let life = |s: &Standing| (s.epoch, s.condition, s.incarnation(node).copied());

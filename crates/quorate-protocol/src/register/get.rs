@@ -49,6 +49,7 @@ pub struct Get {
     /// The write whose value it has asked for.
     fetching: Option<Fingerprint>,
     takes_undecided: bool,
+    needs_value: bool,
 }
 
 impl Get {
@@ -65,6 +66,7 @@ impl Get {
             answered: BTreeSet::new(),
             fetching: None,
             takes_undecided: false,
+            needs_value: true,
         }
     }
 
@@ -72,6 +74,12 @@ impl Get {
     #[must_use]
     pub fn taking_undecided(self) -> Self {
         Self { takes_undecided: true, ..self }
+    }
+
+    /// The same, but it fetches no value, so its result may have none.
+    #[must_use]
+    pub fn without_value(self) -> Self {
+        Self { needs_value: false, ..self }
     }
 
     /// Whether 2f+1 members have answered, and it has found no candidate to end with.
@@ -121,7 +129,7 @@ impl Get {
         };
         let top = found.rank.fingerprint;
         let write = self.known.value(top).cloned();
-        if write.is_some() || found.rank.is_absent() {
+        if write.is_some() || found.rank.is_absent() || !self.needs_value {
             let (watermark, missing_under) =
                 (self.tally.watermark_of(top), self.tally.missing_under(found.rank));
             out.push(GetStep::Done(Read { write, watermark, missing_under }));

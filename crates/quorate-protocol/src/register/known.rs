@@ -132,7 +132,7 @@ impl Known {
         let value = value
             .filter(|value| value.rank() == rank)
             .or_else(|| self.value(rank.fingerprint).cloned());
-        let certificate = Evidence::Unchecked(certificate.clone());
+        let certificate = Evidence::Unchecked(certificate.with_first_votes());
         self.keep(Entry { member, rank, link, value, proof: Evidence::Lacking, certificate });
     }
 

@@ -37,25 +37,28 @@ impl Eras {
     /// Takes in a certificate of its namespace. Returns whether that is news.
     pub fn learn(&mut self, certificate: Verified<EraCertificate>) -> bool {
         assert_eq!(certificate.namespace(), self.charter.namespace);
-        if let EraCertificate::Recovery(signed) = &*certificate {
-            return self.learn_recovery(signed.body, certificate.into_inner());
+        let certificate = certificate.into_inner();
+        if !self.is_news(&certificate) {
+            return false;
         }
-        let charter = certificate.charter().expect("it is no recovery");
-        let known = self.signed_charter.as_ref().and_then(EraCertificate::tiebreak);
-        let is_news = (charter.edition(), certificate.tiebreak()) > (self.charter.edition(), known);
-        if is_news {
-            (self.charter, self.signed_charter) = (charter, Some(certificate.into_inner()));
+        if let EraCertificate::Recovery(signed) = &certificate {
+            let recovery = signed.body;
+            self.recoveries
+                .insert((recovery.group, recovery.is_restore()), (recovery, certificate));
+        } else if let Some(charter) = certificate.charter() {
+            (self.charter, self.signed_charter) = (charter, Some(certificate));
         }
-        is_news
+        true
     }
 
-    fn learn_recovery(&mut self, recovery: Recovery, certificate: EraCertificate) -> bool {
-        let topic = (recovery.group, recovery.is_restore());
-        let is_news = self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
-        if is_news {
-            self.recoveries.insert(topic, (recovery, certificate));
+    /// Whether a certificate of its namespace supersedes what it knows, and so is worth a check.
+    pub fn is_news(&self, certificate: &EraCertificate) -> bool {
+        if let EraCertificate::Recovery(signed) = certificate {
+            let (recovery, topic) = (signed.body, (signed.body.group, signed.body.is_restore()));
+            return self.recoveries.get(&topic).is_none_or(|(known, _)| known.era < recovery.era);
         }
-        is_news
+        let known = self.signed_charter.as_ref().and_then(EraCertificate::precedence);
+        certificate.precedence() > known.or(Some((self.charter.edition(), None)))
     }
 
     /// Everything that it has learned, the charter first. A session must carry all of it before any

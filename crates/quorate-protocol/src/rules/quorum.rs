@@ -3,16 +3,14 @@
 use smallvec::{SmallVec, smallvec};
 
 use crate::formats::votes::Bitmap;
+use crate::map::MAX_GROUP;
 
 /// The f of a group: how many of its members may lie.
 #[derive(Clone, Copy, Debug)]
 pub struct Faults(pub usize);
 
-/// A map's f is one byte.
-const MAX_MEMBERS: usize = 3 * u8::MAX as usize + 1;
-
 fn distinct(members: impl IntoIterator<Item = usize>) -> usize {
-    let mut seen = [0u64; MAX_MEMBERS.div_ceil(64)];
+    let mut seen = [0u64; MAX_GROUP.div_ceil(64)];
     let is_new = |member: &usize| {
         let (word, bit) = (&mut seen[member / 64], 1 << (member % 64));
         std::mem::replace(word, *word | bit) & bit == 0

@@ -3,10 +3,11 @@
 //! The request is a column of ids, and the reply a column of fingerprints in the same order. What
 //! only some keys have, such as a value, is in a sparse list of *cells*.
 
-use std::io::{Error, ErrorKind, Read, Result};
+use std::io::{Read, Result};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::bounded;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::State;
 use crate::formats::messages::Prepare;
@@ -46,10 +47,10 @@ pub struct Found {
     #[borsh(deserialize_with = "read_fingerprints")]
     pub fingerprints: Vec<Fingerprint>,
     /// The tops that are not final, in rising order of their keys' numbers.
-    #[borsh(deserialize_with = "read_column")]
+    #[borsh(deserialize_with = "bounded::list::<MAX_LOOKUP, _>")]
     pub open: Vec<OpenTop>,
     /// By the key's number, in rising order.
-    #[borsh(deserialize_with = "read_column")]
+    #[borsh(deserialize_with = "bounded::list::<MAX_LOOKUP, _>")]
     pub cells: Vec<(u16, Cell)>,
     /// The replica's wall clock as it answered. A time has passed only if f+1 members say so.
     pub clock: Micros,
@@ -134,18 +135,9 @@ impl Found {
     }
 }
 
-/// An item may be far larger in memory than in a frame, so the frame's limit is not enough.
-fn read_count(reader: &mut impl Read) -> Result<usize> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > MAX_LOOKUP {
-        return Err(Error::new(ErrorKind::InvalidData, "a lookup has too many keys"));
-    }
-    Ok(count)
-}
-
 /// Reads a column of byte arrays with one copy.
 fn read_arrays<const N: usize>(reader: &mut impl Read) -> Result<impl Iterator<Item = [u8; N]>> {
-    let mut column = vec![[0; N]; read_count(reader)?];
+    let mut column = vec![[0; N]; bounded::count(reader, MAX_LOOKUP)?];
     reader.read_exact(column.as_flattened_mut())?;
     Ok(column.into_iter())
 }
@@ -156,13 +148,4 @@ fn read_ids(reader: &mut impl Read) -> Result<Vec<Id>> {
 
 fn read_fingerprints(reader: &mut impl Read) -> Result<Vec<Fingerprint>> {
     Ok(read_arrays(reader)?.map(Fingerprint).collect())
-}
-
-fn read_column<T: BorshDeserialize>(reader: &mut impl Read) -> Result<Vec<T>> {
-    let count = read_count(reader)?;
-    let mut column = Vec::with_capacity(count);
-    for _ in 0..count {
-        column.push(T::deserialize_reader(reader)?);
-    }
-    Ok(column)
 }

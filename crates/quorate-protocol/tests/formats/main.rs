@@ -3,6 +3,7 @@
 mod certificates;
 mod codecs;
 mod fixtures;
+mod lists;
 mod maps;
 mod merkle;
 mod messages;

@@ -1,10 +1,14 @@
-//! A put is never absorbed by the write of one that was answered before it began.
+//! Puts that wait in a queue while another write is chosen.
+
+use std::sync::Arc;
 
 use quorate_protocol::client::{Client, Failure, Operation, Success};
 use quorate_protocol::formats::ballot::Ballot;
-use quorate_protocol::formats::messages::Ask;
+use quorate_protocol::formats::certificate::VoteSet;
+use quorate_protocol::formats::messages::{Ask, Tell};
+use quorate_protocol::merkle::Path;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::clients::{Plain, exchange, other_client};
 use crate::group::{Caller, Group, id};
@@ -162,4 +166,26 @@ fn a_put_is_saved_though_the_one_that_shared_its_write_has_timed_out() {
     deliver(&mut wired, &late);
     wired.finish(PATIENT).unwrap();
     assert_eq!(wired.perform(1, Operation::Get).unwrap(), b"patient");
+}
+
+#[test]
+fn an_absorbed_put_gets_only_the_votes_that_were_checked() {
+    let mut wired = warm_client();
+    let holder = Idler::prepare(&mut wired.group);
+    wired.submit(1, Operation::put("concurrent".into()));
+    wired.run(3 * STEP);
+    Idler::prepare(&mut wired.group);
+    let Later { mut client, callers } = Later::begin(&mut wired.group);
+    holder.leave(&mut wired.group);
+    wired.run(100 * MILLISECOND);
+    let pad = |_, reply: &mut Reply| {
+        if let Reply::Tell { tell: Tell::Certified(certified), .. } = reply {
+            let sets = &mut Arc::make_mut(certified).certificate.votes;
+            let repeated = VoteSet { path: Path::default(), ..sets[0].clone() };
+            sets.extend([VoteSet { votes: [].into(), ..repeated.clone() }, repeated]);
+        }
+    };
+    let ended = (0..).find_map(|_| exchange(&mut wired.group, &mut client, &callers, pad));
+    let Success { ballot, certificate, .. } = ended.unwrap().unwrap();
+    assert_eq!((ballot, certificate), (None, wired.finish(1).unwrap().certificate));
 }

@@ -4,10 +4,13 @@ use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::Digest;
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
+use quorate_protocol::formats::era::EraCertificate;
 use quorate_protocol::formats::messages::{Round, Shown, Tell, Verdict};
+use quorate_protocol::record::Fingerprint;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{MAX_OFFER, Refusal, Reply, Request};
 
+use crate::eras;
 use crate::group::id;
 use crate::wired::Wired;
 use crate::writes;
@@ -170,4 +173,42 @@ fn repeated_offers_of_a_key_share_one_get() {
     }
     wired.run(5 * SECOND);
     assert_eq!(reads(&wired) - before, 1);
+}
+
+/// Its signature is false, so a client that checked it would notice.
+#[test]
+fn a_superseded_charter_costs_no_check() {
+    let mut wired = Wired::new();
+    let members = [wired.group.writer(1).key.public()];
+    let [mut old, new] =
+        [2, 3].map(|era| eras::sign(&wired.group, eras::rotation(&wired.group, era, &members)));
+    let EraCertificate::Charter(signed) = &mut old else { panic!("it is a charter") };
+    signed.1.signature.0[0] ^= 1;
+    wired.hear(1, Reply::Era(old.clone()));
+    wired.hear(0, Reply::Era(new));
+    wired.hear(0, Reply::Era(old));
+    assert_eq!([0, 1].map(|member| wired.client.reputations()[member].1.lies), [0, 1]);
+}
+
+/// The key leaves its lookup if two members don't answer that.
+#[test]
+fn an_offer_of_a_decided_key_fetches_no_value() {
+    for unanswered in [0, 2] {
+        let mut wired = Wired::new();
+        wired.perform(1, Operation::put(vec![7; 500_000]));
+        wired.run(2 * SECOND);
+        wired.tamper = Box::new(move |member, replies| {
+            for reply in replies.iter_mut().filter(|_| member < unanswered) {
+                if let Reply::Found { found, .. } = reply {
+                    found.fingerprints.fill(Fingerprint::NO_ANSWER);
+                }
+            }
+        });
+        let reads = |wired: &Wired| wired.client.counters().read_rounds.iter().sum::<u64>();
+        let (before, carried) = (reads(&wired), wired.down.carried);
+        wired.hear(0, Reply::Offer(vec![id(1)]));
+        wired.run(SECOND);
+        assert_eq!(reads(&wired), before + 1);
+        assert!(wired.down.carried - carried < 20_000, "with {unanswered} unanswered");
+    }
 }

@@ -1,5 +1,6 @@
 //! False tops, bounds, votes and columns, against a real client and against the liar's peers.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::client::{Operation, Success};
@@ -11,6 +12,7 @@ use quorate_protocol::formats::pass::Receipt;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Fingerprint;
+use quorate_protocol::replica::{Event, Machine};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, OpenTop, Reply, Request, Voted};
 
@@ -335,4 +337,34 @@ fn a_put_is_not_absorbed_below_a_write_that_may_still_take_effect() {
     });
     assert!(wired.finish(1).unwrap().ballot.unwrap() < ballot(counter));
     assert!(saved.unwrap().unwrap().certificate.unwrap().rank().ballot > ballot(counter));
+}
+
+#[test]
+fn an_answer_without_bounds_counts_for_nothing() {
+    for operation in [Operation::Get, Operation::put(vec![1]), Operation::settle()] {
+        let mut wired = Wired::new();
+        wired.perform(100, Operation::put(vec![7]));
+        wired.hear(LIAR, Reply::Bounds(Arc::new([])));
+        lie(&mut wired, call_absent);
+        assert_eq!(perform_without_the_far(&mut wired, operation).found, None);
+    }
+}
+
+/// A replica would ask nothing of a peer whose standing it kept, since that names another map.
+#[test]
+fn a_replica_keeps_nothing_of_a_standing_that_fails_its_check() {
+    let mut group = Group::new();
+    let mut standing = group.replicas[LIAR].status().standing;
+    standing.incarnations = vec![standing.incarnations[0].clone(); 1000];
+    standing.map.0[0] ^= 1;
+    group.tell(0, Event::PeerReply(group.node(LIAR), Reply::Standing(standing.into())));
+    group.run(SECOND);
+    let was_asked = Rc::new(std::cell::Cell::new(false));
+    let seen = was_asked.clone();
+    group.set_script(move |from, to, reply| {
+        seen.set(seen.get() || (from, to) == (LIAR, 0) && reply.request().is_some());
+        MILLISECOND
+    });
+    group.run(20 * SECOND);
+    assert!(was_asked.get() && group.lies() == 1);
 }

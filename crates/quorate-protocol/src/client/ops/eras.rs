@@ -26,12 +26,9 @@ impl<C: Cipher> Context<C> {
 
 impl<C: Cipher> Client<C> {
     /// Takes in a certificate of its namespace, and passes it to every replica that it has a session to.
-    /// Returns false if it does not prove itself.
+    /// Returns false if it is news and does not prove itself.
     pub fn learn_era(&mut self, certificate: EraCertificate) -> bool {
         let cx = &mut self.cx;
-        if cx.eras.certificates().any(|known| *known == certificate) {
-            return true;
-        }
         // The operator could admit a second owner, whose charter would hand out a data key of its own.
         let admission = match &certificate {
             EraCertificate::Charter(signed) => Some(&signed.0.body),
@@ -40,6 +37,9 @@ impl<C: Cipher> Client<C> {
         };
         let is_own = admission.is_none_or(|it| *it == cx.credential.admission.body)
             && certificate.namespace() == cx.credential.holder().namespace;
+        if is_own && !cx.eras.is_news(&certificate) {
+            return true;
+        }
         let Some(verified) = is_own.then(|| certificate.verify(&cx.links.map.cluster)).flatten()
         else {
             return false;

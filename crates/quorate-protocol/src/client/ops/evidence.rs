@@ -10,7 +10,7 @@ use crate::credential::Holder;
 use crate::crypto::Digest;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, Horizon};
-use crate::formats::messages::{Round, Tell};
+use crate::formats::messages::Round;
 use crate::formats::write::Mask;
 use crate::map::GroupId;
 use crate::offence::Offence;
@@ -51,26 +51,6 @@ impl<C: Cipher> Context<C> {
     pub(crate) fn shown_watermark(&mut self, id: &Id) -> Ballot {
         let watermarks = self.shown_bounds(id).into_iter().map(|(place, it)| (place, it.watermark));
         self.threshold().reached_by_quorum(watermarks).unwrap_or_default()
-    }
-
-    /// Takes out of what a member says anything that is not worth a check, and adds its bounds.
-    pub(crate) fn screen(
-        &mut self,
-        place: usize,
-        id: &Id,
-        mut tell: Tell,
-    ) -> Option<(Bounds, Tell)> {
-        let now = self.now.steady;
-        let session = self.link(self.group_of(id), place).session.as_ref()?;
-        let (bounds, is_forging) = (*session.bounds.of(id)?, session.allowance.is_forging(now));
-        match &mut tell {
-            Tell::Certified(_) if is_forging => return None,
-            Tell::Shown(_, shown) | Tell::Verdict { shown: Some(shown), .. } => {
-                shown.proof.take_if(|_| is_forging);
-            }
-            _ => {}
-        }
-        Some((bounds, tell))
     }
 }
 

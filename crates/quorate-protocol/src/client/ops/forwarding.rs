@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use crate::certificate::MAX_VOTES;
 use crate::client::Output;
 use crate::client::links::Links;
 use crate::crypto::Digest;
@@ -96,7 +97,8 @@ impl SentBatches {
 
     /// The votes have chosen more writes.
     pub(crate) fn chose(&mut self, votes: &BatchVotes, outputs: &mut Vec<Output>) {
-        let Some(sent) = self.by_root.get_mut(&votes.root) else { return };
+        let fits = votes.votes.len() <= MAX_VOTES;
+        let Some(sent) = self.by_root.get_mut(&votes.root).filter(|_| fits) else { return };
         let votes = sent.votes.insert(Arc::new(votes.clone()));
         outputs
             .extend(sent.askers.iter().map(|it| Output::Send(*it, Request::Votes(votes.clone()))));

@@ -50,7 +50,8 @@ impl Get {
         let (key, first) = (cx.key_of(id), cx.next_round());
         let (mut get, mut copies) =
             (register::Get::new(&cx.evidence(round.group), key, first), Copies::default());
-        let read = Ask::Read { round: first, wants_value: leaver.is_none() };
+        let needs_value = readers.iter().any(|job| cx.jobs.has_caller(*job));
+        let read = Ask::Read { round: first, wants_value: needs_value && leaver.is_none() };
         let began = leaver.as_ref().map_or(cx.now, |leaver| leaver.began);
         if let Some(Leaver { answers, source, .. }) = leaver {
             source.into_iter().for_each(|place| copies.was_source(place));
@@ -60,6 +61,7 @@ impl Get {
             }
         }
         let get = if is_peek { get.taking_undecided() } else { get };
+        let get = if needs_value { get } else { get.without_value() };
         let (followers, has_fetched, has_raced) = Default::default();
         Self {
             id,

@@ -35,7 +35,7 @@ pub(crate) type Readers = SmallVec<[JobId; 2]>;
 pub(crate) struct Wanted {
     pub(crate) id: Id,
     pub(crate) readers: Readers,
-    /// If not, it needs the value only of an intent.
+    /// If not, a write needs the value only of an intent, and a get needs none.
     pub(crate) needs_value: bool,
 }
 
@@ -198,15 +198,13 @@ impl Lookup {
         cx: &mut Context<impl Cipher>,
         round: &Round,
         place: usize,
-        mut found: Found,
+        found: Found,
     ) -> bool {
         self.follow_ups = None;
-        let bounds = cx.link(round.group, place).session.as_ref().map(|it| it.bounds.clone());
-        let Some(bounds) = bounds.filter(|_| found.fits(&self.asked)) else { return false };
-        // A copy is no vote. A key that needs this member's answer leaves, and asks again.
-        for top in found.open.iter().filter(|top| top.state == State::Copied) {
-            found.fingerprints[usize::from(top.number)] = Fingerprint::NO_ANSWER;
-        }
+        let Some((bounds, found)) = cx.screen_column((round.group, place), &self.asked, found)
+        else {
+            return false;
+        };
         self.columns[place].get_or_insert(Column { found, bounds });
         true
     }
@@ -331,7 +329,9 @@ impl Lookup {
                 None if view.awaited.is_empty() => return Verdict::Leave,
                 None => return Verdict::Wait,
             }
-        } else if number >= self.valued && !Flags::of(agreed, cx).is_intent {
+        } else if number >= self.valued
+            && !(self.is_of_prepares() && Flags::of(agreed, cx).is_intent)
+        {
             Read { write: None, watermark: view.watermark, missing_under: None }
         } else {
             let source = self.source(number);
@@ -375,7 +375,7 @@ impl Lookup {
         }
         let mut tally = tally::Tally::new(cx.threshold());
         for &member in &holders {
-            let (bounds, shown) = self.shown(member, number).expect("it was checked as it came");
+            let (bounds, shown) = self.shown(member, number)?;
             tally.add(tally::Answer { member, top: shown.top, state: shown.state, bounds });
         }
         let read = Read {
@@ -385,7 +385,7 @@ impl Lookup {
         };
         let key = cx.key_of(self.asked.reads[number]);
         let is_backed = |horizon| cx.evidence(cx.group_of(&key.id)).is_backed(&key, horizon);
-        let read = read.missing_under.is_none_or(is_backed).then_some(read);
+        let read = read.missing_under.is_some_and(is_backed).then_some(read);
         let is_uniform = self.columns.iter().flatten().all(|column| column.bounds.0.len() <= 1);
         view.absent = is_uniform.then(|| (holders, read.clone()));
         read

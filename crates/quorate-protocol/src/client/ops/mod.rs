@@ -8,6 +8,7 @@
 //! | `outbox`, `batch`, `forwarding` | Writes that share a signature, and their votes |
 //! | `offers` | Deciding the writes that other clients left unfinished |
 //! | `ballots`, `clock`, `eras`, `evidence`, `plaintexts` | What those need to know |
+//! | `screen` | The checks that every answer passes first |
 //! | `round`, `task` | Who has been asked, and when to stop waiting |
 
 pub(super) mod ballots;
@@ -22,5 +23,6 @@ pub(super) mod offers;
 pub(super) mod outbox;
 pub(super) mod plaintexts;
 pub(super) mod round;
+mod screen;
 pub(super) mod task;
 pub(super) mod writes;

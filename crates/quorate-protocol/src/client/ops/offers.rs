@@ -1,7 +1,7 @@
 //! Deciding the writes that other clients left unfinished, when a replica offers their keys.
 //!
-//! An offer may be false, so it only starts a get, which writes if it can't decide. Each member's offers
-//! have a limited rate. But liars may show a get what they hide from the members' passes. So a key that
+//! An offer may be false, so it only starts a get, which fetches no value and writes if it can't decide.
+//! Each member's offers have a limited rate. But liars may show a get what they hide from the members' passes. So a key that
 //! f+1 members offer is written in any case.
 //!
 //! After a restore every member may offer every key. So only a few of each member's run at a time.

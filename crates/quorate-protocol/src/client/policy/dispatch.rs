@@ -378,8 +378,9 @@ impl<C: Cipher> Client<C> {
                     reads.resize_with(reads.len().max(number + 1), || Wanted {
                         id,
                         readers: Readers::new(),
-                        needs_value: true,
+                        needs_value: false,
                     });
+                    reads[number].needs_value |= is_new || self.cx.jobs.has_caller(job);
                     reads[number].readers.push(job);
                 }
                 Work::Update(_) if !is_new => updated.push(id),

@@ -3,8 +3,10 @@
 use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::mem::replace;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 
+use super::{MAX_RUNS, RUN};
+use crate::bounded;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
 use crate::record::Fingerprint;
@@ -30,7 +32,8 @@ pub(super) fn write(runs: &Runs, out: &mut impl Write) -> Result<()> {
 
 pub(super) fn read(bytes: &mut impl Read) -> Result<Runs> {
     let (mut top, mut is_canonical) = (Rank::ABSENT, true);
-    let runs = map(&Runs::<Delta>::deserialize_reader(bytes)?, |&(ballot, fingerprint, state)| {
+    let deltas = bounded::items(bytes, MAX_RUNS, bounded::optional::<RUN, Delta>)?;
+    let runs = map(&deltas, |&(ballot, fingerprint, state)| {
         is_canonical &= ballot != Some(top.ballot) && fingerprint != Some(top.fingerprint);
         top.ballot = ballot.unwrap_or(top.ballot);
         top.fingerprint = fingerprint.unwrap_or(top.fingerprint);

@@ -16,9 +16,6 @@ use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Storage, size};
 use crate::wire::{Denial, Refusal, Reply, RequestId, Voted};
 
-/// The most votes that a writer may forward for one batch. A member seldom casts more than one.
-const MAX_FORWARDED: usize = 512;
-
 /// The batches that wait for the disk.
 #[derive(Default)]
 pub(crate) struct Writes {
@@ -176,9 +173,7 @@ impl<S: Storage> Replica<S> {
         of: Namespace,
         votes: &Arc<BatchVotes>,
     ) {
-        if let Some(open) = self.sessions.get(session).filter(|open| open.votes_wanted > 0)
-            && votes.votes.len() <= MAX_FORWARDED
-        {
+        if let Some(open) = self.sessions.get(session).filter(|open| open.votes_wanted > 0) {
             open.votes_wanted -= 1;
             self.sets.ids().for_each(|set| self.sets[set].hear_votes(&of, votes));
         } else {

@@ -9,10 +9,8 @@ use crate::replica::fact_table::Listed;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Cursor, Denial, FRAME_BUDGET, Refusal, Reply, RequestId};
+use crate::wire::{Cursor, Denial, FRAME_BUDGET, MAX_FACTS, Refusal, Reply, RequestId};
 
-/// The most facts in a reply. It bounds how long one holds up live traffic.
-pub(super) const MAX_FACTS: usize = 256;
 /// The least time between one peer's fences, since each costs every session a new standing.
 const FENCE_GAP: Micros = 50 * MILLISECOND;
 

@@ -3,7 +3,6 @@
 
 use std::sync::Arc;
 
-use super::feed::MAX_FACTS;
 use super::peers::{Follower, Listing};
 use crate::fact::Fact;
 use crate::incarnation::{Condition, Standing};
@@ -13,7 +12,7 @@ use crate::replica::facts::Unlearned;
 use crate::replica::{Output, Replica};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros, SECOND};
-use crate::wire::{Cursor, Reply, Request, RequestId};
+use crate::wire::{Cursor, MAX_FACTS, Reply, Request, RequestId};
 
 /// Between listings while merging, and before trying again after a refusal.
 pub(super) const RETRY: Micros = 20 * MILLISECOND;
@@ -137,6 +136,7 @@ impl<S: Storage> Replica<S> {
     fn hear(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
         let now = self.now.steady;
         let (is_genuine, forgery) = match reply {
+            reply if !reply.fits(&self.state.map) => return Err(Offence::UnfitReply),
             Reply::Standing(standing) => return self.hear_standing(follower, standing),
             reply if reply.request().is_some() => return self.hear_answer(follower, reply),
             Reply::NewFacts => {
@@ -185,6 +185,9 @@ impl<S: Storage> Replica<S> {
             follower.abandon(now + RETRY);
             return Ok(());
         }
+        if !standing.incarnations.iter().all(|it| self.learn_incarnation(it.clone()).is_ok()) {
+            return Err(Offence::ForgedIncarnation);
+        }
         let number = standing.number(peer);
         if std::mem::replace(&mut follower.incarnation, number) != number {
             (follower.fenced, follower.listed) = (None, None);
@@ -193,10 +196,8 @@ impl<S: Storage> Replica<S> {
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
             follower.abandon(0);
         }
-        (follower.standing, follower.postponed) = (Some(standing.clone()), None);
-        let is_genuine = standing.incarnations.len() <= self.state.map.most_mates()
-            && standing.incarnations.iter().all(|it| self.learn_incarnation(it.clone()).is_ok());
-        if is_genuine { Ok(()) } else { Err(Offence::ForgedIncarnation) }
+        (follower.standing, follower.postponed) = (Some(standing), None);
+        Ok(())
     }
 
     fn hear_answer(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
