@@ -28,6 +28,8 @@ pub struct Cell {
     /// Whether a command has failed for a limit that Redis lacks, such as that on a value's length. A
     /// transaction or script in which that happens should apply nothing.
     pub has_overflowed: bool,
+    /// The same for a collection that can't be read.
+    pub has_met_damage: bool,
     /// Whether a command has failed because it needed another kind.
     is_mistaken: std::cell::Cell<bool>,
     /// The instant at which the commands take effect. It must be present if one of them
@@ -84,6 +86,7 @@ impl Cell {
             deadline,
             is_written: false,
             has_overflowed: false,
+            has_met_damage: false,
             is_mistaken: false.into(),
             times,
             pages: Pages::default(),

@@ -244,6 +244,7 @@ impl Invocation {
             Handler::Action(_) | Handler::Each(..) => unreachable!("these parse into actions"),
         };
         all[places[0]].has_overflowed |= outcome.as_ref().is_err_and(Reply::is_past_limit);
+        all[places[0]].has_met_damage |= outcome.as_ref().is_err_and(|it| *it == Reply::damaged());
         outcome.unwrap_or_else(|error| error)
     }
 }

@@ -61,6 +61,7 @@ fn copy(cells: &mut Cells, arguments: &Invocation) -> Outcome {
         } else if !is(option, "db") {
             return Err(Reply::syntax_error());
         } else if number(options.next().ok_or_else(Reply::syntax_error)?)? != 0 {
+            cells[0].has_overflowed = true;
             return Err(Reply::error("DB index is out of range"));
         }
     }

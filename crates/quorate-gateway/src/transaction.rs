@@ -26,6 +26,8 @@ const MAX_BYTES: usize = 4 << 20;
 /// The same for those that are merged, so that they seldom write more together than a transaction may.
 const MAX_MERGED_BYTES: usize = MAX_TRANSACTION_BYTES;
 const OVERHEAD: usize = 128;
+const DAMAGED: &str =
+    "a collection that the transaction uses is DAMAGED; delete or overwrite its key";
 
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;
@@ -329,6 +331,9 @@ impl Transaction {
             fits(bytes).then_some(reply)
         });
         let replies = replies.collect::<Option<Vec<_>>>()?;
+        if cells.iter().any(|cell| cell.has_met_damage) {
+            return Some(Err(DAMAGED.into()));
+        }
         // Redis has no such limit, so a program that is right there expects no command to fail for it.
         Some(match cells.iter().any(|cell| cell.has_overflowed) {
             true => Err(format!(

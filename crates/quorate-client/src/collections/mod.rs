@@ -188,6 +188,9 @@ impl Client {
 /// Runs [commands](Command) in a transaction.
 pub trait Execute {
     /// It sees this run's own writes, and its own take effect if the transaction commits.
+    ///
+    /// It fails if the run has been shown a long list that has changed since, and the function then runs
+    /// again whatever it returns. A run that finds a collection damaged never commits.
     fn execute<T>(&mut self, command: Command<T>) -> impl Future<Output = Result<T, Error>> + Send;
 }
 
@@ -198,6 +201,9 @@ impl Execute for Transaction {
         let pager = kept.expect("`Client::transact` gives it one").clone();
         let names = plan.keys.iter().map(|key| key.name.clone()).collect();
         let reply = pager.step(self, names, |contents| plan.run(contents, pager.pages())).await?;
+        if reply == Err(Reason::Malformed) {
+            self.refuse(&Error::NotApplied(Reason::Malformed));
+        }
         reply.map(output).map_err(Error::NotApplied)
     }
 }

@@ -3,12 +3,14 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `pager` | Repeats a call's function until it has had all the pages and records that it needs |
+//! | `fetch` | Gets pages, and finds out whether one is lost |
 //! | `plan` | Spills the lists that a function has changed, and keeps their anchors true |
 //! | `turns` | Chooses which call spills a hot key, and when |
 //! | `slots` | Finds a place for a new anchor |
 //! | `sweep` | Deletes the pages that no list uses |
 //! | `whole` | Reads and writes all of a list |
 
+mod fetch;
 mod pager;
 mod plan;
 mod slots;

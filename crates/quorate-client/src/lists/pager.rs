@@ -3,18 +3,19 @@
 //! Only a read, an update or a transaction that has changed nothing is followed by another. An unknown
 //! outcome ends the call, so no write is made twice.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use quorate_commands::{Cell, List, Pages, Value, convert};
 use quorate_protocol::client::Cause;
 use quorate_protocol::composite::{Commitment, Committed, Consent, Spawned};
 use quorate_protocol::time::{Micros, Now};
 
+use super::fetch::fetch;
 use super::plan::{Changed, Plan, Records};
 use super::{Record, lock, slots};
 use crate::{
@@ -27,8 +28,6 @@ const MAX_READ: usize = 64 << 20;
 /// The same for all the calls of a client, of which each may hold a few in any case.
 const MAX_HELD: usize = 256 << 20;
 const FEW: usize = 256 << 10;
-/// How many pages a call gets at once, and how many bytes.
-const AT_ONCE: (usize, usize) = (512, 4 << 20);
 
 type Contents<'a> = &'a mut [Option<Content>];
 
@@ -42,6 +41,8 @@ struct Shared {
     /// Until then it makes spills that could wait.
     slack_until: AtomicU64,
     pages: Pages,
+    /// The keys whose heads may have named those.
+    holders: Mutex<BTreeSet<Vec<u8>>>,
     /// Its part of what the client's calls hold.
     held: AtomicUsize,
     plan: Mutex<Plan>,
@@ -55,30 +56,13 @@ impl Drop for Shared {
     }
 }
 
-/// Gets the pages that are wanted. Returns whether all were there.
-pub(super) async fn fetch(client: impl Fn() -> Client, pages: &Pages) -> Result<bool, Error> {
-    let wanted = pages.wanted();
-    let largest = wanted.iter().map(|(_, bytes)| *bytes).max().unwrap_or(1);
-    let gets = stream::iter(wanted).map(|(page, _)| {
-        let client = client();
-        client.get_content(client.lists().name(Record::Page(page))).map_ok(move |it| (page, it))
-    });
-    let mut gets = gets.buffer_unordered((AT_ONCE.1 / largest).clamp(1, AT_ONCE.0));
-    let mut has_all = true;
-    while let Some((page, found)) = gets.try_next().await? {
-        has_all &= found.is_some();
-        pages.supply(page, found.map(|content| content.bytes.into()));
-    }
-    Ok(has_all)
-}
-
 impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (held, plan, refusal)) = (Pages::new(MAX_READ), Default::default());
+        let (pages, (holders, held, plan, refusal)) = (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
-        Self(Arc::new(Shared { client, deadline, slack_until, pages, held, plan, refusal }))
+        Self(Shared { client, deadline, slack_until, pages, holders, held, plan, refusal }.into())
     }
 
     /// What the call's cells must be given.
@@ -92,7 +76,7 @@ impl Pager {
         self.0.client.with_timeout(Duration::from_micros(left.min(self.0.client.timeout_micros())))
     }
 
-    /// Gets what the last run lacked. Returns whether all its pages were there.
+    /// Gets what the last run lacked. Returns false if that was shown a head which is not current.
     async fn prepare(&self) -> Result<bool, Error> {
         let Shared { client, deadline, pages, held, plan, refusal, .. } = &*self.0;
         let bytes = pages.bytes();
@@ -115,7 +99,14 @@ impl Pager {
             // So a program that only uses lists frees their pages too.
             self.0.client.sweep_some_lists();
         }
-        fetch(|| self.client(), pages).await
+        let holders = lock(&self.0.holders).clone();
+        fetch(|| self.client(), &holders, pages).await
+    }
+
+    /// Notes which of these keys have held long lists.
+    fn note_holders<'a>(&self, names: impl Iterator<Item = &'a [u8]>, held: &[Option<Content>]) {
+        let long = names.zip(held).filter(|(_, it)| it.as_ref().and_then(List::slot_of).is_some());
+        lock(&self.0.holders).extend(long.map(|(name, _)| name.to_vec()));
     }
 
     /// Whether an error has only ended its spills. A full namespace must let a list be trimmed.
@@ -133,6 +124,10 @@ impl Pager {
         (before, after): (&[Option<Content>], Contents<'a>),
         records: &mut Records,
     ) -> bool {
+        if self.pages().are_lacking() {
+            self.note_holders(names, before);
+            return false;
+        }
         let changed = names.zip(before).zip(after).filter(|((_, old), new)| old != new);
         let changed = changed.map(|((name, old), content)| Changed {
             name,
@@ -186,7 +181,7 @@ impl Pager {
                 if !self.pages().are_lacking() {
                     return Ok((result, found));
                 }
-                // A page is deleted only once the key has changed.
+                lock(&self.0.holders).insert(name.clone());
                 if !self.prepare().await? {
                     found = self.client().get_content(&name).await?.map(convert);
                 }
@@ -210,6 +205,7 @@ impl Pager {
                 if !lock(&update.state).is_put_off {
                     return Ok(found);
                 }
+                lock(&self.0.holders).insert(update.name.clone());
                 self.prepare().await?;
                 if !lock(&self.0.plan).is_empty() {
                     return update.transact().await;
@@ -296,6 +292,8 @@ impl Pager {
         names: Vec<Vec<u8>>,
         mut function: impl FnMut(Contents) -> (T, Vec<bool>),
     ) -> Result<T, Error> {
+        // They may be those of an earlier run.
+        self.pages().forget_unsaved();
         loop {
             let wanted = lock(&self.0.plan).records(|name| names.contains(name));
             let name = |record: &Record| self.0.client.lists().name(*record);
@@ -303,6 +301,8 @@ impl Pager {
             let mut before = transaction.get_contents(all).await?;
             let found = Records::from_iter(wanted.into_iter().zip(before.split_off(names.len())));
             let (mut after, mut records) = (before.clone(), found.clone());
+            // A later step may find a list under a key that only this run has given it to.
+            self.note_holders(names.iter().map(Vec::as_slice), &before);
             let (result, written) = function(&mut after);
             if self.finish(names.iter().map(Vec::as_slice), (&before, &mut after), &mut records) {
                 for ((name, content), _) in names.iter().zip(after).zip(written).filter(|it| it.1) {
@@ -314,7 +314,14 @@ impl Pager {
                 return Ok(result);
             }
             drop(result);
-            self.prepare().await.inspect_err(|error| transaction.fail(error))?;
+            for (page, _) in self.pages().wanted() {
+                if let Some(own) = transaction.written(&name(&Record::Page(page))) {
+                    self.pages().supply_unsaved(page, own.bytes.clone().into());
+                }
+            }
+            if !self.prepare().await.inspect_err(|error| transaction.fail(error))? {
+                return Err(transaction.discard_run());
+            }
         }
     }
 }

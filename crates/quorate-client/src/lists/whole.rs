@@ -8,7 +8,7 @@ use quorate_protocol::composite::{Answer, Call, Runtime};
 use quorate_protocol::time::SECOND;
 
 use super::Record;
-use super::pager::fetch;
+use super::fetch::fetch;
 use crate::client::Direct;
 use crate::collections::reason_of;
 use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Reason, Running, Version};
@@ -51,13 +51,13 @@ impl Client {
             if let Some(whole) = join(head, pages)? {
                 return Ok((found, Some(whole)));
             }
-            let (client, pages) = (self.clone(), pages.clone());
-            let has_all = self.spawner().spawn(async move {
+            let (client, pages, names) = (self.clone(), pages.clone(), [name.to_vec()].into());
+            let is_current = self.spawner().spawn(async move {
                 let is_large = pages.wanted().len() > FEW_PAGES;
                 let _turn = if is_large { Some(client.lists().bulk.lock().await) } else { None };
-                fetch(|| client.clone(), &pages).await
+                fetch(|| client.clone(), &names, &pages).await
             });
-            if !has_all.await.map_err(Error::into_not_applied)? {
+            if !is_current.await.map_err(Error::into_not_applied)? {
                 found = Direct(self).start(self.id(name), Call::Get).await?;
                 found.check_name(name).map_err(Error::NotApplied)?;
             }

@@ -9,6 +9,7 @@ mod checkups;
 mod collections;
 mod executors;
 mod expiry;
+mod list_transactions;
 mod long_lists;
 mod operations;
 mod overwrite;

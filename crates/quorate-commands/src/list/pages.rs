@@ -1,7 +1,8 @@
 //! How commands read a long list's pages.
 //!
 //! A command can't wait for a page. It notes the pages that it lacks and fails, and its caller fetches them and
-//! runs it again. A page never changes and its name is never reused, so a copy of one is never stale.
+//! runs it again. A saved page never changes and no later one has its name, so a copy of one is never stale.
+//! The names in a head that has not taken effect may yet go to other pages.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use quorate_protocol::envelope::Kind;
 
 use super::{List, Part, directed, overlap};
@@ -47,8 +48,8 @@ pub struct Pages(Option<Arc<Mutex<State>>>);
 struct State {
     /// `None` stands for a page that is lost or damaged.
     held: HashMap<PageId, Option<Arc<Collection>>>,
-    /// Those that were absent once. The head that named one may never have taken effect, and a later one may.
-    missed: HashSet<PageId>,
+    /// Those of them that are not saved, each with its likely size.
+    unsaved: Vec<(PageId, usize)>,
     /// Each with its likely size.
     wanted: BTreeMap<PageId, usize>,
     /// The likely size of both.
@@ -77,17 +78,39 @@ impl Pages {
         self.state().map_or_else(Vec::new, |state| state.wanted.clone().into_iter().collect())
     }
 
-    /// Takes what a get of a page has found.
+    /// Takes a saved page, or `None` for one that is known to be lost.
     pub fn supply(&self, page: PageId, stored: Option<Bytes>) {
         let opened = stored.and_then(|stored| Collection::open(Kind::List, stored));
-        if let Some(mut state) = self.state() {
-            let bytes = state.wanted.remove(&page).unwrap_or(0);
-            match opened {
-                None if state.missed.insert(page) => state.bytes -= bytes,
-                opened => _ = state.held.insert(page, opened.map(Arc::new)),
-            }
-            state.fetches += 1;
+        self.answer(page, |state, _| _ = state.held.insert(page, opened.map(Arc::new)));
+    }
+
+    /// Takes a page that the caller's own transaction has written, until it is
+    /// [forgotten](Self::forget_unsaved).
+    pub fn supply_unsaved(&self, page: PageId, stored: Bytes) {
+        self.answer(page, |state, bytes| state.unsaved.push((page, bytes)));
+        self.supply(page, Some(stored));
+    }
+
+    /// Drops the pages that are not saved.
+    pub fn forget_unsaved(&self) {
+        let Some(mut state) = self.state() else { return };
+        for (page, bytes) in std::mem::take(&mut state.unsaved) {
+            state.held.remove(&page);
+            state.bytes -= bytes;
         }
+    }
+
+    /// Stops wanting a page that is absent, since the head that named it is not the key's.
+    pub fn pass_over(&self, page: PageId) {
+        self.answer(page, |state, bytes| state.bytes -= bytes);
+    }
+
+    /// Ends the want of a page. `note` is given its likely size.
+    fn answer(&self, page: PageId, note: impl FnOnce(&mut State, usize)) {
+        let Some(mut state) = self.state() else { return };
+        let bytes = state.wanted.remove(&page).unwrap_or(0);
+        state.fetches += 1;
+        note(&mut state, bytes);
     }
 
     /// It changes whenever a command might do otherwise than before.
@@ -200,6 +223,12 @@ impl Piece<'_> {
 }
 
 impl List {
+    /// Whether some of its elements are in this page.
+    pub fn uses(&self, page: PageId) -> bool {
+        self.slot == Some(page.slot)
+            && self.runs().any(|it| it.series == page.series && it.numbers().contains(&page.number))
+    }
+
     /// Where the elements at these positions are.
     pub(super) fn pieces(
         &self,

@@ -13,6 +13,7 @@ use futures_util::{FutureExt, StreamExt};
 use super::scheduler::{self, Claim, Ending, Function, Seniority, Shown, Terms};
 use super::snapshot::{OPTIMISTIC_PASSES, Seen, back_off, get_all, has_changed};
 use super::{Committed, Declared, check_names, cost};
+use crate::client::Cause;
 use crate::composite::executor::{Handle, Spawned, Spawner};
 use crate::envelope::Content;
 use crate::error::Error;
@@ -35,7 +36,7 @@ pub struct Transaction {
     /// Present while an attempt keeps its turns for this run's result.
     reply: Option<Reply>,
     /// A run whose read has failed can't commit, whatever the function makes of the error.
-    failure: Option<Error>,
+    failure: Option<Failure>,
     /// The keys that the last check read, and those of them that had changed, while `known` is its result.
     checked: Option<(Vec<Name>, BTreeSet<Name>)>,
     /// What the library keeps from one run to the next.
@@ -43,11 +44,41 @@ pub struct Transaction {
     pub kept: Option<Box<dyn Any + Send + Sync>>,
 }
 
+/// Why a run can't commit.
+enum Failure {
+    /// This ends the transaction.
+    Final(Error),
+    /// This ends it if the run's reads were a snapshot, as an error of the function does.
+    Refusal(Error),
+    /// The run has read something that is not current, and can't go on from it.
+    Stale,
+}
+
 impl Transaction {
     /// Keeps this run from committing, since a step of it has failed.
     #[doc(hidden)]
     pub fn fail(&mut self, error: &Error) {
-        self.failure = Some(error.clone());
+        self.failure = Some(Failure::Final(error.clone()));
+    }
+
+    /// Keeps this run from committing, for something that it has read.
+    #[doc(hidden)]
+    pub fn refuse(&mut self, error: &Error) {
+        self.failure.get_or_insert_with(|| Failure::Refusal(error.clone()));
+    }
+
+    /// Has the function run again on fresh reads, whatever this run returns. Gives the error for its step.
+    #[doc(hidden)]
+    pub fn discard_run(&mut self) -> Error {
+        self.reply = None;
+        self.failure.get_or_insert(Failure::Stale);
+        Cause::Locked.into()
+    }
+
+    /// What this run has written to a key.
+    #[doc(hidden)]
+    pub fn written(&self, name: &[u8]) -> Option<&Content> {
+        self.writes.get(name)?.as_ref()
     }
 
     /// Reads a key. It sees this run's own writes.
@@ -118,7 +149,7 @@ impl Transaction {
                     .run((self.deadline, Error::NotApplied), |handle| read(handle, new))
                     .await
             };
-            let fetched = fetched.await.inspect_err(|error| self.failure = Some(error.clone()))?;
+            let fetched = fetched.await.inspect_err(|error| self.fail(error))?;
             self.known.extend(fetched);
         }
         let content = |name| self.writes.get(name).unwrap_or_else(|| &self.known[name].content);
@@ -134,11 +165,19 @@ impl Transaction {
         &mut self,
         function: &mut impl AsyncFnMut(&mut Self) -> Result<T, E>,
     ) -> Result<Result<T, E>, E> {
-        (self.reads, self.writes) = Default::default();
-        match (function(self).await, self.failure.take()) {
-            (Err(error), Some(_)) => Err(error),
-            (Ok(_), Some(failure)) => Err(failure.into()),
-            (result, None) => Ok(result.inspect_err(|_| self.writes.clear())),
+        loop {
+            (self.reads, self.writes) = Default::default();
+            let result = match (function(self).await, self.failure.take()) {
+                (Err(error), Some(Failure::Final(_))) => return Err(error),
+                (Ok(_), Some(Failure::Final(failure))) => return Err(failure.into()),
+                (result, Some(Failure::Refusal(refusal))) => result.and(Err(refusal.into())),
+                (result, None) => result,
+                (_, Some(Failure::Stale)) => {
+                    (self.known, self.checked) = Default::default();
+                    continue;
+                }
+            };
+            return Ok(result.inspect_err(|_| self.writes.clear()));
         }
     }
 

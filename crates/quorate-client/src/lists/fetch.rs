@@ -1,0 +1,69 @@
+//! Gets the pages that commands want, and tells a lost page from one that is only absent.
+//!
+//! A page is also absent if the head that named it never took effect, or has been replaced since.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use quorate_commands::{List, PageId, Pages};
+
+use super::Record;
+use crate::{Client, Error};
+
+/// How many pages a call gets at once, and how many bytes.
+const AT_ONCE: (usize, usize) = (512, 4 << 20);
+
+/// Each with its likely size.
+type Wanted = Vec<(PageId, usize)>;
+
+/// Gets the pages that are wanted for the lists of these keys. Returns false if some are absent but not lost,
+/// so that the keys must be read again.
+pub(super) async fn fetch(
+    client: impl Fn() -> Client,
+    names: &BTreeSet<Vec<u8>>,
+    pages: &Pages,
+) -> Result<bool, Error> {
+    let (mut wanted, mut is_current) = (pages.wanted(), true);
+    // A page is saved with the first head that uses it, and freed after the last. So it is lost only if a get
+    // misses it between two that find such a head.
+    for _ in 0..2 {
+        let absent = get_pages(&client, wanted, pages).await?;
+        if absent.is_empty() {
+            return Ok(is_current);
+        }
+        let heads = try_join_all(names.iter().map(|name| client().get_content(name))).await?;
+        let heads = heads.into_iter().flatten().filter(|it| List::slot_of(it).is_some());
+        let lists = Vec::from_iter(heads.filter_map(|head| List::open(head.bytes.into())));
+        let unused: Wanted;
+        (wanted, unused) =
+            absent.into_iter().partition(|(page, _)| lists.iter().any(|list| list.uses(*page)));
+        is_current &= unused.is_empty();
+        unused.into_iter().for_each(|(page, _)| pages.pass_over(page));
+    }
+    wanted.into_iter().for_each(|(page, _)| pages.supply(page, None));
+    Ok(is_current)
+}
+
+/// Supplies those that it finds, and returns the others.
+async fn get_pages(
+    client: &impl Fn() -> Client,
+    wanted: Wanted,
+    pages: &Pages,
+) -> Result<Wanted, Error> {
+    let largest = wanted.iter().map(|(_, bytes)| *bytes).max().unwrap_or(1);
+    let gets = stream::iter(wanted).map(|wanted| {
+        let client = client();
+        let name = client.lists().name(Record::Page(wanted.0));
+        client.get_content(name).map_ok(move |found| (wanted, found))
+    });
+    let mut gets = gets.buffer_unordered((AT_ONCE.1 / largest).clamp(1, AT_ONCE.0));
+    let mut absent = Vec::new();
+    while let Some((wanted, found)) = gets.try_next().await? {
+        match found {
+            Some(content) => pages.supply(wanted.0, Some(content.bytes.into())),
+            None => absent.push(wanted),
+        }
+    }
+    Ok(absent)
+}
