@@ -32,8 +32,8 @@ READ_ONLY = [(b"EVAL_RO", b" "), (b"EVAL", b"#!lua flags=no-writes\n")]
 DIGEST = hashlib.sha1(b"return 7").hexdigest().encode()
 MANAGEMENT = (
     b"SCRIPT,FLUSH|SCRIPT,EXISTS,D,x|EVALSHA,D,0|EVAL,return 7,0|EVALSHA_RO,D,0|SCRIPT,SHOW,D|"
-    b"SCRIPT,FLUSH,async|SCRIPT,SHOW,D|MULTI|SCRIPT,LOAD,return 7|EVALSHA,D,0|EVALSHA,x,0|"
-    b"EVAL,return 7,-1|EXEC|SCRIPT,EXISTS,D|SCRIPT,FLUSH,x|SCRIPT,KILL|SCRIPT|SCRIPT,LOAD|"
+    b"SCRIPT,FLUSH,async|SCRIPT,SHOW,D|MULTI|SCRIPT,LOAD,return 7|EVALSHA,D,0|EVAL,return 7,-1|"
+    b"EXEC|EVALSHA,x,0|SCRIPT,EXISTS,D|SCRIPT,FLUSH,x|SCRIPT,KILL|SCRIPT|SCRIPT,LOAD|"
     b"SCRIPT,EXISTS|EVAL,x|EVAL,x,y|EVAL,x,2,a|EVAL,#!lua flags=x\n,0|EVAL,#!lua x\n,0|"
     b"COMMAND,GETKEYS,EVAL,x,1,a,b"
 ).split(b"|")

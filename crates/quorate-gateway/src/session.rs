@@ -250,16 +250,19 @@ impl Session {
         match &command.handler {
             Handler::Local(_) if command.name == "unwatch" => self.transaction.add_reply(Reply::OK),
             Handler::Local(answer) if matches!(command.name, "ping" | "echo" | "script") => {
-                let reply = answer(self, arguments);
-                self.transaction.add_reply(reply);
+                let is_load = command.name == "script" && is(&arguments[0], "load");
+                match answer(self, arguments) {
+                    error @ Reply::Error(_) if is_load => return Err(error),
+                    reply => self.transaction.add_reply(reply),
+                }
             }
             Handler::Script(form) => {
                 let keys = split_keys(arguments).map(|(keys, _)| keys);
                 keys.iter().try_for_each(|keys| check_keys(*keys))?;
                 match self.scripts.parse(*form, arguments) {
                     Ok(eval) => self.transaction.add_script(eval.into()),
-                    // Redis might have compiled it.
-                    Err(reply) if keys.is_ok() && !form.by_digest => return Err(reply),
+                    // Redis might have compiled it, and another gateway may have loaded it.
+                    Err(reply) if keys.is_ok() => return Err(reply),
                     Err(reply) => self.transaction.add_reply(reply),
                 }
             }

@@ -27,7 +27,7 @@ pub struct Limits {
 pub enum Stop {
     /// It passed [`Limits::deadline`] or [`Limits::cpu`].
     Time,
-    /// It passed [`Limits::memory`].
+    /// It passed [`Limits::memory`], or put over 8,000 values on the stack at once.
     Memory,
     /// It passed [`Limits::search`].
     Search,

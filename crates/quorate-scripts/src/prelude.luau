@@ -127,11 +127,31 @@ end
 
 -- Errors
 
+-- How Luau's messages end when it has lacked heap. Its stack is there too, and one that can't grow is
+-- reported like one that is past its limit.
+local LACKS_HEAP = {
+    "not enough memory", "error in error handling", "block too big", "string too large", "buffer too large",
+    "string length overflow", "table overflow", "too many results to unpack", "too many results to resume",
+    "too many arguments to resume", "(string slice too long)", "(too many captures)", "(too many results)",
+}
+-- The same where Lua 5.1 may have gone on. That has tail calls.
+local LACKS_FEATURE = { "stack overflow", "pattern too complex", "table modified during sorting" }
+
+local function ends_in_any(message, endings)
+    for _, ending in endings do
+        if string.find(message, ending, -#ending, true) then
+            return true
+        end
+    end
+    return false
+end
+
 local function caught(failure)
-    if failure == "not enough memory" then
+    local is_text = type(failure) == "string"
+    -- A native function raises an object only if the run is stopped, or it has lacked heap or stack.
+    if typeof(failure) == "error" or is_text and ends_in_any(failure, LACKS_HEAP) then
         native.out_of_memory()
-    elseif type(failure) == "string" and string.sub(failure, -14) == "stack overflow" then
-        -- Lua 5.1 has tail calls, and may have gone on.
+    elseif is_text and ends_in_any(failure, LACKS_FEATURE) then
         native.unsupported()
     end
     return failure
@@ -364,12 +384,22 @@ end
 -- The globals
 
 local maths = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log10
-    max min modf pi pow rad random randomseed sin sinh sqrt tan tanh]])
+    max min modf pi pow rad randomseed sin sinh sqrt tan tanh]])
 maths.mod = math.fmod
 
 -- Lua 5.1 takes no base.
 function maths.log(number)
     return math.log(number)
+end
+
+-- Luau's bounds have 32 bits.
+function maths.random(...)
+    for _, bound in { ... } do
+        if math.abs(tonumber(bound) or 0) >= 2 ^ 31 then
+            native.unsupported()
+        end
+    end
+    return math.random(...)
 end
 
 local cjson = raising(native.cjson)
@@ -437,6 +467,8 @@ local function describe(failure)
     local message = if type(failure) == "table" then rawget(failure, "err") else "ERR " .. tostring(caught(failure))
     if type(message) ~= "string" then
         message = "ERR unknown error"
+    elseif string.find(message, native.not_strict, 1, true) then
+        native.unsupported()
     end
     message = gsub(string.sub(message, 1, 4096), "attempt to modify a readonly", "Attempt to modify a readonly")
     return { message, debug.info(level, "l") }

@@ -5,7 +5,7 @@ use mlua::{IntoLua, Lua, MultiValue, Result, Table, Value};
 use quorate_commands::{Protocol, Reply, format_double};
 
 use crate::libraries::number;
-use crate::meter::Meter;
+use crate::meter::{Meter, Stop};
 
 /// The deepest nesting of a script's reply. Each level takes room on the stack of whoever encodes it.
 const MAX_DEPTH: usize = 100;
@@ -100,7 +100,7 @@ impl Replier<'_> {
             Value::String(string) => Reply::Bulk(self.copy(&string.as_bytes())?.into()),
             Value::Boolean(is_true) if self.protocol == Protocol::Resp3 => Reply::Boolean(*is_true),
             Value::Boolean(true) => Reply::Integer(1),
-            Value::Table(_) if levels == 0 => Reply::error("reached lua stack limit"),
+            Value::Table(_) if levels == 0 => return Err(self.meter.stop(Stop::Unsupported)),
             Value::Table(table) => self.table(table, levels - 1)?,
             _ => number(value).map_or(Reply::Null, |number| Reply::Integer(number as i64)),
         })

@@ -92,8 +92,50 @@ fn what_only_redis_has_stops_the_run() {
         "loadstring('')",
         "setmetatable({}, {__concat = type})",
         "struct.pack('!4i', 1)",
+        "string.find(string.rep('a', 300), string.rep('a?', 300))",
+        "math.random(1e10)",
+        "math.random(-2 ^ 31, 2 ^ 31 - 1)",
+        "cmsgpack.unpack(string.rep('\\145', 1001) .. '\\1')",
+        "cjson.decode_max_depth(2000) cjson.decode(string.rep('[', 1001) .. string.rep(']', 1001))",
+        "cjson.encode_max_depth(2000) local t = {} for i = 1, 1000 do t = {t} end cjson.encode(t)",
     ] {
         assert_stops(body, ample, Stop::Unsupported);
+    }
+}
+
+#[test]
+fn json_that_only_redis_takes_does_not_end_a_script_halfway() {
+    for json in ["NaN", "[nan]", "-Infinity", "[1,\\n inf]", "0x10", "+1", "01", "1e999", "\"\\t\""]
+    {
+        let source = format!("cjson.decode('{json}')");
+        assert_eq!(run_seeded(&source, 0, ample()).0, Err(Stop::Unsupported), "{json}");
+        assert_eq!(run(&format!("return not pcall(function() {source} end)")), Reply::Integer(1));
+    }
+    for json in ["", "not json", "{a:1}", "[1,]"] {
+        error(&format!("cjson.decode('{json}')"));
+    }
+}
+
+/// Luau words a lack of heap in several ways, of which most look like a script's own errors.
+#[test]
+fn a_run_that_lacks_heap_at_any_point_is_stopped() {
+    for body in [
+        "local t = {} for i = 1, 4000 do t[i] = i end unpack(t)",
+        "string.byte(string.rep('a', 4000), 1, -1)",
+        "coroutine.wrap(function(...) return ... end)(unpack({}, 1, 2000))",
+        "cmsgpack.unpack(string.rep('\\1', 4000))",
+        "local t = {} for i = 1, 2000 do t[i] = redis.sha1hex(i) end",
+        "assert(select(2, xpcall(error, function() return #string.rep('a', 5e4) end)) == 5e4)",
+    ] {
+        let source = format!("{body} return 1");
+        let ends = Vec::from_iter((1..100).map(|step| {
+            let (source, limits) = (source.clone(), Limits { memory: step * (6 << 10), ..ample() });
+            // A thread's interpreter keeps the stack that an earlier run has grown.
+            std::thread::spawn(move || run_seeded(&source, 0, limits).0).join().unwrap()
+        }));
+        let expected = [Err(Stop::Memory), Ok(Reply::Integer(1))];
+        assert_eq!(ends.iter().find(|it| !expected.contains(it)), None, "{body}");
+        assert!(expected.iter().all(|it| ends.contains(it)), "{body}");
     }
 }
 
@@ -204,11 +246,14 @@ fn nesting_ends_in_an_error_and_not_at_the_end_of_the_stack() {
     for (source, cause) in [
         (at_depth("local t = {} t[1] = t cjson.encode(t)"), "excessive nesting"),
         (at_depth("cjson.decode(string.rep('{\"a\":', 1e5))"), "too many nested"),
-        (at_depth("cmsgpack.unpack(string.rep('\\145', 1e5))"), "too many nested"),
     ] {
         assert!(error(&source).contains(cause), "{source}: {}", error(&source));
     }
-    assert!(format!("{:?}", run("local t = {} t[1] = t return t")).contains("lua stack limit"));
+    // Redis has other limits for these.
+    let unpack = at_depth("cmsgpack.unpack(string.rep('\\145', 1e5))");
+    for source in [&unpack, "local t = {} t[1] = t return t"] {
+        assert_eq!(run_seeded(source, 0, ample()).0, Err(Stop::Unsupported), "{source}");
+    }
     for unit in ["(", "{", "1+", "a..", "not ", "a.", "f()", "do ", "function() return "] {
         let source = format!("return {}", unit.repeat(MAX_SOURCE / unit.len() - 9));
         assert!(Script::compile(source.as_bytes()).is_err(), "{unit}");

@@ -120,15 +120,18 @@ impl Proposed for Ran {
 fn cause_of(stop: Stop) -> String {
     match stop {
         Stop::Time => TOO_SLOW.into(),
-        Stop::Memory => format!("the script needs more than {} MiB", MAX_MEMORY >> 20),
+        Stop::Memory => format!(
+            "the script needs more than {} MiB, or passes over 8,000 values at once",
+            MAX_MEMORY >> 20
+        ),
         Stop::Search => {
             format!(
                 "the script searches a text whose length, times its pattern's, is over {MAX_SEARCH}"
             )
         }
         Stop::Unsupported => {
-            "the script nests its calls too deeply, or uses loadstring or another \
-                              part of Redis's Lua that the gateway lacks"
+            "the script nests its calls or tables too deeply, or uses loadstring or another \
+             part of Redis's Lua that the gateway lacks"
                 .into()
         }
         Stop::Host => unreachable!("a run that its host stops has a cause, or needs keys"),

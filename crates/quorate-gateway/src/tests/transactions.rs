@@ -1,9 +1,9 @@
 //! A transaction is applied whole, and read whole.
 
-use quorate_client::MAX_VALUE;
+use quorate_client::{Kind, MAX_VALUE};
 use quorate_protocol::record::MAX_NAME;
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, Value};
 
 #[tokio::test(start_paused = true)]
 async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transaction() {
@@ -16,6 +16,8 @@ async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transacti
         (format!("MSET k 1 {long} 1"), "-EXECABORT"),
         ("SET k 1 EXAT 1800000000000000".into(), "-EXECABORT"),
         ("APPEND 0 paid".into(), "-NOTAPPLIED"),
+        ("COPY 0 k DB 1".into(), "-NOTAPPLIED"),
+        ("SCRIPT LOAD (".into(), "-EXECABORT"),
     ] {
         let replies = peer.ask(&format!("MULTI|DECR payer|{credit}|EXEC")).await;
         assert!(replies.split('|').nth(3).unwrap().starts_with(code), "{replies}");
@@ -24,6 +26,23 @@ async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transacti
     // What fails in Redis too fails alone.
     let replies = peer.ask(&format!("MULTI|DECR payer|SET k {long} EX 0|EXEC")).await;
     assert!(replies.contains("*2|:-1|-ERR invalid expire time"), "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_collection_fails_its_whole_transaction() {
+    let gateway = Gateway::new();
+    let rubbish = Value { kind: Kind::List, deadline: None, bytes: "rubbish".into() };
+    gateway.state().values.insert("jobs".into(), Some(rubbish));
+    let replies = gateway.connect().ask("MULTI|LRANGE jobs 0 -1|DEL jobs|EXEC|EXISTS jobs").await;
+    assert!(replies.contains("|-NOTAPPLIED ") && replies.ends_with("|:1|"), "{replies}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_script_fails_its_whole_transaction() {
+    let request = format!("MULTI|DECR payer|EVALSHA {:040} 1 payee|EXEC|GET payer", 0);
+    let replies = Gateway::new().connect().ask(&request).await;
+    assert!(replies.starts_with("+OK|+QUEUED|-NOSCRIPT "), "{replies}");
+    assert!(replies.contains("|-EXECABORT ") && replies.ends_with("|$-1|"), "{replies}");
 }
 
 #[tokio::test(start_paused = true)]

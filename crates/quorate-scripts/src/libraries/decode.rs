@@ -7,9 +7,10 @@ use std::fmt;
 use mlua::{Lua, Value};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
-use crate::meter::Meter;
+use crate::meter::{Meter, Stop};
 
-/// The deepest nesting that is decoded. Each level takes room on the thread's stack.
+/// The deepest nesting that is encoded or decoded, whatever a script allows. Each level takes room on the
+/// thread's stack.
 pub(super) const MAX_DEPTH: usize = 1000;
 
 pub(super) struct Builder<'a> {
@@ -18,7 +19,9 @@ pub(super) struct Builder<'a> {
     null: Value,
     /// Gives the bytes for which a decoded string stands.
     bytes_of: fn(&str) -> Cow<[u8]>,
-    levels_left: Cell<usize>,
+    depth: Cell<usize>,
+    /// Past this, the script gets an error.
+    allowed_depth: usize,
     /// An error of Lua's, which the decoder would turn into text.
     failure: Cell<Option<mlua::Error>>,
 }
@@ -28,9 +31,9 @@ impl<'a> Builder<'a> {
         (lua, meter): (&'a Lua, &'a Meter),
         null: Value,
         bytes_of: fn(&str) -> Cow<[u8]>,
-        depth: usize,
+        allowed_depth: usize,
     ) -> Self {
-        Self { lua, meter, null, bytes_of, levels_left: depth.into(), failure: None.into() }
+        Self { lua, meter, null, bytes_of, depth: 0.into(), allowed_depth, failure: None.into() }
     }
 
     /// Decodes one value.
@@ -50,14 +53,17 @@ impl<'a> Builder<'a> {
         &self,
         mut next: impl FnMut() -> Result<Option<(Value, Value)>, E>,
     ) -> Result<Value, E> {
-        let levels = self.levels_left.get();
-        let too_deep = || E::custom("Found too many nested data structures");
-        self.levels_left.set(levels.checked_sub(1).ok_or_else(too_deep)?);
+        let depth = self.depth.replace(self.depth.get() + 1);
+        if depth == self.allowed_depth {
+            return Err(E::custom("Found too many nested data structures"));
+        } else if depth == MAX_DEPTH {
+            return self.check(Err(self.meter.stop(Stop::Unsupported)));
+        }
         let table = self.check(self.lua.create_table())?;
         while let Some((key, value)) = next()? {
             self.check(table.raw_set(key, value))?;
         }
-        self.levels_left.set(levels);
+        self.depth.set(depth);
         Ok(Value::Table(table))
     }
 }

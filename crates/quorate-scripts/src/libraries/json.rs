@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use mlua::{Error, Function, Lua, LuaString, Result, Table, Value};
+use serde::de::IgnoredAny;
 
 use super::decode::{Builder, MAX_DEPTH};
 use super::{add, as_array, number};
@@ -15,14 +16,16 @@ use crate::meter::{Meter, Stop};
 const HIGH_BYTES: u32 = 0x10_fe00;
 /// An array up to this length may have any number of holes, and a longer one half.
 const SPARSE_LENGTH: usize = 10;
+/// Begins the error for a text that Redis may have decoded. A script that it ends applies nothing.
+pub(crate) const NOT_STRICT: &str = "only strict JSON is decoded";
 
 /// What a script has chosen. In Redis a choice outlasts the script, and here it ends with the run.
 pub(crate) type Settings = Rc<[Cell<usize>; SETTINGS.len()]>;
 
 /// The function that sets each, its default and its maximum. A switch is 0 or 1.
 const SETTINGS: [(&str, usize, usize); 6] = [
-    ("encode_max_depth", MAX_DEPTH, MAX_DEPTH),
-    ("decode_max_depth", MAX_DEPTH, MAX_DEPTH),
+    ("encode_max_depth", MAX_DEPTH, usize::MAX),
+    ("decode_max_depth", MAX_DEPTH, usize::MAX),
     ("encode_number_precision", 14, 14),
     ("encode_invalid_numbers", 0, 1),
     ("encode_sparse_array", 0, 1),
@@ -61,9 +64,10 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
             format: (&format, format!("%.{digits}g")),
             allows_invalid_numbers: invalid == 1,
             allows_sparse_arrays: sparse == 1,
+            allowed_depth: depth,
             out: Vec::new(),
         };
-        encoder.value(&value, depth)?;
+        encoder.value(&value, 0)?;
         lua.create_string(encoder.out)
     })?;
     let (meter, settings) = (meter.clone(), settings.clone());
@@ -73,11 +77,29 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
         let json = text_of(&json);
         let mut decoder = serde_json::Deserializer::from_str(&json);
         decoder.disable_recursion_limit();
-        let value =
-            Builder::new((lua, &meter), Value::NULL, bytes_of, depth).build(&mut decoder)?;
-        decoder.end().map(|()| value).map_err(Error::runtime)
+        let value = Builder::new((lua, &meter), Value::NULL, bytes_of, depth).build(&mut decoder);
+        match value.and_then(|value| decoder.end().map(|()| value).map_err(Error::runtime)) {
+            Err(Error::RuntimeError(cause)) if is_extension(&json, &cause) => {
+                Err(Error::runtime(format_args!("{NOT_STRICT}: {cause}")))
+            }
+            decoded => decoded,
+        }
     })?;
     Ok(library)
+}
+
+/// Whether decoding has failed at something that Redis's `cjson` takes: a control character in a string, or a
+/// number in one of C's forms.
+fn is_extension(json: &str, cause: &str) -> bool {
+    let causes = ["control character", "invalid number", "number out of range"];
+    let is_at_number = |error: serde_json::Error| {
+        let line = json.lines().nth(error.line().saturating_sub(1)).unwrap_or_default();
+        let near = line.bytes().skip(error.column().saturating_sub(2)).take(4);
+        let near = String::from_iter(near.map(|byte| char::from(byte.to_ascii_lowercase())));
+        ["nan", "inf", "0x", "+"].iter().any(|form| near.contains(form))
+    };
+    causes.iter().any(|it| cause.starts_with(it))
+        || serde_json::from_str::<IgnoredAny>(json).is_err_and(is_at_number)
 }
 
 fn high_byte(character: char) -> Option<u8> {
@@ -114,6 +136,7 @@ struct Encoder<'a> {
     allows_invalid_numbers: bool,
     /// Whether an array with too many holes becomes an object.
     allows_sparse_arrays: bool,
+    allowed_depth: usize,
     out: Vec<u8>,
 }
 
@@ -122,15 +145,20 @@ fn refusal(what: &str, why: &str) -> Error {
 }
 
 impl Encoder<'_> {
-    fn value(&mut self, value: &Value, levels: usize) -> Result<()> {
+    fn value(&mut self, value: &Value, depth: usize) -> Result<()> {
         self.meter.hold(self.out.len())?;
         match value {
             _ if value.is_nil() || value.is_null() => self.out.extend_from_slice(b"null"),
             Value::Boolean(true) => self.out.extend_from_slice(b"true"),
             Value::Boolean(false) => self.out.extend_from_slice(b"false"),
             Value::String(string) => self.string(&string.as_bytes())?,
-            Value::Table(_) if levels == 0 => return Err(refusal("table", "excessive nesting")),
-            Value::Table(table) => self.table(table, levels - 1)?,
+            Value::Table(_) if depth == self.allowed_depth => {
+                return Err(refusal("table", "excessive nesting"));
+            }
+            Value::Table(_) if depth == MAX_DEPTH => {
+                return Err(self.meter.stop(Stop::Unsupported));
+            }
+            Value::Table(table) => self.table(table, depth + 1)?,
             _ if let Some(number) = number(value) => self.number(number)?,
             _ => return Err(refusal(value.type_name(), "type not supported")),
         }
@@ -160,7 +188,7 @@ impl Encoder<'_> {
         Ok(())
     }
 
-    fn table(&mut self, table: &Table, levels: usize) -> Result<()> {
+    fn table(&mut self, table: &Table, depth: usize) -> Result<()> {
         let (count, length) = as_array(table)?.unwrap_or_default();
         let is_sparse = length > SPARSE_LENGTH.max(2 * count);
         if is_sparse && !self.allows_sparse_arrays {
@@ -170,14 +198,14 @@ impl Encoder<'_> {
         self.out.push(if is_array { b'[' } else { b'{' });
         if is_array {
             for index in 1..=length {
-                self.value(&table.raw_get(index)?, levels)?;
+                self.value(&table.raw_get(index)?, depth)?;
                 self.out.push(b',');
             }
         } else {
             for pair in table.pairs::<Value, Value>() {
                 let (key, value) = pair?;
                 self.key(&key)?;
-                self.value(&value, levels)?;
+                self.value(&value, depth)?;
                 self.out.push(b',');
             }
         }

@@ -17,7 +17,7 @@ fn add<A: FromLuaMulti, R: IntoLuaMulti>(
         match A::from_lua_multi(arguments, lua).and_then(|arguments| function(lua, arguments)) {
             Ok(results) => (true, results).into_lua_multi(lua),
             Err(mlua::Error::RuntimeError(message)) => (false, message).into_lua_multi(lua),
-            Err(mlua::Error::MemoryError(_)) => (false, "not enough memory").into_lua_multi(lua),
+            Err(error @ (mlua::Error::MemoryError(_) | mlua::Error::StackError)) => Err(error),
             Err(error) => {
                 (false, format!("bad argument to '{name}' ({error})")).into_lua_multi(lua)
             }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use mlua::{Error, Lua, LuaString, MultiValue, Result, Table, Value};
 use rmp::encode::{self, ByteBuf};
 
-use super::decode::{Builder, MAX_DEPTH};
+use super::decode::Builder;
 use super::{add, as_array, number};
 use crate::meter::Meter;
 
@@ -93,7 +93,7 @@ fn unpack(
     let offset = offset.unwrap_or(0);
     let rest = packed.get(offset..).ok_or(Error::runtime("the offset is past the input's end"))?;
     let mut decoder = rmp_serde::Deserializer::new(Cursor::new(rest));
-    let builder = Builder::new(run, Value::Nil, |text| text.as_bytes().into(), MAX_DEPTH);
+    let builder = Builder::new(run, Value::Nil, |text| text.as_bytes().into(), usize::MAX);
     let mut values = MultiValue::new();
     loop {
         let position = offset + decoder.position() as usize;
