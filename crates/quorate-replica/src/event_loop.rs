@@ -24,6 +24,8 @@ pub(crate) enum Exit {
     Stopped,
     Retired,
     Damaged(Damaged),
+    /// This file of the store has left its directory.
+    FileMissing(String),
     DiskFailed,
     Duplicate(Duplicate),
     Poll(io::Error),
@@ -136,6 +138,9 @@ impl<M: Machine> EventLoop<'_, '_, M> {
     }
 
     fn tick(&mut self, now: Now) -> Result<(), Exit> {
+        if let Some(name) = self.store.missing_file() {
+            return Err(Exit::FileMissing(name.into()));
+        }
         if let Some(damage) = self.store.damage() {
             return Err(Exit::Damaged(damage));
         }

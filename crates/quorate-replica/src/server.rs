@@ -97,6 +97,10 @@ pub fn serve_until<M: Machine>(
                 "another process is running with this server's key, at {address}, where the map \
                  says that the server is; to move a server, replace it with one that has a new key"
             ),
+            Exit::FileMissing(name) => bail!(
+                "the file {name} of the store in {:?} has been deleted; the next start will repair it",
+                config.data_dir
+            ),
             Exit::DiskFailed => bail!("the disk thread ended"),
             Exit::Poll(error) => return Err(error).context("can't wait for sockets"),
         };

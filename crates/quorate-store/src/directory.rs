@@ -6,7 +6,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -42,6 +42,7 @@ pub struct Directory {
     flag_file: File,
     flagged: Mutex<bool>,
     damage: OnceLock<Damaged>,
+    missing: OnceLock<String>,
 }
 
 impl Directory {
@@ -90,8 +91,8 @@ impl Directory {
 
         let flag_file = files.open(&format_file).map_err(io)?;
         let flagged = read_at::<1>(&flag_file, 0).map_err(io)?.is_none_or(|flag| flag != INTACT);
-        let (path, flagged, damage) = (path.into(), flagged.into(), OnceLock::new());
-        Ok(Self { path, store, segments, was_upgraded, files, flag_file, flagged, damage })
+        let (path, flagged, (damage, missing)) = (path.into(), flagged.into(), Default::default());
+        Ok(Self { path, store, segments, was_upgraded, files, flag_file, flagged, damage, missing })
     }
 
     /// Makes [`crate::open`] refuse the store because these segments can't be in one log.
@@ -121,13 +122,21 @@ impl Directory {
         crc32fast::hash(&encode(&(self.store, mark)))
     }
 
-    /// Fails if the store has been deleted. Its open files would go on taking commits, which no later
-    /// open could find.
-    pub fn check_exists(&self) -> io::Result<()> {
-        match self.flag_file.metadata()?.nlink() {
-            0 => Err(io::Error::other("the store's files have been deleted")),
-            _ => Ok(()),
+    /// Notes the format file as missing, if it is.
+    pub fn look_for_format_file(&self) {
+        let name = identity::format_file(self.store);
+        if self.files.has_lost(&name, &self.flag_file) {
+            self.report_missing(name);
         }
+    }
+
+    /// Keeps the name of the first file that the store needs, and that has left the directory.
+    pub fn report_missing(&self, name: String) {
+        _ = self.missing.set(name);
+    }
+
+    pub fn missing_file(&self) -> Option<&str> {
+        self.missing.get().map(String::as_str)
     }
 
     pub fn is_flagged(&self) -> bool {

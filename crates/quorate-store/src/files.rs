@@ -8,7 +8,7 @@ use std::io;
 
 use quorate_files::Lock;
 use rustix::fs::{
-    AtFlags, Dir, Mode, OFlags, Stat, fstatvfs, linkat, openat, renameat, statat, unlinkat,
+    AtFlags, Dir, Mode, OFlags, Stat, fstat, fstatvfs, linkat, openat, renameat, statat, unlinkat,
 };
 use rustix::io::{Errno, retry_on_intr};
 
@@ -47,6 +47,19 @@ impl Files {
 
     pub fn stat(&self, name: &str) -> io::Result<Stat> {
         Ok(statat(&*self.0, name, AtFlags::empty())?)
+    }
+
+    /// Whether `name` is known to be gone.
+    pub fn lacks(&self, name: &str) -> bool {
+        self.stat(name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Whether `name` is known to be gone, or to lead to another file than the open `file`.
+    pub fn has_lost(&self, name: &str, file: &File) -> bool {
+        match self.stat(name) {
+            Ok(named) => fstat(file).is_ok_and(|open| open.st_ino != named.st_ino),
+            Err(_) => self.lacks(name),
+        }
     }
 
     pub fn rename(&self, old: &str, new: &str) -> io::Result<()> {

@@ -197,6 +197,12 @@ impl Reader {
         self.directory.damage()
     }
 
+    /// The first file of the store that was found deleted, moved or replaced. Every commit then fails.
+    /// Cheap to poll.
+    pub fn missing_file(&self) -> Option<&str> {
+        self.directory.missing_file()
+    }
+
     /// How large the store is.
     pub fn stats(&self) -> Stats {
         self.source.stats()

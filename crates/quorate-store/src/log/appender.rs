@@ -12,13 +12,13 @@ use super::budget::Pressure;
 use super::dropper::Orders;
 use super::frame::{Checkpoint, Frame, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
-use super::marks;
 use super::retention::Change;
 use super::room::{self, Claim, Room};
 use super::segment::Segment;
 use super::state::{self, State};
 use super::summary::Entry;
 use super::updates::Plan;
+use super::{marks, presence};
 use crate::name::{DRAFT, Name, SPARE};
 use crate::{CommitError, MAX_COMMIT_BYTES, Options};
 
@@ -419,7 +419,7 @@ impl Appender {
             frame.place(this.active.name, start, this.active.end());
             let length = frame.bytes.len();
             this.write(claim, &mut frame.bytes)?;
-            this.state.directory.check_exists()?;
+            presence::check(&this.state.directory, &this.active)?;
             on_durable()?;
             if claim != Claim::Compaction {
                 this.state.namespaces.cover(&frame.summary.entries);

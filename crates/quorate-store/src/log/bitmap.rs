@@ -40,6 +40,12 @@ fn file_name(is_second: bool) -> &'static str {
     BITMAPS[usize::from(is_second)]
 }
 
+impl Saved {
+    pub fn file_name(&self) -> &'static str {
+        file_name(self.is_second)
+    }
+}
+
 impl Bitmap {
     /// `None` if the file is missing, or is not the one that was saved.
     pub fn read(directory: &Directory, saved: Saved) -> io::Result<Option<Self>> {

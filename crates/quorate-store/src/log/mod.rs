@@ -14,6 +14,7 @@ mod live;
 mod log1;
 mod marks;
 mod namespaces;
+mod presence;
 mod reclaim;
 mod recovery;
 mod retention;
@@ -89,6 +90,7 @@ pub struct Writer {
     dropper: Background,
     _scrubber: Option<Background>,
     _rereader: Background,
+    _presence: Background,
     /// Declared last, so that the threads end before the appender closes the log.
     log: Arc<Log>,
 }
@@ -102,7 +104,8 @@ pub fn open(directory: &Arc<Directory>, options: &Options) -> io::Result<(Arc<St
     let _scrubber = (rate > 0).then(|| scrub::spawn(state.clone(), rate)).transpose()?;
     let _rereader = unreadable::spawn_rereader(state.clone())?;
     let (reclaimer, dropper) = (reclaim::spawn(log.clone())?, dropper::spawn(log.clone())?);
-    Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, log }))
+    let _presence = presence::spawn(log.clone())?;
+    Ok((state, Writer { reclaimer, dropper, _scrubber, _rereader, _presence, log }))
 }
 
 impl Writer {
