@@ -1,0 +1,89 @@
+"""The payments of the README and of the manual, as printed, on inputs that they must refuse."""
+
+import contextlib
+import io
+import os
+import unittest
+from pathlib import Path
+from typing import Any
+
+import redis
+
+ROOT = Path(__file__).resolve().parents[2]
+PORT = int(os.environ["GATEWAY_PORT"])
+BAD_NUMBERS = ["1000.0", "1000.5", "01000", "1e3", "0x400", " 1000", "", "-500", str(-(2**63))]
+BAD_NUMBERS += [str(2**63 - 1)]
+
+
+def run(page: str) -> dict[str, Any]:
+    """Runs the page's Python example, and gives the names that it has defined."""
+    program = (ROOT / page).read_text().split("```python\n")[1].split("```")[0]
+    names: dict[str, Any] = {}
+    with contextlib.redirect_stdout(io.StringIO()):
+        exec(program.replace("port=6380", f'host="127.0.0.1", port={PORT}'), names)  # noqa: S102
+    return names
+
+
+class Readme(unittest.TestCase):
+    page, prefix = "README.md", ""
+
+    def setUp(self) -> None:
+        self.names = run(self.page)
+        self.addCleanup(self.names["store"].close)
+        self.store = self.enterContext(redis.Redis("127.0.0.1", PORT, decode_responses=True))
+        self.payer, self.payee = f"{self.id()}.payer", f"{self.id()}.payee"
+        self.balances = [self.prefix + self.payer, self.prefix + self.payee]
+
+    def pay(self, payee: str, amount: str) -> Any:
+        return self.store.eval(self.names["transfer"], 3, self.id(), self.payer, payee, amount)
+
+    def fund(self, *balances: str) -> None:
+        self.store.mset(dict(zip(self.balances, balances, strict=True)))
+
+    def assert_refused(self, amount: str) -> None:
+        before = self.store.mget(self.balances)
+        with contextlib.suppress(redis.ResponseError):
+            self.assertNotEqual(self.pay(self.payee, amount), "paid")
+        self.assertEqual(self.store.mget(self.balances), before)
+
+    def test_a_bad_amount_or_balance_moves_no_money(self) -> None:
+        for bad in BAD_NUMBERS:
+            for payer, payee, amount in [(bad, "0", "25"), ("2000", bad, "25"), ("2000", "0", bad)]:
+                with self.subTest(payer=payer, payee=payee, amount=amount):
+                    self.fund(payer, payee)
+                    self.assert_refused(amount)
+
+    def test_a_payee_of_another_kind_moves_no_money(self) -> None:
+        self.store.set(self.balances[0], "100")
+        self.store.hset(self.balances[1], "cents", "0")
+        self.assert_refused("25")
+
+    def test_an_order_is_paid_once_and_only_on_its_own_terms(self) -> None:
+        self.fund("25", "0")
+        self.assertEqual([self.pay(self.payee, "25") for _ in range(2)], ["paid"] * 2)
+        self.assertEqual(self.pay(self.payee, "24"), "order reused")
+        self.assertEqual(self.pay("another", "25"), "order reused")
+        self.assertEqual(self.store.mget(self.balances), ["0", "25"])
+
+
+class Wallet(Readme):
+    page, prefix = "docs/wallet.md", "balance/"
+
+    def pay(self, payee: str, amount: str) -> Any:
+        return self.names["pay"](self.payer, payee, "order", amount)
+
+    def test_a_history_of_another_kind_moves_no_money(self) -> None:
+        self.fund("100", "0")
+        for user in [self.payer, self.payee]:
+            self.store.set(f"history/{user}", "none")
+            self.assert_refused("25")
+            self.store.delete(f"history/{user}")
+
+    def test_a_name_with_a_slash_reaches_no_other_order(self) -> None:
+        self.fund("100", "0")
+        self.assertEqual(self.names["pay"](self.payer, self.payee, "a/b", 25), "paid")
+        self.assertEqual(self.names["pay"](f"{self.payer}/a", self.payee, "b", 25), "too little")
+
+
+if __name__ == "__main__":
+    unittest.main()
