@@ -22,7 +22,8 @@ use crate::{OpenError, identity, rescue};
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
 /// What a directory may hold and still count as empty.
-const IGNORED: [&str; 5] = [DRAFT, name::DRAFT, name::SPARE, name::RESERVE, "lost+found"];
+const IGNORED: [&str; 6] =
+    [DRAFT, name::DRAFT, name::SPARE, name::RESERVE, name::SHORT_RESERVE, "lost+found"];
 /// Anything else at the start of the format file counts as a raised flag.
 const INTACT: &[u8] = b"+";
 pub const FLAGGED: &[u8] = b"!";

@@ -11,6 +11,8 @@ pub const DRAFT: &str = "segment.draft";
 pub const SPARE: &str = "segment.spare";
 /// Holds space for a full disk. Nothing is ever written to it or read from it.
 pub const RESERVE: &str = "reserve";
+/// An empty file, which says that a store has not had a whole reserve since its upgrade from `log-1`.
+pub const SHORT_RESERVE: &str = "reserve.short";
 /// Which records were current at some time. The log names one of these files, and the next goes in the other.
 pub const BITMAPS: [&str; 2] = ["bitmap.0", "bitmap.1"];
 

@@ -440,38 +440,36 @@ impl Appender {
         if end > MAX_OFFSET {
             return Err(io::Error::other("a commit may have at most 512 MiB").into());
         }
-        let mut padded = end.next_multiple_of(PAGE);
-        if end > self.allocated {
-            padded = end;
-            if self.room.pressure() == Pressure::None {
-                let most = end + (end / 2).min(self.limit().saturating_sub(end));
-                padded = end.next_multiple_of(GROWTH).min(most.next_multiple_of(PAGE));
-            }
-            let allocate = |_| room::allocate(&self.active.file, self.allocated, padded);
-            let allocated = self.room.spend(claim, padded - self.allocated, allocate);
-            allocated.map_err(|error| self.refusal(error))?;
-            self.room.free = self.room.free.saturating_sub(padded - self.allocated);
-            self.allocated = padded;
-        }
         // Writing part of a page that is not cached would read it first.
-        bytes.resize((padded.min(self.allocated) - start) as usize, 0);
-        let file = &self.active.file;
-        let written = file.write_all_at(bytes, start).and_then(|()| file.sync_data());
-        written.map_err(|error| self.undo(error))
-    }
-
-    /// After a failed write or sync, the page cache may show a frame that the disk lacks, and another
-    /// sync would do nothing about it. Cutting the frame off makes the two agree again.
-    fn undo(&mut self, error: io::Error) -> CommitError {
-        let file = &self.active.file;
-        self.allocated = self.active.length();
-        match file.set_len(self.allocated).and_then(|()| file.sync_all()) {
-            Ok(()) if room::is_no_space(&error) => {
-                self.room.has_refused = true;
-                CommitError::Full
-            }
-            _ => CommitError::Failed(error),
+        let mut padded = end.next_multiple_of(PAGE).min(self.allocated).max(end);
+        if end > self.allocated && self.room.pressure() == Pressure::None {
+            let most = end + (end / 2).min(self.limit().saturating_sub(end));
+            padded = end.next_multiple_of(GROWTH).min(most.next_multiple_of(PAGE));
         }
+        bytes.resize((padded - start) as usize, 0);
+        let growth = padded.saturating_sub(self.allocated);
+        let (file, allocated) = (&self.active.file, &mut self.allocated);
+        // The outer error has changed nothing, and the inner one is fatal.
+        let attempt = |_| {
+            if padded > *allocated {
+                room::allocate(file, *allocated, padded)?;
+                *allocated = padded;
+            }
+            let Err(error) = file.write_all_at(bytes, start).and_then(|()| file.sync_data()) else {
+                return Ok(Ok(()));
+            };
+            // The page cache may now show a frame that the disk lacks, and another sync would do nothing
+            // about it. Cutting the frame off makes the two agree again.
+            *allocated = start;
+            match file.set_len(start).and_then(|()| file.sync_all()) {
+                // Btrfs needs new space to overwrite a page, whatever has been allocated.
+                Ok(()) if room::is_no_space(&error) => Err(error),
+                _ => Ok(Err(error)),
+            }
+        };
+        self.room.spend(claim, growth, attempt).map_err(|error| self.refusal(error))??;
+        self.room.free = self.room.free.saturating_sub(growth);
+        Ok(())
     }
 }
 

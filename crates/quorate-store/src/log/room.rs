@@ -20,7 +20,7 @@ use rustix::io::{Errno, retry_on_intr};
 
 use super::budget::Pressure;
 use crate::directory::Directory;
-use crate::name::{RESERVE, SPARE};
+use crate::name::{RESERVE, SHORT_RESERVE, SPARE};
 
 const PAGE: u64 = 4096;
 
@@ -49,6 +49,8 @@ pub struct Room {
     reserve: Option<File>,
     /// The file system has said so. A store that was copied there may have its reserve all the same.
     lacks_fallocate: bool,
+    /// The file [`SHORT_RESERVE`] may exist.
+    was_never_whole: bool,
     /// How much space the reserve has.
     held: u64,
     /// The records of a segment of the usual length.
@@ -80,6 +82,7 @@ impl Room {
             directory,
             reserve: None,
             lacks_fallocate: false,
+            was_never_whole: false,
             held: 0,
             for_compaction: 0,
             for_essentials: 0,
@@ -103,8 +106,13 @@ impl Room {
     ///
     /// It fails only if the file system can never set space aside.
     pub fn open(&mut self, is_upgraded: bool) -> io::Result<()> {
+        self.was_never_whole = is_upgraded || self.directory.files.stat(SHORT_RESERVE).is_ok();
         if self.refill().is_err() {
-            let least = if is_upgraded { self.for_essentials / 2 } else { self.margin() };
+            if is_upgraded {
+                // Compaction may replace the last old segment before the reserve is whole.
+                _ = self.directory.files.open_or_create(SHORT_RESERVE);
+            }
+            let least = if self.was_never_whole { self.for_essentials / 2 } else { self.margin() };
             let usual = self.need(0, 0).min(self.held.saturating_sub(least));
             self.secured = self.secured.max(usual);
         }
@@ -248,6 +256,9 @@ impl Room {
     /// before compaction's grows.
     fn refill(&mut self) -> io::Result<()> {
         let grown = self.grow();
+        if self.held >= self.target() && std::mem::take(&mut self.was_never_whole) {
+            _ = self.directory.files.remove(SHORT_RESERVE);
+        }
         let left = self.held.saturating_sub(self.for_essentials);
         self.secured = self.secured.max(left).min(self.for_compaction);
         let found = self.held.saturating_sub(self.for_compaction).min(self.with_headroom);
@@ -275,9 +286,12 @@ impl Room {
         let open = || self.directory.files.open_or_create(RESERVE);
         let file = self.reserve.take().map_or_else(open, Ok)?;
         let file = self.reserve.insert(file);
-        let allocated = allocate(file, 0, length);
+        // XFS wants all of a range free, even what the file has already. But a copy of the file may have holes.
+        let before = file.metadata()?;
+        let solid = if before.blocks() * 512 >= before.len() { before.len() } else { 0 };
+        let allocated = allocate(file, solid.min(length - PAGE), length);
         self.lacks_fallocate |= allocated.as_ref().is_err_and(is_unsupported);
-        // A copy of the file may have holes, and a failure may have allocated a part.
+        // A failure may have allocated a part.
         let found = file.metadata()?;
         self.held = found.len().min(if allocated.is_ok() { length } else { found.blocks() * 512 });
         // An earlier run may have left it longer.

@@ -11,7 +11,7 @@ use quorate_protocol::storage::Commit;
 use quorate_store::CommitError;
 
 use crate::author::Author;
-use crate::harness::{Image, Model, as_child, child_dir, eventually, open, puts};
+use crate::harness::{Image, Model, RESERVE, as_child, child_dir, eventually, open, puts};
 use crate::strays::released_store;
 
 /// Runs the current test as a child, with this `fault` in the calls that touch `paths`, if any are
@@ -78,6 +78,47 @@ fn a_write_or_sync_that_finds_no_space_is_a_full_disk() {
     model.check(&store.reader);
     check(Image::of(&dir).restore().path(), &commits[..2]);
     commits[2..].iter().for_each(|commit| model.commit(&mut store, commit));
+}
+
+/// Btrfs needs new space to overwrite a page, although `fallocate` has succeeded.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn an_essential_write_that_finds_no_space_draws_on_the_reserve() {
+    let Some(dir) = child_dir() else {
+        for fault in ["fdatasync:error=ENOSPC:when=3..4", "pwrite64:error=ENOSPC:when=4..5"] {
+            let (dir, segment) = empty_store();
+            assert_eq!(inject(dir.path(), Some(&segment), fault), (true, 2));
+            check(dir.path(), &commits());
+        }
+        return;
+    };
+    let (mut store, mut model) = (open(&dir), Model::default());
+    for commit in commits() {
+        model.commit(&mut store, &Commit { is_essential: true, ..commit });
+    }
+}
+
+/// XFS wants the whole of a range free, even the part that the file has already.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn the_reserve_asks_only_for_the_space_that_it_lacks() {
+    const LACKING: u64 = 8192;
+    if let Some(dir) = child_dir() {
+        return drop(open(&dir));
+    }
+    let (dir, _) = empty_store();
+    let reserve = dir.path().join(RESERVE);
+    let whole = fs::metadata(&reserve).unwrap().len();
+    fs::File::options().write(true).open(&reserve).unwrap().set_len(whole - LACKING).unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-e", "trace=fallocate", "-P"]).arg(&reserve);
+    strace.arg(std::env::current_exe().unwrap());
+    let trace = String::from_utf8(as_child(&mut strace, dir.path()).output().unwrap().stderr);
+    let calls =
+        Vec::from_iter(trace.as_ref().unwrap().lines().filter(|it| it.contains("fallocate(")));
+    let tail = format!(", 0, {}, {LACKING}", whole - LACKING);
+    assert!(matches!(calls[..], [call] if call.contains(&tail)), "{calls:?}");
+    assert_eq!(fs::metadata(&reserve).unwrap().len(), whole);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use super::{essential, on_a_small_disk};
 use crate::author::Author;
-use crate::harness::{Model, options, puts};
+use crate::harness::{Model, eventually, options, puts};
 use crate::strays::released_store;
 
 const SEGMENT: u64 = 512 << 10;
@@ -43,6 +43,23 @@ fn a_released_store_with_half_a_reserve_has_room_for_deletes() {
             model.commit(&mut store, &essential(puts(&mut author, [round], 0)));
             model.check(&store.reader);
         }
+    });
+}
+
+#[test]
+fn a_released_store_keeps_its_room_for_deletes_once_its_old_segments_are_gone() {
+    on_a_small_disk("size=4m", |disk| {
+        let (dir, mut model) = released_store_on(disk, SEGMENT);
+        let mut author = Author::default();
+        author.counter = 1000;
+        let options = Options { min_segment_bytes: SEGMENT, ..options() };
+        let mut store = quorate_store::open(&dir, options.clone()).unwrap();
+        model.commit(&mut store, &essential(puts(&mut author, [0], 0)));
+        let (released, _) = released_store();
+        eventually(|| released.data_files().all(|(name, _)| !dir.join(name).exists()));
+        drop(store);
+        let space = quorate_store::open(&dir, options).unwrap().reader.space();
+        assert!(space.is_full && space.reserve_left > space.reserve_size / 4, "{space:?}");
     });
 }
 

@@ -1,0 +1,25 @@
+# Full XFS and Btrfs disks took no deletes
+
+**Found by** an independent tester, a model, in 0.4.0. The reserve had been tested only on tmpfs and ext4.
+
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| XFS | 163 of 2,000 deletes worked, with 26 MiB free. After a reboot gets failed too | The reserve grew by one `fallocate` from offset 0, which also filled the holes of a copied file. XFS wants that whole length free, even where the file has it already. So after one compaction it never grew back | It asks only for the missing tail, unless the file has holes |
+| Btrfs | None of 1,000 deletes worked, and after a reboot no get or eviction | `fallocate` succeeded, and the write then found no space, since Btrfs copies a page to overwrite it. Only the `fallocate` could draw on the reserve | The allocation, the write and the sync are one attempt, which is repeated as the reserve makes way |
+
+A failed sync is never simply repeated. The frame is cut off and the cut is synced first, as before, so the next attempt is no different from a later commit.
+Marking the directory as not copy-on-write was weighed and not built: it would miss existing files, and any snapshot undoes it.
+
+With the fixes the tester's scripts did all 2,000 and all 1,000 deletes on loop devices, and read after a reboot.
+
+**Tests.** Mounting those file systems needs root and loop devices, so the tests use strace. `the_reserve_asks_only_for_the_space_that_it_lacks` and `an_essential_write_that_finds_no_space_draws_on_the_reserve` both failed before.
+
+**Cost.** One `fstat` each time that the reserve grows.
+
+## A restart took an upgraded store's room for deletes
+
+`a_released_store_with_half_a_reserve_has_room_for_deletes` then failed in two of thirteen runs on a busy machine. The first guess was the new allocation, but the bug was older.
+A store from 0.1.0 on a full disk has never had a whole reserve, so each start gave essential commits a share of it. A start knew such a store by its old segments. If compaction had replaced them all before the restart, the share fell to a sixteenth, and a replica takes no delete with that.
+
+An empty file, `reserve.short`, now remembers that state until the reserve has been whole. Giving the share at every start of every store was rejected: restarts could then spend compaction's part on deletes, and nothing could free space again.
+`a_released_store_keeps_its_room_for_deletes_once_its_old_segments_are_gone` waits for the compaction, and failed before the fix.
