@@ -4,6 +4,7 @@ mod own_user;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -12,6 +13,8 @@ use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
+use x509_cert::certificate::{CertificateInner, Raw};
+use x509_cert::der::Decode;
 
 pub(crate) use self::own_user::OwnUser;
 use crate::guesses::{Guess, Guesses, Source};
@@ -126,12 +129,19 @@ pub(crate) struct Tls {
 
 impl Tls {
     fn load(chain: &Path, key: &Path) -> anyhow::Result<Self> {
-        Ok(Self { chain: chain.into(), key: key.into(), acceptor: acceptor(chain, key)?.into() })
+        let (acceptor, leaf) = acceptor(chain, key)?;
+        // There is no older one to serve, and callers that pin it still connect.
+        if let Err(cause) = check_dates(&leaf) {
+            tracing::error!(%cause, "callers that check the TLS certificate will refuse it");
+        }
+        Ok(Self { chain: chain.into(), key: key.into(), acceptor: acceptor.into() })
     }
 
     /// Reads the files again. After an error, the old certificate stays.
     pub(crate) fn reload(&self) -> anyhow::Result<()> {
-        *self.acceptor.lock().expect("never poisoned") = acceptor(&self.chain, &self.key)?;
+        let (acceptor, leaf) = acceptor(&self.chain, &self.key)?;
+        check_dates(&leaf).with_context(|| self.chain.display().to_string())?;
+        *self.acceptor.lock().expect("never poisoned") = acceptor;
         Ok(())
     }
 
@@ -140,13 +150,27 @@ impl Tls {
     }
 }
 
-fn acceptor(chain_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
+/// Fails unless `certificate` is valid now.
+fn check_dates(certificate: &CertificateDer) -> anyhow::Result<()> {
+    let certificate = CertificateInner::<Raw>::from_der(certificate)?;
+    let (validity, now) = (certificate.tbs_certificate().validity(), SystemTime::now());
+    let (first, last) = (validity.not_before, validity.not_after);
+    ensure!(first.to_system_time() <= now, "the certificate is not valid before {first}");
+    ensure!(now <= last.to_system_time(), "the certificate expired at {last}");
+    Ok(())
+}
+
+/// Also returns the gateway's own certificate, which is the first of its chain.
+fn acceptor(
+    chain_path: &Path,
+    key_path: &Path,
+) -> anyhow::Result<(TlsAcceptor, CertificateDer<'static>)> {
     let no_chain = || format!("{}: expected certificates in PEM", chain_path.display());
     let chain: Vec<CertificateDer> =
         CertificateDer::pem_slice_iter(quorate_files::read_text(chain_path)?.as_bytes())
             .collect::<Result<_, _>>()
             .with_context(no_chain)?;
-    ensure!(!chain.is_empty(), no_chain());
+    let leaf = chain.first().with_context(no_chain)?.clone();
     let key_text = quorate_files::read_text(key_path)?;
     ensure!(
         !["BEGIN ENCRYPTED PRIVATE KEY", "Proc-Type: 4,ENCRYPTED"]
@@ -169,7 +193,7 @@ fn acceptor(chain_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
         .with_context(|| {
             format!("can't serve TLS with {} and {}", chain_path.display(), key_path.display())
         })?;
-    Ok(Arc::new(config).into())
+    Ok((Arc::new(config).into(), leaf))
 }
 
 /// Rustls words this fault as one of a peer's certificate, and gives it no variant of its own.

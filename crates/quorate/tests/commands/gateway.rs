@@ -357,6 +357,29 @@ fn a_renewed_certificate_is_served_to_new_connections() {
 }
 
 #[test]
+fn a_certificate_that_is_not_valid_today_replaces_no_other() {
+    let dev = Dev::start("--gateways 0");
+    let issue = |name: &str, clock: &str| {
+        let line = format!(
+            "-f {clock} openssl req -x509 -days 30 -subj /CN={name} -newkey ed25519 -nodes \
+             -keyout key -out cert -addext subjectAltName=IP:127.0.0.1"
+        );
+        let mut faketime = Command::new("faketime");
+        finish(faketime.args(line.split(' ')).current_dir(dev.dir()), b"").ok();
+    };
+    issue("first-name", "+0");
+    let gateway = Gateway::with(&dev, "gateway.log", "--tls-cert cert --tls-key key");
+    for (clock, cause) in [("-31d", "expired at"), ("+1d", "is not valid before")] {
+        issue("second-name", clock);
+        gateway.reload(&dev, cause);
+        let mut openssl = Command::new("openssl");
+        let shown =
+            finish(openssl.args(["s_client", "-connect", &gateway.address.to_string()]), b"");
+        assert!(String::from_utf8_lossy(&shown.stdout).contains("first-name"));
+    }
+}
+
+#[test]
 fn a_unix_socket_is_shared_with_the_group_that_is_named() {
     let dev = Dev::start("--gateways 0");
     // Root may give a file to any group, and others only to their own.
