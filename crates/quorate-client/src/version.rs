@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::composite::Answer;
 use quorate_protocol::record;
-use quorate_protocol::transactions::seen::is_unchanged;
+use quorate_protocol::transactions::seen::{is_unchanged, was_written};
 
 /// Names one state of one key. Every write gives the key another, even if the value stays the same, and so
 /// does its expiry. A [`settle`](crate::Client::settle) and a rotation of the data key don't.
@@ -28,6 +28,12 @@ impl Version {
     /// `==`, this still holds once the servers have dropped a key that was already deleted.
     pub fn is_confirmed_by(self, later: Self) -> bool {
         is_unchanged(self.0, later.0)
+    }
+
+    /// Whether the key was written in between, if that can be told. An expiry is no write.
+    #[doc(hidden)]
+    pub fn was_written_before(self, later: Self) -> Option<bool> {
+        was_written(self.0, later.0)
     }
 }
 

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::credential::{Admission, Credential, Grant, Holder, Revocation};
 use crate::crypto::Signed;
 use crate::formats::ballot::Era;
-use crate::formats::era::{EraCertificate, Recovery, SignedCharter};
+use crate::formats::era::{EraCertificate, Loss, Recovery, SignedCharter};
 use crate::incarnation::{Emergency, Incarnation};
 use crate::map::{GroupId, NodeId};
 use crate::quota::Order;
@@ -37,6 +37,8 @@ pub enum Fact {
     Emergency(Signed<Emergency>) = 10,
     /// A writer's grant, and an earlier charter that let it sign in an era in which the latest does not.
     Warrant(Box<Signed<Grant>>, SignedCharter) = 11,
+    /// The latest restore or salvage of any group.
+    Loss(Signed<Loss>) = 12,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -53,6 +55,7 @@ pub enum Topic {
     Recovery { namespace: Namespace, group: GroupId, is_restore: bool },
     Emergency(GroupId),
     Warrant(Holder),
+    Loss,
 }
 
 impl Topic {
@@ -64,7 +67,7 @@ impl Topic {
     /// The namespace that it concerns, if any.
     pub fn namespace(&self) -> Option<Namespace> {
         match self {
-            Self::Incarnation(_) | Self::Emergency(_) => None,
+            Self::Incarnation(_) | Self::Emergency(_) | Self::Loss => None,
             Self::Writer(holder) | Self::Revoked(holder) | Self::Warrant(holder) => {
                 Some(holder.namespace)
             }
@@ -97,6 +100,7 @@ impl Fact {
             Self::Rotation(decree) => Topic::Charter(decree.namespace),
             Self::Order(signed) => Topic::Order(signed.body.namespace),
             Self::Emergency(signed) => Topic::Emergency(signed.body.group),
+            Self::Loss(_) => Topic::Loss,
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
             Self::Warrant(grant, _) => Topic::Warrant(grant.body.holder()),
             Self::Recovery(signed) => {
@@ -134,6 +138,7 @@ impl Fact {
             (Self::Order(new), Self::Order(old)) => new.body.rank() > old.body.rank(),
             (Self::Recovery(new), Self::Recovery(old)) => new.body.era > old.body.era,
             (Self::Emergency(new), Self::Emergency(old)) => new.body.serial > old.body.serial,
+            (Self::Loss(new), Self::Loss(old)) => new.body.0 > old.body.0,
             (Self::Warrant(..), _) => self.warranted() > known.warranted(),
             _ => edition(self) > edition(known),
         }

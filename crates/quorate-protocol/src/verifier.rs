@@ -215,6 +215,7 @@ impl Verifier {
                     && EraCertificate::Charter(signed.clone()).verify(&cluster).is_some()
             }
             Fact::Emergency(signed) => signed.is_by(&cluster, &cluster.operator),
+            Fact::Loss(signed) => signed.is_by(&cluster, &cluster.operator),
             Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),
         }
     }

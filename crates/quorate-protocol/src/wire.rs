@@ -22,7 +22,7 @@ use crate::fact::{Fact, Topic};
 use crate::formats::ballot::Ballot;
 use crate::formats::batch::{Batch, MAX_ITEMS};
 use crate::formats::bounds::{Bounds, Ceiling};
-use crate::formats::era::{EraCertificate, EraReport, EraSummary, MAX_MEMBERS, MAX_SURVEYED};
+use crate::formats::era::{EraCertificate, EraReport, EraSummary, Loss, MAX_MEMBERS, MAX_SURVEYED};
 use crate::formats::head_start::MAX_HEAD_STARTS;
 use crate::formats::messages::{Ask, Tell, Verdict};
 use crate::formats::pass;
@@ -345,6 +345,8 @@ pub enum Reply {
     Pong,
     /// It has learned a fact since the peer last asked for some.
     NewFacts,
+    /// Precedes each page of a list, and each survey.
+    Loss(Signed<Loss>),
 }
 
 impl Reply {
@@ -391,6 +393,7 @@ impl Reply {
             | Self::WantClock
             | Self::Draft(_)
             | Self::NewFacts
+            | Self::Loss(_)
             | Self::Pong => None,
             Self::Deferred { request, .. }
             | Self::Found { request, .. }

@@ -3,6 +3,7 @@
 //! The writes that such a group has lost are still validly signed. When the new era is complete, nobody can
 //! bring one back.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -10,16 +11,17 @@ use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::era::{
-    EraCertificate, EraReport, Holdup, MAX_SURVEYED, Recovery, Remedy,
+    EraCertificate, EraReport, Holdup, Loss, MAX_SURVEYED, Recovery, Remedy,
 };
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::Namespace;
-use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::rules::eras::{Eras, era_after};
+use quorate_protocol::time::Micros;
 use quorate_protocol::wire::{Reply, Request};
 
 use super::quorums::check_quorums;
 use super::surveys::Lag;
-use super::{Admin, Answers, Step, Surveys};
+use super::{Admin, Answers, Step, Surveys, status_in};
 use crate::rotation::RotationError;
 use crate::{Error, Reason};
 
@@ -164,7 +166,7 @@ impl Admin {
         timeout: Duration,
         remedy: fn(Ballot) -> Remedy,
     ) -> Result<(), RotationError> {
-        let clock = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?.unique_time(&self.map);
+        let clock = self.record_loss(operator, timeout)?;
         let (cluster, group) = (self.map.cluster, inventory.group);
         for (&namespace, eras) in &mut inventory.namespaces {
             let era = eras.next(clock).ok_or(RotationError::NoEraLeft)?;
@@ -178,6 +180,27 @@ impl Admin {
             Some((group, holdups)) => Err(RotationError::Incomplete { group, holdups }),
             None => Ok(()),
         }
+    }
+
+    /// Signs a [`Loss`]. Once 2f+1 of every group have that on disk, it returns the time that numbers new eras.
+    fn record_loss(
+        &mut self,
+        operator: &SecretKey,
+        timeout: Duration,
+    ) -> Result<Micros, RotationError> {
+        let surveys = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?;
+        let clock = surveys.unique_time(&self.map);
+        let era = era_after(surveys.last_loss.unwrap_or_default(), clock);
+        let loss = Loss(era.ok_or(RotationError::NoEraLeft)?);
+        let offer = Request::Learn(Fact::Loss(Signed::new(&self.map.cluster, operator, loss)));
+        // A replica gives its status only once the offer is on its disk.
+        let asked = Cell::new(0);
+        let requests = |request| {
+            asked.set(request);
+            vec![offer.clone(), Request::Status { request }]
+        };
+        self.ask_quorums(requests, timeout, |_, _, reply| status_in(reply, asked.get()))?;
+        Ok(clock)
     }
 
     /// Waits for those eras to complete. Returns the namespaces whose era has not, and why.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorate_protocol::crypto::Verified;
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::formats::era::{EraCertificate, EraReport, EraSummary, Holdup};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Namespace;
@@ -13,13 +14,15 @@ use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use super::Admin;
-use crate::Error;
+use crate::rotation::RotationError;
+use crate::{Client, Error};
 
 /// What at least 2f+1 members of each group have answered.
 pub(crate) struct Surveys {
     answers: BTreeMap<NodeId, (Micros, Vec<EraReport>)>,
     /// The valid ones that they sent meanwhile.
     pub(crate) certificates: Vec<Verified<EraCertificate>>,
+    pub(crate) last_loss: Option<Era>,
 }
 
 /// A group that is not done, and what its members say that they wait for.
@@ -85,6 +88,7 @@ impl Admin {
         (timeout, extra): (Duration, Duration),
     ) -> Result<Surveys, Error> {
         let mut certificates: Vec<Verified<EraCertificate>> = Vec::new();
+        let mut last_loss = None;
         let (patience, asked) = ((timeout, super::quorums::GRACE + extra), Cell::new(0));
         let requests = |request| {
             asked.set(request);
@@ -100,10 +104,30 @@ impl Admin {
                     certificates.extend(new.verify(&map.cluster));
                     None
                 }
+                Reply::Loss(loss) if Some(loss.body.0) > last_loss => {
+                    if loss.is_by(&map.cluster, &map.cluster.operator) {
+                        last_loss = Some(loss.body.0);
+                    }
+                    None
+                }
                 _ => None,
             })
         })?;
-        Ok(Surveys { answers, certificates })
+        Ok(Surveys { answers, certificates, last_loss })
+    }
+}
+
+impl Client {
+    /// Blocks this thread for the era of the last restore or salvage that may have erased its writes.
+    #[doc(hidden)]
+    pub fn last_recovery(&self) -> Result<Option<Era>, RotationError> {
+        let mut admin = Admin::as_client(self.map(), self.access())?;
+        let mut eras = Eras::new(self.namespace());
+        let patience = (Duration::from_micros(self.timeout_micros()), Duration::ZERO);
+        let surveys = admin.survey(Vec::new(), vec![eras.summary()], patience)?;
+        let own = surveys.certificates.into_iter().filter(|it| it.namespace() == self.namespace());
+        own.for_each(|certificate| _ = eras.learn(certificate));
+        Ok(eras.last_recovery().max(surveys.last_loss))
     }
 }
 

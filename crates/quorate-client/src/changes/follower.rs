@@ -175,8 +175,7 @@ impl Follower<'_> {
             if next_review <= now {
                 next_review = now + REVIEW_INTERVAL;
                 self.review(now, &mut groups)?;
-                if self.goal == Goal::Cursor && groups.iter().all(|it| it.tracker.is_vouched_for())
-                {
+                if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
                     return Ok(None);
                 } else if self.client.map().epoch() > map.epoch() {
                     return Ok(Some(self.client.map()));
@@ -216,7 +215,11 @@ impl Follower<'_> {
 
     fn review(&mut self, now: Micros, groups: &mut [Group]) -> Result<(), ChangesError> {
         groups.iter_mut().for_each(|group| group.review(now));
-        if groups.iter().any(|it| it.last_recovery() > self.cursor.recovered) {
+        let recovered = groups.iter().filter_map(Group::last_recovery).max();
+        if self.goal == Goal::Cursor {
+            self.cursor.recovered = self.cursor.recovered.max(recovered);
+        }
+        if recovered > self.cursor.recovered {
             return Err(ChangesError::Restored);
         } else if groups.iter().any(|it| it.tracker.is_too_old()) {
             return Err(ChangesError::TooOld);

@@ -28,6 +28,8 @@ pub(super) struct Group {
     /// Each with any page for which the tracker has had no room.
     members: Vec<(NodeId, Option<Reply>)>,
     quorum: usize,
+    /// The places of the members that have sent a page.
+    heard: BTreeSet<usize>,
     next_round: Micros,
 }
 
@@ -59,6 +61,7 @@ impl Group {
             listing: Listing::new(now, map.clone(), pass).with_fingerprints(),
             members: map.layout.members(group).iter().map(|node| (*node, None)).collect(),
             quorum: map.quorum(),
+            heard: BTreeSet::new(),
             next_round: now + ROUND_INTERVAL,
         })
     }
@@ -74,6 +77,11 @@ impl Group {
 
     pub(super) fn last_recovery(&self) -> Option<Era> {
         self.listing.last_recovery()
+    }
+
+    /// Whether members have vouched for its cursor, and a quorum has shown its last recovery.
+    pub(super) fn has_a_cursor(&self) -> bool {
+        self.tracker.is_vouched_for() && self.heard.len() >= self.quorum
     }
 
     pub(super) fn hear(&mut self, now: Micros, event: Event) {
@@ -93,6 +101,7 @@ impl Group {
             let page = page.take_if(|_| self.tracker.has_room(place));
             let page = page.and_then(|it| self.listing.handle_page(now, Event::Reply(*node, it)));
             let Some(Page { ids, fingerprints, ended_under, .. }) = page else { continue };
+            self.heard.insert(place);
             ids.into_iter()
                 .zip(fingerprints)
                 .for_each(|(id, it)| self.tracker.listed(place, id, it));

@@ -306,6 +306,17 @@ impl Statement for Recovery {
     const DOMAIN: &'static str = "quorate/1/recovery";
 }
 
+/// The operator's statement that some group may have lost writes from before this era, in any namespace.
+///
+/// A [`Recovery`] is signed only for the namespaces that a server still knows. This begins no era, and only
+/// ends the cursors and checkpoints that rely on earlier writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss(pub Era);
+
+impl Statement for Loss {
+    const DOMAIN: &'static str = "quorate/1/loss";
+}
+
 /// Something that begins an era or amends one, with all that is needed to check it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum EraCertificate {

@@ -174,6 +174,7 @@ pub struct Listing {
     newer: Option<Map>,
     /// What members have shown, which may say why they refuse.
     eras: Eras,
+    last_loss: Option<Era>,
     pass: Pass,
     group: GroupId,
     slots: SlotSet,
@@ -209,6 +210,7 @@ impl Listing {
             group,
             map,
             newer: None,
+            last_loss: None,
             eras: Eras::new(pass.credential.holder().namespace),
             pass,
             incarnations: Incarnations::default(),
@@ -242,7 +244,7 @@ impl Listing {
 
     /// The era of the last restore or salvage that a member has shown.
     pub fn last_recovery(&self) -> Option<Era> {
-        self.eras.last_recovery()
+        self.eras.last_recovery().max(self.last_loss)
     }
 
     /// Lists what has changed since. From now on, a list is finished only once a request that is
@@ -329,6 +331,14 @@ impl Listing {
                     .is_some_and(|it| self.eras.learn(it))
                 {
                     member.allowance.forged(now);
+                }
+            }
+            Event::Reply(_, Reply::Loss(loss))
+                if !member.allowance.is_forging(now) && Some(loss.body.0) > self.last_loss =>
+            {
+                match loss.is_by(&self.map.cluster, &self.map.cluster.operator) {
+                    true => self.last_loss = Some(loss.body.0),
+                    false => member.allowance.forged(now),
                 }
             }
             Event::Reply(_, Reply::Standing(standing)) => self.take_standing(now, node, standing),

@@ -76,6 +76,13 @@ impl<S: Storage> Replica<S> {
         }
     }
 
+    /// Sends the operator's latest word that writes may have been lost.
+    pub(crate) fn tell_loss(&mut self, session: SessionId) {
+        if let Some(Fact::Loss(signed)) = self.facts.get(&Topic::Loss) {
+            self.sessions.reply(session, Reply::Loss(signed.clone()));
+        }
+    }
+
     /// Whether a session's writer may use `ballot`. One that is void in the latest era may use none, or it
     /// could go on signing clocks.
     pub(crate) fn check_signer(&self, writer: &Holder, ballot: Ballot) -> Outcome {
@@ -123,6 +130,7 @@ impl<S: Storage> Replica<S> {
             return Err(Denial::Violation.into());
         }
         known.iter().for_each(|known| self.send_certificates(session, *known));
+        self.tell_loss(session);
         let reports = known.iter().map(|known| self.era_report(known.namespace)).collect();
         self.sessions.reply(session, Reply::Survey { request, clock: self.now.wall, reports });
         Ok(())

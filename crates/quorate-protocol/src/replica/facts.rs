@@ -71,7 +71,8 @@ impl<S: Storage> Replica<S> {
             }
             _ => self.learn(fact),
         };
-        if matches!(topic, Topic::Revoked(_) | Topic::Order(_) | Topic::Emergency(_)) {
+        if matches!(topic, Topic::Revoked(_) | Topic::Order(_) | Topic::Emergency(_) | Topic::Loss)
+        {
             self.owe_receipt(session);
         }
         match learned {
@@ -147,6 +148,7 @@ impl<S: Storage> Replica<S> {
                 self.open_namespace(writer.namespace);
                 self.await_credential(writer);
             }
+            Topic::Loss => self.staging.hurry(),
             Topic::Emergency(_) => {
                 self.staging.hurry();
                 self.review_emergency();

@@ -122,9 +122,14 @@ impl Eras {
     /// The number of a new era. `clock` is a time that an honest replica has reached, so that a restore
     /// which erases an era does not make its number repeat.
     pub fn next(&self, clock: Micros) -> Option<Era> {
-        let dated = u32::try_from(clock / SECOND).ok()?;
-        Some(Era(self.latest().0.checked_add(1)?.max(dated)))
+        era_after(self.latest(), clock)
     }
+}
+
+/// The second that `clock` shows, or else the number after `last`.
+pub fn era_after(last: Era, clock: Micros) -> Option<Era> {
+    let dated = u32::try_from(clock / SECOND).ok()?;
+    Some(Era(last.0.checked_add(1)?.max(dated)))
 }
 
 /// Whether `era` is complete in a group, so that no write from before it can be planted any more. It takes

@@ -84,6 +84,14 @@ pub fn is_unchanged(earlier: record::Version, later: record::Version) -> bool {
     earlier == later || first.holds_for(second.stamp, second.was_live)
 }
 
+/// Whether a caller wrote a key between two reads that gave these public versions. An expiry is no write.
+/// Nobody can tell if the key may have been dropped meanwhile.
+pub fn was_written(earlier: record::Version, later: record::Version) -> Option<bool> {
+    let [first, second] = [earlier, later].map(|it| Premise::of_public(Id([0; 16]), it));
+    let is_same_version = earlier == later || first.holds_for(second.stamp, first.was_live);
+    (is_same_version || matches!(second.stamp, Stamp::Written(_))).then_some(!is_same_version)
+}
+
 impl Premise {
     /// That of a read which gave this [`public`] version.
     pub fn of_public(key: Id, version: record::Version) -> Self {

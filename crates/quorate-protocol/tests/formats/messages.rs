@@ -269,6 +269,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("clock", Reply::Clock { request, time: 20 }),
         ("pong", Reply::Pong),
         ("new-facts", Reply::NewFacts),
+        ("loss", Reply::Loss(loss())),
         ("reserved", Reply::Reserved { request, rival: draft() }),
         ("draft", Reply::Draft(draft())),
         ("facts", Reply::Facts { request, facts: facts(), more: true, latest }),

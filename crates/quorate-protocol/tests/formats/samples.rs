@@ -12,7 +12,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::{BatchRoot, HashedBatch, Held};
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::certificate::VoteSet;
-use quorate_protocol::formats::era::{self, Charter, Recovery};
+use quorate_protocol::formats::era::{self, Charter, Loss, Recovery};
 use quorate_protocol::formats::horizon::Endorsement;
 use quorate_protocol::formats::votes::acceptance;
 use quorate_protocol::formats::write::{DiscardTime, HashedWrite, Header, Write};
@@ -180,6 +180,10 @@ fn recovery() -> Signed<Recovery> {
     signed(&operator(), Recovery { namespace: NAMESPACE, era: Era(4), group: 1, remedy })
 }
 
+pub fn loss() -> Signed<Loss> {
+    signed(&operator(), Loss(Era(4)))
+}
+
 fn emergency() -> Signed<Emergency> {
     signed(&operator(), Emergency { group: 0, serial: 5, absent: vec![NodeId(2)] })
 }
@@ -252,6 +256,7 @@ pub fn facts() -> Vec<Fact> {
             credential(Role::Writer).grant.into(),
             Box::new((credential(Role::Writer).admission, charter())),
         ),
+        Fact::Loss(loss()),
     ]
 }
 
@@ -277,6 +282,7 @@ pub fn statements() -> Vec<(&'static str, Vec<u8>)> {
         entry(&emergency().body),
         entry(&endorsement().body),
         entry(&testimony().body),
+        entry(&loss().body),
     ]
 }
 

@@ -1,16 +1,14 @@
 //! `quorate changes`.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use quorate_client::changes::{ChangesError, Event};
+use quorate_client::changes::{self, ChangesError, Event};
 use quorate_client::{Client, Reason};
 use quorate_commands::is_sound;
 
 use super::lines;
+use super::output::Output;
 
 const CURSOR_FILE: &str = "changes-cursor";
 
@@ -26,32 +24,33 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    pub(super) fn run(self, client: &Client) -> Result<()> {
+    pub(super) fn run(self, open: impl FnOnce() -> Result<Client>) -> Result<()> {
+        let output = Output::open()?;
         let cursor = match quorate_files::read_public(&self.cursor, CURSOR_FILE) {
             Err(error) if error.is_not_found() => None,
             read => Some(read?),
         };
         let directory = std::path::absolute(&self.cursor)?.with_file_name("");
         ensure!(directory.is_dir(), "the directory {directory:?} does not exist");
-        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        let is_file = stdout.metadata()?.is_file();
-        let (mut output, mut changes) =
-            (BufWriter::with_capacity(1 << 16, stdout), client.changes(cursor));
+        let client = open()?;
+        let mut changes = client.changes(cursor);
+        let ended = self.print(&mut changes, &output);
+        ended.and(output.flush().map_err(Into::into))
+    }
+
+    fn print(&self, changes: &mut changes::Changes, output: &Output) -> Result<()> {
         while let Some(event) = changes.wait_next() {
             match event {
                 Ok(Event::Written(entry)) => {
                     ensure!(is_sound(entry.kind, &entry.value), Reason::Malformed);
-                    output.write_all(&lines::encode(entry))?;
+                    output.write(&lines::encode(entry))?;
                 }
-                Ok(Event::Deleted(name)) => output.write_all(&lines::encode_deletion(&name))?,
+                Ok(Event::Deleted(name)) => output.write(&lines::encode_deletion(&name))?,
                 Ok(Event::Cursor(cursor)) => {
-                    output.flush()?;
-                    if is_file {
-                        output.get_ref().sync_data()?;
-                    }
+                    output.sync()?;
                     quorate_files::write_unshared(&self.cursor, CURSOR_FILE, &cursor)?;
                 }
-                Ok(Event::CaughtUp) if self.until_now => return Ok(output.flush()?),
+                Ok(Event::CaughtUp) if self.until_now => return Ok(()),
                 Ok(Event::CaughtUp) => {}
                 Err(ChangesError::Delayed(error)) if !self.until_now => {
                     eprintln!("Trying again: {error}")

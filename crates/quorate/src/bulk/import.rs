@@ -11,6 +11,7 @@ mod writer;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use quorate_client::rotation::Era;
 use quorate_client::{Client, Version};
 
 use self::batch::Batch;
@@ -46,6 +47,8 @@ struct Job<'a> {
     changes: Changes,
     /// A pipe has none, since it can't be read twice.
     checkpoint: Option<Checkpoint<'a>>,
+    /// The era of the last restore or salvage, for the checkpoint.
+    recovered: Option<Era>,
 }
 
 impl Import {
@@ -55,7 +58,7 @@ impl Import {
         };
         let writer = Writer::new(client, self.policy);
         let (input, changes) = (Input::open(file)?, Changes::default());
-        let mut job = Job { client, input, writer, changes, checkpoint: None };
+        let mut job = Job { client, input, writer, changes, checkpoint: None, recovered: None };
         let mut length = f64::INFINITY;
         if file != "-" && file.is_file() {
             Input::open(file)?.ensure_whole()?;
@@ -77,10 +80,14 @@ impl Job<'_> {
     /// Takes the checkpoint at `path`, and finishes the batch at which an earlier run stopped.
     fn keep_progress(&mut self, file: &Path, path: PathBuf) -> Result<()> {
         let checkpoint = Checkpoint::new(path.clone(), "import-checkpoint", self.client);
-        let resumed = match State::read(self.checkpoint.insert(checkpoint))? {
+        let left = State::read(self.checkpoint.insert(checkpoint))?;
+        self.recovered = self.client.last_recovery()?;
+        let resumed = match left {
             Left::Nothing => return Ok(()),
             Left::Damaged => Err(anyhow!("its checkpoint is damaged, or from an earlier release")),
-            Left::State(state) => resume(self.client, file, state, &mut self.writer),
+            Left::State(state) => {
+                resume(self.client, file, state, self.recovered, &mut self.writer)
+            }
         };
         let Resumed { input, begun: (batch, steps), changes } = resumed.map_err(|error| {
             if error.is::<quorate_client::Error>() {
@@ -122,7 +129,8 @@ impl Job<'_> {
 
     fn save(&mut self, saved: u64, before: Vec<Option<Version>>) -> Result<()> {
         let Some(checkpoint) = &mut self.checkpoint else { return Ok(()) };
-        let state = State { saved, begun: self.input.prefix(self.client), before };
+        let (begun, recovered) = (self.input.prefix(self.client), self.recovered);
+        let state = State { saved, begun, before, recovered };
         checkpoint.save(&state).context("name a writable place with --checkpoint")
     }
 }

@@ -2,7 +2,7 @@
 //! `key_base64` or `value_base64` instead. A key that expires has `expires_at_us`. A collection has
 //! `hash`, `list`, `set` or `sorted_set` in place of `value`, or one of those with `_base64`.
 //!
-//! An export marks its first and last entries, so that one which was cut short can be told from a
+//! An export marks its first and last entries, and counts them, so that one which lacks lines can be told from a
 //! file that somebody wrote. The marks are fields, so every line of a whole export is an entry.
 
 use std::collections::BTreeMap;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const MAX_LINE: usize = 8 << 20;
 
 const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
-    an export on purpose, remove `export_start` from its first line";
+    an export on purpose, remove `export_start` and `export_end` from its lines";
 
 /// The export of an empty namespace. Programs that read lines or JSON find nothing in it, yet it
 /// differs from what a killed export leaves.
@@ -61,9 +61,18 @@ struct Line {
     #[serde(default, skip_serializing)]
     export_start: bool,
     #[serde(default, skip_serializing)]
-    export_end: bool,
+    export_end: Option<End>,
     #[serde(default, skip_serializing)]
     export_failed: bool,
+}
+
+/// The mark on an export's last entry.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, expecting = "`export_end` must be the number of the export's keys")]
+enum End {
+    Keys(u64),
+    /// Exports up to 0.4.0 have no count.
+    Uncounted(bool),
 }
 
 /// JSON has no number for an infinity.
@@ -240,13 +249,13 @@ pub(super) fn export_entry(earlier: u64, entry: Entry) -> Vec<u8> {
 }
 
 /// What follows the last of an export's `entries`.
-pub(super) fn export_end(entries: u64) -> &'static str {
-    if entries == 0 { EMPTY_EXPORT } else { ",\"export_end\":true}\n" }
+pub(super) fn export_end(entries: u64) -> String {
+    if entries == 0 { EMPTY_EXPORT.into() } else { format!(",\"export_end\":{entries}}}\n") }
 }
 
 /// What follows the `entries` of an export that has failed.
-pub(super) fn export_failure(entries: u64) -> &'static str {
-    if entries == 0 { "{\"export_failed\":true}\n" } else { "}\n{\"export_failed\":true}\n" }
+pub(super) fn export_failure(entries: u64) -> String {
+    [if entries == 0 { "" } else { "}\n" }, "{\"export_failed\":true}\n"].concat()
 }
 
 /// Decodes a file's lines, and notices an export that is not whole. Exports may have been joined,
@@ -256,6 +265,9 @@ pub(super) struct Decoder {
     has_input: bool,
     starts: u64,
     ends: u64,
+    /// How many entries it has met, and how many the exports' ends have counted.
+    entries: u64,
+    counted: u64,
 }
 
 impl Decoder {
@@ -268,7 +280,12 @@ impl Decoder {
         let Some(line) = parsed? else { return Ok(None) };
         ensure!(!line.export_failed, INCOMPLETE);
         self.starts += u64::from(line.export_start);
-        self.ends += u64::from(line.export_end);
+        self.ends +=
+            u64::from(matches!(line.export_end, Some(End::Keys(_) | End::Uncounted(true))));
+        if let Some(End::Keys(keys)) = line.export_end {
+            self.counted = self.counted.saturating_add(keys);
+        }
+        self.entries += 1;
         line.into_entry().map(Some)
     }
 
@@ -279,6 +296,8 @@ impl Decoder {
         let text = str::from_utf8(bytes).unwrap_or_default();
         if text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark)) {
             self.decode(bytes)?;
+        } else {
+            self.entries += u64::from(bytes.contains(&b'{'));
         }
         Ok(())
     }
@@ -287,6 +306,13 @@ impl Decoder {
     pub(super) fn finish(&self) -> Result<()> {
         ensure!(self.has_input, NO_INPUT);
         ensure!(self.starts <= self.ends, INCOMPLETE);
+        ensure!(
+            self.counted <= self.entries,
+            "this export has lost {} of its {} lines; make a new one. To import a part of an export \
+             on purpose, remove `export_start` and `export_end` from its lines",
+            self.counted - self.entries,
+            self.counted
+        );
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ mod index;
 mod lines;
 mod list;
 mod manifest;
+mod output;
 mod partial;
 mod restore;
 mod source;
@@ -47,12 +48,15 @@ pub(crate) enum Command {
 
 impl Command {
     pub(crate) fn run(self, global: &Global) -> anyhow::Result<()> {
-        stop_on_signals()?;
+        // A stream of changes first ends its line.
+        if !matches!(self, Self::Changes(_)) {
+            stop_on_signals()?;
+        }
         let client = || anyhow::Ok(Client::open(global.config()?)?);
         match self {
             Self::List(list) => list.run(&client()?, global.json),
             Self::Export(export) => export.run(client, global.json),
-            Self::Changes(changes) => changes.run(&client()?),
+            Self::Changes(changes) => changes.run(client),
             Self::Import(import) => import.run(&client()?, global.json),
             Self::BackupKey(key) => key.run(),
             Self::Backup(backup) => backup.run(&client()?, &own_access(global)?, global.json),

@@ -46,6 +46,26 @@ fn import_refuses_an_export_that_failed_or_was_cut_anywhere() {
 }
 
 #[test]
+fn import_refuses_an_export_that_has_lost_lines() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (expected, here) = (fill(&old), new.dir.path());
+    succeeds(quorate(&old, here, "export whole"));
+    for loss in ["100d", "100s/.*//", "1d", "1,100d"] {
+        fails(shell(&new, &format!("sed '{loss}' whole > e; quorate import e")), "has lost");
+    }
+    assert!(contents(&new).is_empty());
+    fails(shell(&new, "sed 100d whole | quorate import -"), "has lost");
+    fails(shell(&new, "sed 100d whole | cat - whole | sort | quorate import -"), "has lost");
+
+    let unmarked = r#"sed -E '100d; s/,"export_(start|end)":\w+//' whole"#;
+    let of_0_4_0 = r#"sed -E 's/("export_end":)\w+/\1true/' whole"#;
+    for export in [unmarked, of_0_4_0] {
+        succeeds(shell(&new, &format!("{export} > e; quorate import e")));
+    }
+    assert!(contents(&new) == expected);
+}
+
+#[test]
 fn an_export_that_was_killed_before_its_first_line_is_not_taken_for_an_empty_one() {
     let cluster = TestCluster::start(1);
     // Nobody writes to this configuration, so the export waits until it is killed.

@@ -6,7 +6,9 @@ use std::io::Write;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::process::Signal;
 
+use crate::drops::{self, await_records, restore_all, with_disks};
 use crate::harness::{Background, Dev, eventually, signal};
+use crate::rotation::restores::copy;
 
 const BACKUP: &str = "backup b --recipient key.pub";
 const RESTORE: &str = "restore b --identity key";
@@ -102,18 +104,69 @@ fn an_import_resumes_from_a_checkpoint_in_the_format_of_0_3_0() {
     use quorate_protocol::record::{Id, Namespace, Version};
 
     let dev = Dev::start("--gateways 0");
-    write_lines(&dev, &[("absent", "100"), ("written", "100")], "");
+    write_lines(&dev, &[("absent", "100"), ("written", "100"), ("deleted", "100")], "");
+    ["put deleted 1", "del deleted"].iter().for_each(|line| _ = dev.run(line).ok());
     dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
     let (path, kind) = (dev.path("in.checkpoint"), "import-checkpoint");
     type Start = (Cluster, Namespace, [u64; 3], Id);
-    let (start, _): (Start, Vec<Option<Version>>) =
+    let (start, before, _): (Start, Vec<Option<Version>>, Option<u32>) =
         quorate_files::read_public(&path, kind).unwrap();
+    // A run that takes the format of 0.4.0 gets as far as its first put.
+    quorate_files::write_unshared(&path, kind, &(start, &before)).unwrap();
+    dev.run("--config reader.toml import in").fails(2, "a write failed");
     let absent = (Some(Version { generation: 1, ..Version::ABSENT }), None::<Id>);
-    quorate_files::write_unshared(&path, kind, &(start, vec![absent; 2])).unwrap();
+    // That release's versions did not say whether the key had a value.
+    let deleted = (before[2].map(|it| Version { step: it.step & !(1 << 62), ..it }), None);
+    quorate_files::write_unshared(&path, kind, &(start, vec![absent, absent, deleted])).unwrap();
 
     dev.run("put written 25").ok();
     assert_eq!(dev.run("import in --overwrite --keep-changes --json").json()["changed_since"], 1);
-    assert_eq!(values(&dev, ["absent", "written"]), ["100", "25"]);
+    assert_eq!(values(&dev, ["absent", "written", "deleted"]), ["100", "25", "100"]);
+}
+
+#[test]
+fn a_resumed_import_puts_a_begun_key_whose_old_value_has_expired() {
+    let dev = Dev::start("--gateways 0");
+    write_lines(&dev, &[("k", "new")], "");
+    let reader = reader(&dev);
+    ["put k old", "expire k 5s"].iter().for_each(|line| _ = dev.run(line).ok());
+    dev.run(&format!("{reader} import in --overwrite")).fails(2, "a write failed");
+    eventually("the old value has expired", || dev.run("get k").code == 1);
+    dev.run("import in --overwrite").ok();
+    assert_eq!(values(&dev, ["k"]), ["new"]);
+}
+
+/// Follows the advice of an import that can't tell what has become of its key `k`.
+fn assert_import_starts_anew(dev: &Dev) {
+    for line in ["import in --keep-changes", "import in"] {
+        dev.run(line).fails(2, "nothing shows whether 1 key (line 1)");
+    }
+    fs::remove_file(dev.path("in.checkpoint")).unwrap();
+    dev.run("import in --keep-changes").ok();
+    assert_eq!(values(dev, ["k"]), ["100"]);
+}
+
+#[test]
+fn an_import_that_is_resumed_after_a_grace_does_not_call_an_absent_key_changed() {
+    let (dev, writer) = drops::start();
+    write_lines(&dev, &[("k", "100")], "");
+    dev.run(&format!("{} import in", reader(&dev))).fails(2, "a write failed");
+    writer.put("other", "1").wait().unwrap();
+    writer.delete("other").wait().unwrap();
+    await_records(&dev, 0);
+    assert_import_starts_anew(&dev);
+}
+
+#[test]
+fn an_import_that_is_resumed_after_a_restore_does_not_call_an_erased_key_changed() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.run("put other 1").ok();
+    with_disks(&mut dev, |_, node| copy(node));
+    write_lines(&dev, &[("k", "100")], "oops");
+    dev.run("import in").fails(2, "in:2");
+    write_lines(&dev, &[("k", "100")], "");
+    restore_all(&mut dev);
+    assert_import_starts_anew(&dev);
 }
 
 /// Starts a backup to `b`, and pauses it before it has read a key.

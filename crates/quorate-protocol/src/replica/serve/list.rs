@@ -98,6 +98,7 @@ impl<S: Storage> Replica<S> {
                     let fingerprints = fingerprints.unwrap_or_default();
                     self.serving.lists.sessions.remove(&session);
                     self.tell_bounds(Account { session, namespace });
+                    self.tell_loss(session);
                     let reply = |more| Reply::Listed { request, ids, fingerprints, next, more };
                     let outcome = outcome.map(|more| self.sessions.reply(session, reply(more)));
                     self.conclude(session, request, outcome);

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_client::rotation::Era;
 use quorate_client::{Client, Entry, Version};
 use quorate_protocol::client::CLOCK_TOLERANCE;
 use quorate_protocol::record::Id;
@@ -24,6 +25,8 @@ use crate::output::note;
 /// An import can't resume once this many of its keys have changed. It bounds memory.
 const MAX_CHANGED: usize = 1 << 20;
 
+const PUTS_ABSENT_KEYS: &str = "A new import puts every absent key";
+
 /// An import's checkpoint. Lines after `begun` may be edited between runs.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct State {
@@ -33,22 +36,34 @@ pub(super) struct State {
     pub(super) begun: Prefix,
     /// The versions that the keys of that batch had before. An unreadable record has none.
     pub(super) before: Vec<Option<Version>>,
+    /// The era of the last restore or salvage when the run began.
+    pub(super) recovered: Option<Era>,
 }
-
-/// The checkpoint of 0.3.0, which also has a fingerprint of each key's value.
-type ReleasedState = (u64, Prefix, Vec<(Option<Version>, Option<Id>)>);
 
 impl State {
     /// Those of releases before 0.3.0 have no versions, and count as damaged.
     pub(super) fn read(checkpoint: &Checkpoint) -> Result<Left<Self>> {
-        let left = checkpoint.read()?;
-        if let Left::Damaged = left
-            && let Left::<ReleasedState>::State((saved, begun, before)) = checkpoint.read()?
-        {
-            let before = before.into_iter().map(|(version, _)| version).collect();
-            return Ok(Left::State(Self { saved, begun, before }));
+        let mut left = checkpoint.read()?;
+        if let Left::Damaged = left {
+            left = Self::read_released(checkpoint, |version| version)?;
+        }
+        if let Left::Damaged = left {
+            // Release 0.3.0 also kept a fingerprint of each key's value.
+            left = Self::read_released(checkpoint, |(version, _): (_, Option<Id>)| version)?;
         }
         Ok(left)
+    }
+
+    /// Reads a checkpoint of 0.3.0 or 0.4.0, which names no recovery.
+    fn read_released<T: BorshDeserialize>(
+        checkpoint: &Checkpoint,
+        version: impl Fn(T) -> Option<Version>,
+    ) -> Result<Left<Self>> {
+        let Left::<(_, _, Vec<T>)>::State((saved, begun, before)) = checkpoint.read()? else {
+            return Ok(Left::Damaged);
+        };
+        let before = before.into_iter().map(version).collect();
+        Ok(Left::State(Self { saved, begun, before, recovered: None }))
     }
 }
 
@@ -81,6 +96,7 @@ pub(super) fn resume(
     client: &Client,
     path: &Path,
     state: State,
+    recovered: Option<Era>,
     writer: &mut Writer,
 ) -> Result<Resumed> {
     let is_unchanged = Input::open(path)?.starts_with(client, &state.begun)?;
@@ -104,18 +120,20 @@ pub(super) fn resume(
     goes_on?;
     let is_whole = input.prefix(client) == state.begun && batch.entries.len() == state.before.len();
     ensure!(is_whole, "it changed while it was being read");
-    let mut steps = vec![Step::Leave; batch.entries.len()];
+    let (mut steps, mut doubtful) = (vec![Step::Leave; batch.entries.len()], Vec::new());
     for (index, held) in read_all(client, &batch.entries)?.into_iter().enumerate() {
         let entry = &batch.entries[index];
         if review.is_imported(entry, held, writer)? {
             continue;
         }
-        let is_untouched = match (state.before[index], held.version()) {
-            (Some(before), Some(now)) => before.is_confirmed_by(now),
-            (before, now) => before == now,
+        let was_written = match (state.before[index], held.version()) {
+            (Some(before), Some(now)) => before.was_written_before(now),
+            (before, now) => Some(before.is_some() || now.is_some()),
         };
-        if !is_untouched || review.changes.contains(client, &entry.name) {
+        if was_written == Some(true) || review.changes.contains(client, &entry.name) {
             review.note_change(entry, batch.numbers[index])?;
+        } else if was_written.is_none() {
+            doubtful.push(batch.numbers[index]);
         } else {
             steps[index] = match (writer.step(entry, held), held) {
                 (Step::Always, Held::Absent(_) | Held::Value(..)) => Step::IfHolds(held.digest()),
@@ -125,11 +143,24 @@ pub(super) fn resume(
     }
 
     let Review { changes, .. } = review;
+    let changed = || show_keys(changes.0.values().copied().collect());
+    ensure!(
+        changes.0.is_empty() || recovered == state.recovered,
+        "a group has been restored or salvaged, so nothing shows whether {} changed or lost the \
+         imported value. {PUTS_ABSENT_KEYS}",
+        changed(),
+    );
+    ensure!(
+        doubtful.is_empty(),
+        "the servers have dropped dead keys since the last run, so nothing shows whether {} had \
+         yet to be imported or got deleted afterwards. {PUTS_ABSENT_KEYS}",
+        show_keys(doubtful),
+    );
     ensure!(
         changes.0.is_empty() || writer.policy.keep_changes,
         "the namespace differs from the file in {} that an earlier run came to; pass \
          --keep-changes to leave such keys as they are",
-        show_keys(changes.0.values().copied().collect()),
+        changed(),
     );
     note(format_args!("Resuming after line {}.", state.saved));
     Ok(Resumed { input, begun: (batch, steps), changes })
