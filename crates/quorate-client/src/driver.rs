@@ -56,6 +56,8 @@ pub(crate) fn spawn(
     let max_in_flight = config.tuning.max_in_flight;
     let mut machine = Machine::new(config, sealer);
     machine.set_provider(options.provider);
+    let namespace = access.credential.holder().namespace;
+    machine.share_doubts(crate::doubts::of(machine.map().cluster, namespace));
     eras.iter().flat_map(|it| it.certificates()).for_each(|it| _ = machine.learn_era(it.clone()));
     let (namer, waker) = (Namer::new(&access.secrets), endpoint.waker());
     let setup = Setup {

@@ -52,6 +52,7 @@ pub mod rotation;
 mod certificate_log;
 mod client;
 mod config;
+mod doubts;
 mod driver;
 mod error;
 mod expiry;

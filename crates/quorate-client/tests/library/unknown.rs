@@ -119,15 +119,18 @@ fn a_key_that_was_removed_after_an_unknown_put_stays_absent() {
     assert_eq!(found, [const { None }; 6]);
 }
 
-/// The update finds no value, and so writes nothing.
+/// Each call finds no value, and has nothing of its own to write.
 #[test]
-#[should_panic(expected = "the key has come back")]
-fn known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put() {
-    let found = after_unknown_puts(TestCluster::start(1), ["login"], |own, _| {
+fn an_update_that_keeps_the_value_ends_an_unknown_put_of_its_process() {
+    let names = ["login", "sibling", "swap"];
+    let found = after_unknown_puts(TestCluster::start(1), names, |own, sibling| {
         let remove = |value: Option<&[u8]>| value.map_or(Change::Keep, |_| Change::Delete);
         own.update("login", remove).wait().unwrap();
+        sibling.update("sibling", remove).wait().unwrap();
+        let swap = own.compare_and_swap("swap", Some(b"unknown"), None).wait().unwrap();
+        assert!(!swap.wrote());
     });
-    assert_eq!(found, [None], "the key has come back");
+    assert_eq!(found, [None, None, None], "the key has come back");
 }
 
 #[test]

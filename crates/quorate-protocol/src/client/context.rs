@@ -11,7 +11,7 @@ use super::ops::ballots::Ballots;
 use super::ops::forwarding::SentBatches;
 use super::ops::lookup::{Leaver, Readers};
 use super::ops::outbox::Outbox;
-use super::ops::writes::KeptPromises;
+use super::ops::writes::{Doubts, KeptPromises};
 use super::policy::dispatch::{Queue, Waiting, Work};
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Role};
@@ -53,6 +53,7 @@ pub(crate) struct Context<C> {
     pub(crate) watched: Vec<(RequestId, usize)>,
     pub(crate) sent: SentBatches,
     pub(crate) kept: KeptPromises,
+    pub(crate) doubts: Arc<Doubts>,
     pub(crate) links: Links,
     pub(crate) jobs: Jobs,
     pub(crate) outbox: Outbox,

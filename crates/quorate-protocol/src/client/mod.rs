@@ -29,6 +29,7 @@ use smallvec::SmallVec;
 
 pub use api::*;
 pub use operation::*;
+pub use ops::writes::Doubts;
 
 use crate::map::{Map, MapError, NodeId, SignedMap};
 use crate::offence::Offence;
@@ -104,6 +105,7 @@ impl<C: Cipher> Client<C> {
             watched: Vec::new(),
             sent: Default::default(),
             kept: Default::default(),
+            doubts: Arc::default(),
             links: Links::new(map),
             jobs: Jobs::new(),
             outbox: ops::outbox::Outbox::default(),
@@ -133,6 +135,11 @@ impl<C: Cipher> Client<C> {
     /// Names the provider at which it runs. It takes values from the servers there, while they serve it well.
     pub fn set_provider(&mut self, provider: Option<String>) {
         self.cx.links.provider = provider;
+    }
+
+    /// Has its updates end the unknown writes of every client that is given the same `doubts`, and not only its own.
+    pub fn share_doubts(&mut self, doubts: Arc<Doubts>) {
+        self.cx.doubts = doubts;
     }
 
     /// Begins an operation, which ends by `deadline` on the steady clock.

@@ -224,6 +224,7 @@ impl<C: Cipher> Client<C> {
             let needs_writer = matches!(cause, Cause::Deadline { .. })
                 && !self.cx.may_write()
                 && self.gets.get(&id).into_iter().flatten().any(is_undecided);
+            self.writes.get(&id).into_iter().for_each(|writes| writes.note_doubt(&self.cx));
             self.cx.jobs.fail(job, if needs_writer { Cause::Unfinished } else { cause.clone() });
             self.stirred.push(id);
         }

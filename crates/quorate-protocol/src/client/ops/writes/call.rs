@@ -153,6 +153,10 @@ impl Call {
         self.alone.is_some() && self.proposer.is_queued()
     }
 
+    pub(super) fn ballot(&self) -> Ballot {
+        self.proposer.ballot()
+    }
+
     pub(super) fn is_in_doubt(&self) -> bool {
         self.proposer.is_in_doubt()
     }

@@ -8,10 +8,11 @@
 //! | `admission` | When a key's operations may begin, and the column that they begin in |
 //! | `call`, `patience` | The rounds of one call |
 //! | `merge` | Running the operations' functions |
-//! | `kept` | Promises that outlast their calls |
+//! | `kept`, `doubts` | Promises, and writes of unknown outcome, that outlast their calls |
 
 mod admission;
 mod call;
+mod doubts;
 mod kept;
 mod merge;
 mod patience;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 use admission::Admission;
 use call::{Call, Need};
+pub use doubts::Doubts;
 pub(crate) use kept::KeptPromises;
 use merge::{Entry, Merged, Scene};
 
@@ -55,6 +57,14 @@ struct Running {
     held_since: Option<Micros>,
 }
 
+impl Running {
+    /// Whether an earlier write of unknown outcome must be ended before its updates answer.
+    fn has_doubt(&self, cx: &Context<impl Cipher>, id: &Id) -> bool {
+        let parent = self.call.offer.as_ref().filter(|_| self.read.is_none());
+        parent.is_some_and(|parent| cx.doubts.may_replace(id, parent))
+    }
+}
+
 pub(crate) struct Writes {
     id: Id,
     admission: Admission,
@@ -79,6 +89,13 @@ impl Writes {
 
     pub(crate) fn round(&self) -> Option<&Round> {
         self.running.as_ref()?.call.round()
+    }
+
+    /// Call it before an operation of the key is failed.
+    pub(crate) fn note_doubt(&self, cx: &Context<impl Cipher>) {
+        if let Some(running) = self.running.as_ref().filter(|it| it.staked.is_some()) {
+            cx.doubts.add(self.id, running.call.ballot());
+        }
     }
 
     pub(crate) fn lighten(&mut self, place: usize) -> bool {
@@ -284,7 +301,9 @@ impl Writes {
         scene.held_since = running.held_since.take().unwrap_or(scene.held_since);
         match merge::merge(cx, &scene, &mut self.merged, &mut self.queue) {
             Merged::Keep if !self.merged.iter().any(|entry| cx.jobs.is_open(entry.job)) => {}
-            Merged::Keep if scene.parent.is_settled => self.succeed(cx, None, false),
+            Merged::Keep if scene.parent.is_settled && !running.has_doubt(cx, &self.id) => {
+                self.succeed(cx, None, false)
+            }
             Merged::Keep | Merged::Repeat if scene.found == Found::Unread => {
                 let writes = self.merged.iter_mut().filter_map(|entry| entry.write.as_mut());
                 writes.for_each(|write| write.goal = Goal::Update);

@@ -1,0 +1,66 @@
+//! The writes whose callers have been told that their outcome is unknown.
+//!
+//! An update that keeps its key's value is a read, and ends no earlier write. But a caller expects its own
+//! calls to take effect in order. So while such a write could still be chosen, the update makes an identity write.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::formats::ballot::Ballot;
+use crate::record::Id;
+use crate::register::Parent;
+
+/// Past this many, it doubts every key up to their highest ballot.
+const MOST_KEYS: usize = 1 << 14;
+
+/// The writes of unknown outcome of one or more clients of a namespace.
+#[derive(Default)]
+pub struct Doubts(Mutex<Highest>);
+
+#[derive(Default)]
+struct Highest {
+    of_key: BTreeMap<Id, Ballot>,
+    of_any_key: Ballot,
+}
+
+impl Doubts {
+    fn lock(&self) -> MutexGuard<'_, Highest> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn add(&self, id: Id, ballot: Ballot) {
+        let Highest { of_key, of_any_key } = &mut *self.lock();
+        if of_key.len() == MOST_KEYS {
+            *of_any_key = std::mem::take(of_key).into_values().fold(*of_any_key, Ballot::max);
+        }
+        let highest = of_key.entry(id).or_default();
+        *highest = ballot.max(*highest);
+    }
+
+    /// Whether one of them could still replace a decided `parent`.
+    pub(super) fn may_replace(&self, id: &Id, parent: &Parent) -> bool {
+        let Highest { of_key, of_any_key } = &*self.lock();
+        let doubted = of_key.get(id).map_or(*of_any_key, |own| *own.max(of_any_key));
+        let written = parent.write.as_ref().map_or(Ballot::ZERO, |write| write.header().ballot);
+        doubted > written && doubted >= parent.watermark
+    }
+}
+
+#[test]
+fn a_doubt_outlasts_a_full_table_until_the_watermark_passes_it() {
+    let at = |counter| Ballot::at(crate::formats::ballot::Era::FIRST, counter);
+    let absent = |watermark| Parent {
+        ballot: Ballot::MAX,
+        write: None,
+        is_decided: true,
+        is_settled: true,
+        watermark: at(watermark),
+        missing_under: None,
+    };
+    let (doubts, id) = (Doubts::default(), |number: usize| Id((number as u128).to_le_bytes()));
+    doubts.add(id(0), at(9));
+    assert!(doubts.may_replace(&id(0), &absent(9)) && !doubts.may_replace(&id(1), &absent(0)));
+    (1..3 * MOST_KEYS).for_each(|number| doubts.add(id(number), at(5)));
+    assert!(doubts.lock().of_key.len() <= MOST_KEYS);
+    assert!(doubts.may_replace(&id(0), &absent(9)) && !doubts.may_replace(&id(0), &absent(10)));
+}
