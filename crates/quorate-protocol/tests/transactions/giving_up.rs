@@ -1,7 +1,9 @@
 //! A caller that stops waiting is told the truth, whenever it does so.
 
+use std::collections::VecDeque;
 use std::task::{Context, Poll};
 
+use futures_util::FutureExt;
 use quorate_protocol::composite::PATIENCE;
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::time::{MILLISECOND, SECOND};
@@ -105,4 +107,29 @@ fn an_attempt_that_all_have_given_up_frees_its_other_keys_while_it_waits_for_one
     world.pass(10 * MILLISECOND);
     assert!(commitment.give_up().is_some());
     world.wait(world.set(&client, "a", (1, None))).unwrap();
+}
+
+/// Some of these timeouts pass between an attempt's locks and its commit.
+#[test]
+fn callers_that_keep_giving_up_do_not_starve_one_that_waits() {
+    for timeout in 1..10 {
+        let mut world = World::new();
+        let (client, mut hurried) = (world.client(true, PATIENCE), VecDeque::new());
+        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
+            all.fill(Some(Content::string(vec![1])));
+            Poll::Ready(())
+        };
+        let mut patient = None;
+        for round in 0..100 {
+            hurried.push_back(client.transact_revocably(world.deadline(), declare("a b"), write));
+            if hurried.len() > timeout {
+                hurried.pop_front().unwrap().1.give_up();
+            }
+            if round == 10 {
+                patient = Some(world.set(&client, "a c", (2, None)));
+            }
+            world.pass(MILLISECOND);
+        }
+        assert!(matches!(patient.unwrap().now_or_never(), Some(Ok(_))), "timeout {timeout}");
+    }
 }

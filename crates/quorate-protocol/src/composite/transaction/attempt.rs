@@ -33,6 +33,8 @@ use crate::transactions::version::Change;
 enum Halt {
     /// Another write got in its way.
     Conflict,
+    /// A caller has given up a transaction whose writes it holds.
+    GivenUp,
     /// This key failed validation.
     Disturbed(Id),
     /// It was too slow for another client, or for its own limit.

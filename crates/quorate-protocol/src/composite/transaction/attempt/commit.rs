@@ -236,7 +236,7 @@ impl Owner {
         let later = self.unless_stalled(all(unlocked.iter().map(check))).await?;
         // An attempt that has disclosed no id leaves no receipt.
         if self.writers().any(|member| member.commitment.is_given_up()) {
-            return Err(Halt::Conflict);
+            return Err(Halt::GivenUp);
         }
         attempt.validated(&later, times);
         if attempt.step() == AttemptStep::Commit { Ok(()) } else { Err(Halt::Conflict) }
@@ -249,7 +249,7 @@ impl Owner {
     async fn decide(&self, id: AttemptId, attempt: &mut Attempt) -> Result<Certificate, Halt> {
         // A caller that has given up has been told that nothing was applied.
         if self.writers().any(|member| !member.commitment.begin(TransactionId::Attempt(id))) {
-            return Err(Halt::Conflict);
+            return Err(Halt::GivenUp);
         }
         let (handle, unknown) = (&self.handle, |error| Halt::Unknown(id, error));
         let saved =

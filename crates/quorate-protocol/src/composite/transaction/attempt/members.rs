@@ -162,7 +162,7 @@ impl Owner {
                 let is_starved = seniority.failures > OPTIMISTIC_ATTEMPTS;
                 if matches!(
                     (halt, is_starved),
-                    (Halt::KeyFailed(..), _) | (Halt::Disturbed(_), true)
+                    (Halt::KeyFailed(..) | Halt::GivenUp, _) | (Halt::Disturbed(_), true)
                 ) {
                     member.shut_out_newcomers();
                 }
