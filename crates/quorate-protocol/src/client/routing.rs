@@ -10,8 +10,11 @@ use crate::formats::messages::Tell;
 use crate::map::{GroupId, NodeId};
 use crate::offence::Offence;
 use crate::record::Id;
-use crate::time::{Micros, Now};
+use crate::time::{MILLISECOND, Micros, Now};
 use crate::wire::{Refusal, Reply, Request};
+
+/// How often a call goes over what a member says beyond its share.
+const CHATTER_PAUSE: Micros = 2 * MILLISECOND;
 
 impl<C: Cipher> Client<C> {
     /// Takes in an event.
@@ -143,7 +146,8 @@ impl<C: Cipher> Client<C> {
             task.sync(cx);
             if let Task { round, phase: Phase::Get(get) } = task {
                 get.hear(cx, round, (place, clock, bytes), (bounds, tell.clone()));
-                self.stirred_tasks.insert(*request);
+                // Otherwise the get goes over it at its next timeout.
+                self.stirred_tasks.extend(round.admit_tell(place).then_some(*request));
             }
         }
         // The column must first drop the answers that no longer count.
@@ -158,7 +162,16 @@ impl<C: Cipher> Client<C> {
             .get_mut(&id)
             .is_some_and(|it| it.hear(cx, (place, clock, bytes), (bounds, tell), take_promise))
         {
+            self.stir_writes(id, place);
+        }
+    }
+
+    /// Has a key's writes act on what a member has said: at once, or soon if that member says too much.
+    fn stir_writes(&mut self, id: Id, place: usize) {
+        if self.writes.get_mut(&id).is_some_and(|writes| writes.admit_tell(place)) {
             self.stirred.push(id);
+        } else {
+            self.cx.alarms.insert(((self.cx.now.steady + 1).next_multiple_of(CHATTER_PAUSE), id));
         }
     }
 
@@ -171,7 +184,7 @@ impl<C: Cipher> Client<C> {
         }
         if let Some(writes) = self.writes.get_mut(&id) {
             writes.declined(&mut self.cx, place, ballot, why);
-            self.stirred.push(id);
+            self.stir_writes(id, place);
         }
     }
 }

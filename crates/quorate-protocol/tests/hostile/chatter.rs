@@ -62,9 +62,46 @@ fn a_burst_of_tells_makes_a_client_go_over_a_prepare_once() {
 }
 
 #[test]
-#[should_panic(expected = "tells with no news cost reviews")]
-fn known_issue_repeated_tells_make_a_client_go_over_a_prepare_again() {
-    assert!(reviews_of_a_prepare(1000) <= 1, "tells with no news cost reviews");
+fn repeated_tells_do_not_make_a_client_go_over_a_prepare_again() {
+    let reviews = reviews_of_a_prepare(1000);
+    assert!((1..=4).contains(&reviews), "{reviews}");
+}
+
+#[test]
+fn changing_refusals_do_not_make_a_client_go_over_a_write_again() {
+    let mut wired = Wired::new();
+    let lost = stall_update(&mut wired, |_, it| matches!(it, Request::Write { .. }));
+    let Request::Write { batch, .. } = lost else { panic!("it has signed nothing") };
+    let ballot = Some(batch.writes[0].1.header.ballot);
+    let refusals = [Refusal::Overloaded, Refusal::Moved];
+    let reviews =
+        reviews(wired, &refusals.map(|why| Reply::Declined { id: id(1), ballot, why }), 1000);
+    assert!((1..=8).contains(&reviews), "{reviews}");
+}
+
+#[test]
+fn changing_tells_do_not_make_a_client_go_over_a_get_again() {
+    let mut wired = Wired::new();
+    wired.perform(1, Operation::put(vec![7]));
+    wired.tamper = Box::new(|_, replies| {
+        for reply in replies {
+            if let Reply::Found { found, .. } = reply {
+                found.cells.clear();
+            }
+        }
+    });
+    wired.is_lost = |_, request| matches!(request, Request::Ask(..));
+    wired.submit(1, Operation::Get);
+    wired.run(SECOND / 10);
+    let ballot = writes::ballot(1);
+    let tell = |verdict| Tell::Verdict { ballot, verdict, tail: ballot, shown: None };
+    let tells = [Verdict::Queued, Verdict::Lapsed].map(|it| Reply::Tell {
+        id: id(1),
+        tell: tell(it),
+        clock: 0,
+    });
+    let reviews = reviews(wired, &tells, 1000);
+    assert!((1..=4).contains(&reviews), "{reviews}");
 }
 
 #[test]

@@ -16,12 +16,17 @@ const LASTING_OBSTACLE: Micros = SECOND;
 /// A round keeps its priority for the room for replies this much longer than it should need.
 const ROOM_LEASE: Micros = SECOND;
 
+/// An honest member seldom says more than this about a key between two questions.
+const EAGER_TELLS: u8 = 8;
+
 #[derive(Clone, Copy, Default)]
 pub(crate) struct MemberState {
     pub(crate) asked: bool,
     pub(crate) outstanding: u8,
     /// Caps how many answers a liar can make a round keep.
     replies: u8,
+    /// Its messages about the key, since it was last asked.
+    tells: u8,
     /// What the kept answers [weigh](crate::client::policy::retention::weight).
     pub(crate) bytes: u32,
     refusal: Option<Refusal>,
@@ -116,7 +121,7 @@ impl Round {
     pub(crate) fn ask(&mut self, cx: &mut Context<impl Cipher>, place: usize, request: Request) {
         let member = &mut self.members[place];
         (member.asked, member.outstanding) = (true, member.outstanding.saturating_add(1));
-        member.replies = member.replies.saturating_sub(1);
+        (member.replies, member.tells) = (member.replies.saturating_sub(1), 0);
         cx.send(self.group, place, request);
     }
 
@@ -135,6 +140,14 @@ impl Round {
         member.outstanding = member.outstanding.saturating_sub(1);
         member.bytes = member.bytes.saturating_add(bytes as u32);
         self.helped(place);
+    }
+
+    /// Counts a message about the round's key. Returns whether to act on it at once, which costs more than
+    /// a small frame costs a liar.
+    pub(crate) fn admit_tell(&mut self, place: usize) -> bool {
+        let member = &mut self.members[place];
+        member.tells = member.tells.saturating_add(1);
+        member.tells <= EAGER_TELLS
     }
 
     /// Whether 2f+1 members have answered all that they were asked. Until then, asking again gains nothing.

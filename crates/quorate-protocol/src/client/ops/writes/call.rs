@@ -165,6 +165,10 @@ impl Call {
         self.alone.as_ref().map(|alone| &alone.round)
     }
 
+    pub(super) fn admit_tell(&mut self, place: usize) -> bool {
+        self.alone.as_mut().is_some_and(|alone| alone.round.admit_tell(place))
+    }
+
     fn alone(&mut self, cx: &mut Context<impl Cipher>) -> &mut Alone {
         self.alone.get_or_insert_with(|| {
             let round = Round::new(cx, self.job, self.group);

@@ -98,6 +98,11 @@ impl Writes {
         }
     }
 
+    /// See [`Round::admit_tell`].
+    pub(crate) fn admit_tell(&mut self, place: usize) -> bool {
+        self.call().is_some_and(|call| call.admit_tell(place))
+    }
+
     pub(crate) fn lighten(&mut self, place: usize) -> bool {
         self.call().is_some_and(|call| call.lighten(place))
     }
