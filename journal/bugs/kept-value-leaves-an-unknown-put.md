@@ -1,6 +1,6 @@
 # An update that keeps a value leaves its own unknown put open
 
-The model that removed blind puts noted it as [a cost of that change](../no-blind-puts.md#what-else-got-worse). Release 0.3.0 promised the opposite.
+The model that removed blind puts noted it as [a cost of that change](../no-blind-puts.md). Release 0.3.0 promised the opposite.
 
 ## How it showed
 

@@ -136,6 +136,12 @@ impl Jobs {
         matches!(self.open.get(&job), Some(Job::Operation { deadline, .. }) if now < *deadline)
     }
 
+    /// Whether it is an open operation with over a third of its time left.
+    pub(crate) fn can_wait(&self, job: JobId, now: Micros) -> bool {
+        matches!(self.open.get(&job), Some(Job::Operation { deadline, patience, .. })
+            if now + patience.timeout / 3 < *deadline)
+    }
+
     /// The deadline of an open operation.
     pub(crate) fn deadline(&self, job: JobId) -> Option<Micros> {
         match self.open.get(&job)? {

@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub(crate) era: u64,
     /// At least the bytes of its replies that rounds keep. See [`super::policy::retention`].
     pub(crate) retained: usize,
+    /// When it last gave a large value that proved true.
+    pub(crate) gave_large_at: Option<Micros>,
 }
 
 /// A replica's bounds, in each set of slots that it votes on.
@@ -95,6 +97,7 @@ impl Link {
             incarnation: None,
             era: 0,
             retained: 0,
+            gave_large_at: None,
         }
     }
 

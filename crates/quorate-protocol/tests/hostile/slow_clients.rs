@@ -3,7 +3,7 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::messages::Ask;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::clients::overwrite;
 use crate::group::id;
@@ -275,8 +275,7 @@ fn known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknow
 
 /// The link carries one copy of each value in a second, and a gateway's get has a second and a half.
 #[test]
-#[should_panic(expected = "a burst of large gets took too long")]
-fn known_issue_a_burst_of_large_gets_fetches_several_copies_of_each() {
+fn a_burst_of_large_gets_fetches_about_one_copy_of_each() {
     let mut wired = Wired::new();
     for key in 0..40 {
         wired.submit(key, Operation::put(vec![7; LARGE]));
@@ -289,9 +288,32 @@ fn known_issue_a_burst_of_large_gets_fetches_several_copies_of_each() {
     (0..40).for_each(|key| _ = wired.finish(key).unwrap());
     let (took, copies) = (wired.group.now - began, wired.down.carried / LARGE);
     assert!(
-        took < 1500 * MILLISECOND,
+        took < 1500 * MILLISECOND && copies < 48,
         "a burst of large gets took too long: {took} for {copies} copies"
     );
+}
+
+/// The liar gives its first value, promises the others, and then sends bytes for ever.
+#[test]
+fn a_liar_that_trickles_amid_large_values_fails_no_get() {
+    for liar in 0..4 {
+        let mut wired = Wired::new();
+        (0..20).for_each(|key| _ = wired.perform(key, Operation::put(vec![7; LARGE])));
+        wired.run(SECOND);
+        wired.down.speed = speed(25);
+        wired.tamper = Box::new(move |member, replies| {
+            replies.retain(|it| member != liar || !matches!(it, Reply::Deferred { .. }));
+        });
+        (0..20).for_each(|key| wired.submit(key, Operation::Get));
+        for _ in 0..6 * SECOND / STEP {
+            wired.client.receiving(wired.group.clock(), wired.group.node(liar));
+            wired.run(STEP);
+            for (key, result) in std::mem::take(&mut wired.ended) {
+                assert_eq!(result.err(), None);
+                wired.submit(key as usize, Operation::Get);
+            }
+        }
+    }
 }
 
 #[test]

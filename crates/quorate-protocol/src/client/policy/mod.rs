@@ -6,6 +6,7 @@ pub(super) mod copies;
 pub(super) mod dispatch;
 pub(super) mod fanout;
 pub(super) mod flow;
+pub(super) mod inflow;
 pub(super) mod ranking;
 pub(super) mod retention;
 pub(super) mod score;

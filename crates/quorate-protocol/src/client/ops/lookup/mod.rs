@@ -5,6 +5,9 @@
 //! key on which the members agree is settled here. Any other *leaves* the batch with the answers so
 //! far, and goes on alone.
 
+mod verdicts;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -14,19 +17,18 @@ use crate::client::context::Context;
 use crate::client::jobs::{JobId, News};
 use crate::client::links::ShownBounds;
 use crate::client::policy::fanout::is_too_split;
+use crate::client::policy::inflow::Inflow;
 use crate::client::policy::ranking::source_of;
 use crate::client::policy::retention::weight_of_cell;
-use crate::client::{Cipher, Progress, Times};
+use crate::client::{Cipher, Progress};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::formats::messages::{Body, Prepare, Shown};
-use crate::formats::write::{Flags, Write};
+use crate::formats::write::Write;
 use crate::record::{Fingerprint, Id};
-use crate::register::{Context as _, Read};
-use crate::rules::columns::{self, Tally};
-use crate::rules::tally;
 use crate::time::{Micros, Now};
 use crate::wire::{self, Cell, Found, Request};
+use verdicts::Verdict;
 
 /// The gets of one key, or the call of its write.
 pub(crate) type Readers = SmallVec<[JobId; 2]>;
@@ -53,34 +55,6 @@ struct Column {
     bounds: ShownBounds,
 }
 
-/// What a pass over the open keys needs to know of the members.
-struct View<'a> {
-    columns: SmallVec<[(usize, &'a [Fingerprint]); 10]>,
-    /// The members that are still worth waiting for.
-    awaited: SmallVec<[usize; 10]>,
-    awaits_deferred: bool,
-    /// f+1 of any 2f+1 of those that have answered have reached this watermark.
-    watermark: Ballot,
-    times: Option<Times>,
-    /// The last absent key's holders and result, if they would give any other key the same.
-    absent: Option<(SmallVec<[usize; 10]>, Option<Read>)>,
-}
-
-impl View<'_> {
-    fn places(&self) -> impl Iterator<Item = usize> {
-        self.columns.iter().map(|(place, _)| *place)
-    }
-}
-
-enum Verdict {
-    Wait,
-    Settled,
-    /// The members disagree.
-    Leave,
-    /// They agree, and nobody has shown the value.
-    LeaveForValue,
-}
-
 pub(crate) struct Lookup {
     asked: Arc<wire::Lookup>,
     /// For each read. It is empty once the key has been settled or has left.
@@ -103,6 +77,9 @@ pub(crate) struct Lookup {
     give_up_at: Option<Micros>,
     /// Whether only follow-ups have come since the last pass, and which keys they were for.
     follow_ups: Option<Vec<u16>>,
+    /// The keys whose deferred values were refused, or found no room.
+    refused: BTreeSet<usize>,
+    inflow: Inflow,
 }
 
 impl Lookup {
@@ -156,6 +133,8 @@ impl Lookup {
             valued,
             give_up_at: None,
             follow_ups: None,
+            refused: BTreeSet::new(),
+            inflow: Inflow::default(),
         }
     }
 
@@ -237,7 +216,10 @@ impl Lookup {
                 round.members[place].bytes += weight_of_cell(&cell) as u32;
                 found.cells[at].1 = cell;
             }
-            None => drop(found.cells.remove(at)),
+            None => {
+                found.cells.remove(at);
+                self.refused.insert(number);
+            }
         }
         self.follow_ups.iter_mut().for_each(|numbers| numbers.push(number as u16));
         true
@@ -311,92 +293,6 @@ impl Lookup {
         Some(&found.cells[found.position(number)?].1)
     }
 
-    fn settle_read(
-        &self,
-        cx: &mut Context<impl Cipher>,
-        view: &mut View,
-        number: usize,
-    ) -> Verdict {
-        let key = cx.key_of(self.asked.reads[number]);
-        let agreed = match columns::tally(cx.threshold(), &view.columns, number) {
-            Tally::Agreed(fingerprint) => fingerprint,
-            Tally::Short(by) if by <= view.awaited.len() => return Verdict::Wait,
-            Tally::Short(_) => return Verdict::Leave,
-        };
-        let read = if agreed == Fingerprint::ABSENT {
-            match self.absent(cx, view, number) {
-                Some(read) => read,
-                None if view.awaited.is_empty() => return Verdict::Leave,
-                None => return Verdict::Wait,
-            }
-        } else if number >= self.valued
-            && !(self.is_of_prepares() && Flags::of(agreed, cx).is_intent)
-        {
-            Read { write: None, watermark: view.watermark, missing_under: None }
-        } else {
-            let source = self.source(number);
-            let mut places =
-                source.into_iter().chain(view.places().filter(|&it| Some(it) != source));
-            let shown = |place| match self.cell(place, number)? {
-                Cell::Value(write) => columns::matches(key, write, agreed),
-                Cell::Deferred => None,
-            };
-            match places.find_map(shown) {
-                write @ Some(_) => Read { write, watermark: view.watermark, missing_under: None },
-                None if source.is_some_and(|place| self.may_give(view, place, number)) => {
-                    return Verdict::Wait;
-                }
-                None => return Verdict::LeaveForValue,
-            }
-        };
-        if self.is_of_prepares() {
-            let Read { write, watermark, missing_under } = read;
-            let read = Read { write: write.map(Arc::new), watermark, missing_under };
-            cx.jobs.tell(self.readers[number][0], News::Agreed(agreed, read));
-        } else {
-            cx.end_read(&self.readers[number], key.id, (&read, None), view.times);
-            cx.counters.read_rounds[0] += 1;
-        }
-        Verdict::Settled
-    }
-
-    /// The result for a key that 2f+1 members call absent, once their horizon is backed.
-    fn absent(
-        &self,
-        cx: &mut Context<impl Cipher>,
-        view: &mut View,
-        number: usize,
-    ) -> Option<Read> {
-        let holders =
-            view.columns.iter().filter(|(_, column)| column[number] == Fingerprint::ABSENT);
-        let holders: SmallVec<[usize; 10]> = holders.map(|(place, _)| *place).collect();
-        if let Some((_, read)) = view.absent.as_ref().filter(|(last, _)| *last == holders) {
-            return read.clone();
-        }
-        let mut tally = tally::Tally::new(cx.threshold());
-        for &member in &holders {
-            let (bounds, shown) = self.shown(member, number)?;
-            tally.add(tally::Answer { member, top: shown.top, state: shown.state, bounds });
-        }
-        let read = Read {
-            write: None,
-            watermark: tally.watermark_of(Fingerprint::ABSENT),
-            missing_under: tally.missing_under(Rank::ABSENT),
-        };
-        let key = cx.key_of(self.asked.reads[number]);
-        let is_backed = |horizon| cx.evidence(cx.group_of(&key.id)).is_backed(&key, horizon);
-        let read = read.missing_under.is_some_and(is_backed).then_some(read);
-        let is_uniform = self.columns.iter().flatten().all(|column| column.bounds.0.len() <= 1);
-        view.absent = is_uniform.then(|| (holders, read.clone()));
-        read
-    }
-
-    /// Whether a value may still come from this member in time.
-    fn may_give(&self, view: &View, place: usize, number: usize) -> bool {
-        view.awaited.contains(&place)
-            || view.awaits_deferred && self.cell(place, number) == Some(&Cell::Deferred)
-    }
-
     /// What a member has said of one key.
     fn shown(&self, place: usize, number: usize) -> Option<(Bounds, Box<Shown>)> {
         let Column { found, bounds } = self.columns[place].as_ref()?;
@@ -420,30 +316,6 @@ impl Lookup {
             *bounds.of(&self.asked.reads[number])?,
             Box::new(Shown { top, state, body, proof: None }),
         ))
-    }
-
-    /// Gives a verdict on each of the keys with these numbers that is still open.
-    fn judge(
-        &self,
-        cx: &mut Context<impl Cipher>,
-        round: &Round,
-        numbers: &[u16],
-        awaited: SmallVec<[usize; 10]>,
-        awaits_deferred: bool,
-    ) -> Vec<(usize, Verdict)> {
-        let answered = self.columns.iter().enumerate();
-        let columns = answered
-            .filter_map(|(place, column)| Some((place, &column.as_ref()?.found.fingerprints[..])))
-            .collect();
-        let watermarks =
-            self.columns.iter().flatten().map(|column| column.bounds.lowest_watermark());
-        let mut watermarks: SmallVec<[Ballot; 10]> = watermarks.collect();
-        let watermark = *watermarks.select_nth_unstable(cx.faults()).1;
-        let times = cx.read_times(round.group, self.sent);
-        let mut view = View { columns, awaited, awaits_deferred, watermark, times, absent: None };
-        let open = numbers.iter().map(|&number| usize::from(number));
-        let open = open.filter(|&number| !self.readers[number].is_empty());
-        open.map(|number| (number, self.settle_read(cx, &mut view, number))).collect()
     }
 
     /// Closes a key, and frees its value. Returns what waited for it.
@@ -478,16 +350,28 @@ impl Lookup {
         let is_awaited = |place: &usize| now < give_up_at && round.members[*place].outstanding > 0;
         let awaited = ranking.trusted().iter().copied().filter(is_awaited).collect();
         round.wake = if now < give_up_at { give_up_at } else { deferred_until };
+        let faults = cx.faults();
+        let senders = self.inflow.senders((self.sent.steady, now), cx.group(round.group), faults);
+        if round.wake <= now && !senders.is_empty() {
+            round.wake = now + cx.tuning.min_hedge;
+        }
 
         let follow_ups = self.follow_ups.replace(Vec::new()).filter(|_| !late);
         let numbers = follow_ups.as_deref().unwrap_or(&self.open);
         let mut failed: SmallVec<[usize; 10]> = smallvec::smallvec![0; self.shares.len()];
         let mut has_deferred: SmallVec<[bool; 10]> = smallvec::smallvec![false; self.shares.len()];
-        for (number, verdict) in self.judge(cx, round, numbers, awaited, now < deferred_until) {
+        for (number, verdict) in
+            self.judge(cx, round, numbers, [awaited, senders], now < deferred_until)
+        {
             match verdict {
                 Verdict::Wait => continue,
                 Verdict::Settled => {
                     self.close(round, number);
+                    continue;
+                }
+                Verdict::AskAgain => {
+                    let id = self.asked.reads[number];
+                    self.close(round, number).into_iter().for_each(|job| cx.repeat_get(job, id));
                     continue;
                 }
                 Verdict::Leave => {}
@@ -509,7 +393,8 @@ impl Lookup {
         }
         for (place, &count) in failed.iter().enumerate().filter(|(_, count)| **count > 0) {
             let (link, (start, end)) = (cx.link(round.group, place), self.shares[place]);
-            link.score.failed_values(count, (end - start).into(), slack);
+            let delay = slack + now.saturating_sub(deferred_until);
+            link.score.failed_values(count, (end - start).into(), delay);
             if now >= deferred_until && has_deferred[place] {
                 link.deferrals.sample(now, now - self.sent.steady);
             }
