@@ -46,7 +46,7 @@ What is left:
 
 - Through another gateway, a write that is younger than a quarter of the timeout can still land late. So can one whose gateway's clock is ahead by more than the gap between the two commands. Ending those means refusing ordinary writes whenever clocks differ.
 - A gateway whose clock is wrong by a day drops the others' cutoffs of the keys that it replaces. One that is over 2 s slow can lose its own to merging, for the writes of open connections.
-- A gateway whose clock is set back keeps its lead until it restarts.
+- A gateway whose clock is set back keeps its lead until it restarts. That [lost a write](bugs/gateway-keeps-its-clocks-lead.md), and the lead now counts only among its own commands.
 - The library's and the command's writes keep cutoffs, and leave none.
 
 ## Under other ways of writing

@@ -39,7 +39,7 @@ pub(crate) struct Arrivals {
     annotation_life: Box<dyn Fn() -> Micros + Send + Sync>,
     started: Instant,
     /// The time at `started`. It follows the wall clock forward and never back, so that no step of that
-    /// changes the order of two commands.
+    /// changes the order of two commands. Other gateways' are compared with them by the wall clock itself.
     origin: AtomicU64,
     /// Reports each socket once, when its peer has closed or reset it.
     epoll: OwnedFd,
@@ -228,11 +228,13 @@ impl Sender {
 
     pub(super) fn write(&self, received: Received) -> Write {
         let connection = (self.id % u64::from(u32::MAX)) as u32 + 1;
+        let now = self.all.now();
         Write {
             source: Source { gateway: self.all.gateway, connection },
             received,
             is_given_up: self.is_given_up(received),
-            now: self.all.now(),
+            now,
+            lead: now.saturating_sub((self.all.wall)()),
             timeout: self.all.timeout,
         }
     }

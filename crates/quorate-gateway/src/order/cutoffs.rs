@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::MAX_ANNOTATION;
-use quorate_protocol::client::CLOCK_TOLERANCE;
+use quorate_protocol::client::{CLOCK_AGREEMENT, CLOCK_TOLERANCE};
 use quorate_protocol::time::{Micros, SECOND};
 use smallvec::SmallVec;
 
@@ -39,6 +39,8 @@ pub(crate) struct Write {
     pub(super) received: Received,
     pub(super) is_given_up: bool,
     pub(super) now: Micros,
+    /// How far those times are ahead of the wall clock, since that was set back.
+    pub(super) lead: Micros,
     pub(super) timeout: Micros,
 }
 
@@ -46,6 +48,14 @@ impl Write {
     /// Another command of the same connection, so much later.
     pub(crate) fn later(self, received: Received, elapsed: Micros) -> Self {
         Self { received, now: self.now + elapsed, ..self }
+    }
+
+    /// The same command as from another gateway, whose times are the wall clock's.
+    fn by_wall_clock(&self) -> Self {
+        let [at, earliest, now] = [self.received.at, self.received.earliest, self.now]
+            .map(|it| it.saturating_sub(self.lead));
+        let source = Source { gateway: (!self.source.gateway).max(1), ..self.source };
+        Self { source, received: Received { at, earliest }, now, lead: 0, ..*self }
     }
 
     /// The time before which it ends the writes that were given up, or the others.
@@ -90,9 +100,12 @@ impl Cutoff {
     /// that was given up too. A merged cutoff may be the gateway's own.
     fn binds(&self, write: &Write) -> bool {
         let has_waited = write.received.earliest + write.timeout / 4 <= write.now;
+        let by_wall = write.by_wall_clock();
         if self.source.gateway == write.source.gateway {
             self.source != write.source
-        } else if self.time > write.now + CLOCK_TOLERANCE {
+        } else if self.source.gateway == by_wall.source.gateway {
+            self.source != by_wall.source && self.time <= by_wall.now
+        } else if self.time > by_wall.now + CLOCK_TOLERANCE {
             has_waited && write.is_given_up
         } else {
             has_waited || self.source == Source::default()
@@ -118,23 +131,32 @@ impl Cutoffs {
 
     pub(crate) fn end(&self, write: &Write) -> bool {
         let earliest = write.received.earliest;
-        let ends = |it: &Cutoff| earliest < it.time_for(write.is_given_up) && it.binds(write);
+        let ends = |it: &Cutoff| {
+            let is_own = it.source.gateway == write.source.gateway;
+            let lead = if is_own { 0 } else { write.lead };
+            earliest.saturating_sub(lead) < it.time_for(write.is_given_up) && it.binds(write)
+        };
         earliest + KEPT / 2 < write.now || self.0.iter().any(ends)
     }
 
+    /// A gateway whose clock was set back leaves two cutoffs. One keeps the order of its own commands, and
+    /// the other is for gateways that would take that one for a fast clock's.
     pub(super) fn raise(&mut self, write: &Write, reach: Reach) {
-        let gateway = write.source.gateway;
+        let (gateway, wall) = (write.source.gateway, write.now.saturating_sub(write.lead));
         let mut own = self.take(gateway);
+        if write.lead > CLOCK_AGREEMENT {
+            self.raise(&write.by_wall_clock(), reach);
+        }
         // A cutoff spares a connection's later writes only if no other connection's would end them.
         let is_sole = own.source == write.source || own.time <= write.received.earliest;
         own.source = if is_sole { write.source } else { Source { gateway, connection: 0 } };
         own.raise(write.ends_before(reach, true), write.ends_before(reach, false));
 
-        self.0.retain(|it| it.time.abs_diff(write.now) < KEPT);
+        self.0.retain(|it| it.time.abs_diff(wall) < KEPT);
         let mut merged = self.take(0);
         self.0.sort_unstable_by_key(|it| std::cmp::Reverse(it.time));
         while let Some(&oldest) = self.0.last()
-            && (self.0.len() > MOST - 2 || oldest.time + MERGED_AFTER < write.now)
+            && (self.0.len() > MOST - 2 || oldest.time + MERGED_AFTER < wall)
         {
             merged.raise(oldest.time, oldest.time_for(false));
             self.0.pop();
@@ -158,7 +180,7 @@ mod tests {
 
     fn write(gateway: u32, connection: u32, at: Micros, is_given_up: bool) -> Write {
         let (source, received) = (Source { gateway, connection }, Received { at, earliest: at });
-        Write { source, received, is_given_up, now: at, timeout: SECOND }
+        Write { source, received, is_given_up, now: at, lead: 0, timeout: SECOND }
     }
 
     #[test]

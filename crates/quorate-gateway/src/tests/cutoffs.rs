@@ -1,5 +1,8 @@
 //! Writes that nothing waits for, through one gateway or two. Only their keys' cutoffs stop them.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -166,4 +169,45 @@ async fn no_write_is_applied_once_the_servers_may_have_dropped_its_keys_cutoffs(
         sleep(Duration::from_secs(seconds)).await;
         assert_eq!(judge.admits(received, &Cutoffs::default()), is_admitted);
     }
+}
+
+/// A gateway whose clock was so far ahead when it started, and is right now.
+fn corrected(right: &Gateway, ahead: i64) -> Gateway {
+    let ahead = Arc::new(AtomicI64::new(ahead));
+    let gateway = right.sibling_with(ahead.clone());
+    ahead.store(0, SeqCst);
+    gateway
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_was_put_right_saves_no_write_from_a_later_replacement() {
+    for ahead in [1500, HOUR, 480 * HOUR] {
+        for (slow, replacing) in [(1, &[0][..]), (0, &[1]), (1, &[1, 0]), (0, &[0, 1])] {
+            let right = Gateway::new();
+            let gateways = [right.sibling(0), corrected(&right, ahead)];
+            right.script([Fate::Overtaken(1000)]);
+            let mut open = gateways[slow].connect();
+            open.send("SET k old\n").await;
+            sleep(20 * MOMENT).await;
+            // Only the first of these ends the write, and the second must keep its cutoff.
+            for (gateway, command) in replacing.iter().zip(["ERASE k", "SET k new"]) {
+                assert_eq!(gateways[*gateway].connect().ask(command).await, "+OK|");
+            }
+            let reply = open.replies().await;
+            assert!(reply.starts_with("-NOTAPPLIED"), "{ahead}, {slow}, {replacing:?}: {reply}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_steps_back_keeps_the_order_of_its_own_gateways_commands() {
+    let ahead = Arc::new(AtomicI64::new(HOUR));
+    let gateway = Gateway::new().sibling_with(ahead.clone());
+    gateway.script([Fate::Overtaken(100)]);
+    let mut closed = gateway.send_and_close("SET k 1").await;
+    sleep(MOMENT).await;
+    ahead.store(0, SeqCst);
+    assert_eq!(gateway.connect().ask("SET k 7").await, "+OK|");
+    assert!(closed.replies().await.starts_with("-NOTAPPLIED"));
+    assert_eq!(gateway.send_and_close("INCR k").await.replies().await, ":8|");
 }

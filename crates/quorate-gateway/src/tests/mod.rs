@@ -24,6 +24,8 @@ mod turns;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -292,10 +294,15 @@ impl Queue for Calls {
 
 /// Its wall clock follows the virtual time.
 fn arrivals(timeout: Duration, millis_ahead: i64) -> Arc<Arrivals> {
+    arrivals_with(timeout, Arc::new(millis_ahead.into()))
+}
+
+fn arrivals_with(timeout: Duration, millis_ahead: Arc<AtomicI64>) -> Arc<Arrivals> {
     thread_local!(static EPOCH: Instant = Instant::now());
     let (epoch, origin) = (EPOCH.with(|it| *it), 1_800_000_000 * SECOND);
     let wall = move || {
-        (origin + epoch.elapsed().as_micros() as Micros).saturating_add_signed(1000 * millis_ahead)
+        (origin + epoch.elapsed().as_micros() as Micros)
+            .saturating_add_signed(1000 * millis_ahead.load(SeqCst))
     };
     Arrivals::new(timeout, wall, || u64::MAX).unwrap()
 }
@@ -335,8 +342,13 @@ impl Gateway {
 
     /// Another gateway of its cluster, whose clock is ahead by so many milliseconds.
     fn sibling(&self, ahead: i64) -> Self {
+        self.sibling_with(Arc::new(ahead.into()))
+    }
+
+    /// The same, for a clock that may be set.
+    fn sibling_with(&self, ahead: Arc<AtomicI64>) -> Self {
         let mut sibling = Self::with(|shared| shared.store = self.0.store.clone());
-        Arc::get_mut(&mut sibling.0).unwrap().arrivals = arrivals(DEFAULT_TIMEOUT, ahead);
+        Arc::get_mut(&mut sibling.0).unwrap().arrivals = arrivals_with(DEFAULT_TIMEOUT, ahead);
         sibling
     }
 

@@ -13,7 +13,7 @@ use crate::limits::Limits;
 use crate::map::{GroupId, Map, Node, NodeId};
 use crate::offence::Offence;
 use crate::record::{Id, Key};
-pub use crate::rules::clock::{CLOCK_TOLERANCE, Times};
+pub use crate::rules::clock::{CLOCK_AGREEMENT, CLOCK_TOLERANCE, Times};
 use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Denial, Refusal, Reply, Request};

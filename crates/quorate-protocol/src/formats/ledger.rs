@@ -19,7 +19,8 @@ pub struct Ledger {
     pub ceiling: Ballot,
     /// The highest ceiling that a writer has signed. An era's certificate vouches for a higher one.
     pub signed_ceiling: Option<Signed<Ceiling>>,
-    /// The latest time that a writer has signed.
+    /// The latest time that a writer has signed, as far as the replica's own clock bore it out. It falls with
+    /// that clock.
     pub signed_clock: Micros,
     /// See [`Bounds`](super::bounds::Bounds).
     pub watermark: Ballot,
@@ -31,7 +32,8 @@ pub struct Ledger {
     pub ripe: Ballot,
     /// The slots that have more than those bounds.
     pub head_starts: HeadStarts,
-    /// Watermarks that all members had claimed, each with the wall clock then, oldest first.
+    /// Watermarks that all members had claimed, oldest first. Each has a time, of which only the differences
+    /// mean anything: the replica has run for that long between the two.
     pub claimed: Vec<(Micros, Ballot)>,
     /// The first ballot of the last restore's era. Receipts and horizons below it are void.
     pub restored: Ballot,

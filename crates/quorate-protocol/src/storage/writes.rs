@@ -106,7 +106,7 @@ pub struct Dead {
 }
 
 impl Dead {
-    /// What a replica with these bounds drops.
+    /// The most that a replica with these bounds drops.
     pub fn under(bounds: &Bounds) -> Self {
         let Horizon { ballot, clock } = bounds.ripe_horizon();
         Self { below: bounds.watermark.min(ballot), clock }

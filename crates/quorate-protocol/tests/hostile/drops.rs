@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use quorate_protocol::client::{Decision, Operation, Replacement, Write};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::replica::{Machine, Tuning};
 use quorate_protocol::status::Cause;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -174,4 +176,23 @@ fn status_names_a_liar_that_stops_drops_with_a_creeping_claim() {
     wired.run(2 * GRACE);
     let causes = wired.group.replicas[0].status().stuck.into_iter().map(|it| it.cause);
     assert_eq!(Vec::from_iter(causes), [Cause::Unclaimed(vec![wired.group.node(3)])]);
+}
+
+/// That writer's ceiling stays the highest, and so does the time in it.
+#[test]
+fn keys_are_dropped_after_a_writers_clock_was_once_ahead() {
+    let mut wired = deleted();
+    let writer = wired.group.writer(1);
+    let Ballot { era, counter, .. } = writes::ballot(wired.group.now + 40 * SECOND);
+    let (namespace, signer) = (writer.namespace, writer.key.public());
+    let body = Ceiling { namespace, signer, era, counter, clock: 1000 * GRACE };
+    let signed = Signed::new(&wired.group.map.cluster, &writer.key, body);
+    for member in 0..4 {
+        let caller = wired.group.call(member, signer, Some(writer.credential.clone()));
+        wired.group.send(caller, Request::Ceiling(signed.clone().into()));
+        wired.run(10 * MILLISECOND);
+        wired.group.hang_up(caller);
+    }
+    wired.perform(1, dying(wired.group.now + GRACE));
+    run_until_dropped(&mut wired);
 }

@@ -14,6 +14,7 @@ use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::{Epoch, Layout, Map, MapBody, Node, NodeId, Phase, SLOTS, SlotSet};
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::replica::acceptor::CheckedBatch;
+use quorate_protocol::time::{Micros, SECOND};
 
 /// The one that clients use.
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
@@ -107,8 +108,13 @@ pub fn write(key: Key, counter: u64, trail: &[Fingerprint], value: &[u8]) -> Has
 
 /// A write whose discard time is the first second.
 pub fn tombstone(key: Key, counter: u64) -> HashedWrite {
-    let header =
-        Header { ballot: ballot(counter), discard: Some(DiscardTime(1)), ..Header::default() };
+    dying(key, counter, SECOND)
+}
+
+/// A write that may be dropped from `time`.
+pub fn dying(key: Key, counter: u64, time: Micros) -> HashedWrite {
+    let discard = Some(DiscardTime((time / SECOND) as u32));
+    let header = Header { ballot: ballot(counter), discard, ..Header::default() };
     HashedWrite::new(key, Write { header, ciphertext: vec![0; 8].into() })
 }
 

@@ -77,14 +77,12 @@ impl World {
         if horizon.ballot == Ballot::ZERO {
             return None;
         }
-        let (mut ahead, mut swing) = (0, 0);
+        let mut ahead = 0;
         for index in Vec::from_iter(self.servers.keys().copied()) {
-            let process = self.process(Host::Server(index));
-            ahead = process.most_ahead.max(ahead);
-            swing = (process.most_ahead + process.most_behind).max(swing);
+            ahead = self.process(Host::Server(index)).most_ahead.max(ahead);
         }
         let (known, now) = (&self.oracle.horizons, self.env.now);
-        let grace = self.plan.replica.passes.grace.saturating_sub(swing + self.plan.clock_grain);
+        let grace = self.plan.replica.passes.grace;
         let backers = known.watermarks.keys().filter_map(|it| known.reached_at(it, horizon.ballot));
         let has_waited = |node: &NodeId| {
             self.servers[&(node.0 as usize)].liar

@@ -18,7 +18,7 @@ use crate::map::NodeId;
 use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
 use crate::storage::writes::{Change, Dead, Entry, Update, WriteStore};
-use crate::time::Micros;
+use crate::time::{Micros, Now};
 
 pub(super) struct Books {
     namespace: Namespace,
@@ -30,17 +30,15 @@ pub(super) struct Books {
     has_new_certificates: bool,
     /// When the latest ledger must be on its way to the disk, if it has changed.
     commit_by: Option<Micros>,
+    /// The wall clock at the last poll, and the latest time that a writer has signed since.
+    wall: Micros,
+    heard_clock: Micros,
     /// What the store was last told to drop.
     dead: Dead,
     /// How many commits have begun, and how many have landed.
     commits: (u64, u64),
     /// The keys whose tops it can't read. Each has the tightest bound on its ballot, once that is known.
     unreadable: BTreeMap<Id, Option<Rank>>,
-}
-
-fn dead_by(ledger: &Ledger) -> Dead {
-    let Ledger { watermark, horizon, ripe, .. } = *ledger;
-    Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() })
 }
 
 /// A top as a listing shows it. That bounds its own ballot, where the index bounds only its segment's.
@@ -65,6 +63,8 @@ impl Books {
             in_flight: None,
             durable: ledger,
             commit_by: Some(0),
+            wall: 0,
+            heard_clock: 0,
             dead: Dead::default(),
             commits: (0, 0),
             unreadable: BTreeMap::new(),
@@ -111,6 +111,19 @@ impl Books {
         let Ledger { watermark, endorsed, horizon, ripe, .. } = self.durable;
         let (ceiling, minimum) = (self.acceptor.ceiling(), self.acceptor.minimum());
         Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe }
+    }
+
+    /// The tops that it may drop.
+    pub(super) fn dead(&self) -> Dead {
+        self.dead_by(&self.durable)
+    }
+
+    /// A horizon's clock never falls, and may date from a moment when clocks were ahead. So it only bounds
+    /// the drops, which also wait for the present clocks of the replica and of a writer.
+    fn dead_by(&self, ledger: &Ledger) -> Dead {
+        let Ledger { watermark, horizon, ripe, signed_clock, .. } = *ledger;
+        let most = Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() });
+        Dead { clock: most.clock.min(signed_clock).min(self.wall), ..most }
     }
 
     /// A hint that these keys are about to be used.
@@ -193,11 +206,26 @@ impl Books {
     /// Takes in a ceiling whose signer may write.
     pub(super) fn raise_ceiling(&mut self, now: Micros, signed: Signed<Ceiling>) {
         self.acceptor.raise_ceiling(signed.body.ballot());
-        if signed.body.clock > self.latest.signed_clock {
-            self.edit(now).signed_clock = signed.body.clock;
-        }
         if self.is_news(&signed.body) {
             self.edit(now).signed_ceiling = Some(signed);
+        }
+    }
+
+    /// Takes in the time of a ceiling that a writer has lately signed. It counts from the next poll.
+    pub(super) fn hear_clock(&mut self, signed: &Signed<Ceiling>) {
+        // The one that it keeps was counted when it came, and may be of any age by now.
+        if self.latest.signed_ceiling.as_ref() != Some(signed) {
+            self.heard_clock = self.heard_clock.max(signed.body.clock);
+        }
+    }
+
+    /// Keeps no signed time that its own clock has yet to reach, so that two clocks which are wrong at
+    /// different moments never confirm each other.
+    pub(super) fn read_clock(&mut self, now: Now) {
+        let signed = self.latest.signed_clock.max(take(&mut self.heard_clock)).min(now.wall);
+        self.wall = now.wall;
+        if signed != self.latest.signed_clock {
+            self.edit(now.steady).signed_clock = signed;
         }
     }
 
@@ -347,7 +375,7 @@ impl Books {
 
     /// Makes a current candidate the key's top. Returns `false` if no ceiling covers it yet.
     pub(super) fn install(&mut self, id: Id, write: Option<Held>, state: State) -> bool {
-        let is_alive = |write: &Held| !dead_by(&self.latest).includes(write.header());
+        let is_alive = |write: &Held| !self.dead_by(&self.latest).includes(write.header());
         let write = write.filter(is_alive);
         self.acceptor.install(id, write, state)
     }
@@ -363,7 +391,7 @@ impl Books {
 
     /// When it needs a commit to begin.
     pub(super) fn commit_by(&self) -> Micros {
-        let is_urgent = self.acceptor.wants_commit() || self.dead != dead_by(&self.durable);
+        let is_urgent = self.acceptor.wants_commit() || self.dead != self.dead();
         let due = self.commit_by.into_iter().chain(self.acceptor.states_due()).min();
         if is_urgent { 0 } else { due.unwrap_or(Micros::MAX) }
     }
@@ -384,7 +412,7 @@ impl Books {
         self.commits.0 += 1;
         self.in_flight = self.commit_by.take().map(|_| self.latest.clone());
         // A key may show as absent only under a horizon that the replica shows too.
-        let dead = dead_by(&self.durable);
+        let dead = self.dead();
         let dead = (std::mem::replace(&mut self.dead, dead) != dead).then_some(dead);
         Part {
             namespace: self.namespace,

@@ -20,6 +20,8 @@ pub(super) struct Endorser {
     hurried: (Ballot, Micros),
     /// When it may next ask a writer for the time.
     ask_at: Micros,
+    /// When it first looked at the ledger's claims, and the time of the last of them then.
+    resumed: Option<(Micros, Micros)>,
 }
 
 /// The watermark that each member has claimed in its present incarnation.
@@ -64,7 +66,7 @@ impl Endorser {
             return;
         }
         let by_all = view.faults().reached_by_all(claims(view, books, sources)).unwrap_or_default();
-        let a_grace_ago = ripen(now.wall, view.settings.grace, books, by_all);
+        let a_grace_ago = self.ripen(now.steady, view.settings.grace, books, by_all);
         // Slots that have been joined catch up with each other's horizons, with no second grace.
         let joined = joined_horizons(books, sources);
         let a_grace_ago = joined.iter().map(|it| it.ripe).fold(a_grace_ago, Ballot::max);
@@ -95,6 +97,7 @@ impl Endorser {
         let is_news = |old: &Endorsement| {
             old.watermark < new.watermark
                 || old.ripe < new.ripe
+                || old.clock > now.wall
                 || old.clock.saturating_add(view.settings.grace / STEPS) <= new.clock
                 || old.clock < new.clock
                     && new.clock < now.wall.saturating_sub(view.settings.grace / STEPS)
@@ -103,6 +106,32 @@ impl Endorser {
         if self.own.as_ref().is_none_or(|own| is_news(&own.body)) {
             self.own = Some(Signed::new(&view.cluster, &view.secret, new));
         }
+    }
+
+    /// Samples what all members claim, and returns what they claimed a grace ago.
+    ///
+    /// Samples age by the steady clock, so no step of the wall clock shortens a grace. A restart goes on from
+    /// the last one, so they are taken for as long as any claim waits.
+    fn ripen(
+        &mut self,
+        steady: Micros,
+        grace: Micros,
+        books: &mut Books,
+        by_all: Ballot,
+    ) -> Ballot {
+        let mut claimed = books.latest().claimed.clone();
+        let (last_at, last) = claimed.last().copied().unwrap_or_default();
+        let (since, from) = *self.resumed.get_or_insert((steady, last_at));
+        let now = from + (steady - since);
+        let ripe = claimed.partition_point(|(at, _)| at + grace <= now).checked_sub(1);
+        let watermark = ripe.map_or(Ballot::ZERO, |ripe| claimed[ripe].1);
+        let highest = last.max(by_all);
+        if watermark < highest && (claimed.is_empty() || last_at + grace / STEPS <= now) {
+            claimed.push((now, highest));
+        }
+        claimed.drain(..ripe.unwrap_or(0));
+        books.set_claimed(claimed);
+        watermark
     }
 
     /// Makes the best horizons of the members' latest endorsements.
@@ -133,20 +162,4 @@ fn joined_horizons(books: &Books, sources: &[Source]) -> Vec<HeadStart> {
     let (own, shown) = (books.durable(), sources.iter().flat_map(|it| it.head_starts.iter()));
     let reached = shown.filter(|it| it.is_reached_by(own.horizon, own.ripe));
     own.head_starts.iter().chain(reached).cloned().collect()
-}
-
-/// Samples what all members claim, and returns what they claimed a grace ago.
-fn ripen(wall: Micros, grace: Micros, books: &mut Books, by_all: Ballot) -> Ballot {
-    let mut claimed = books.latest().claimed.clone();
-    // A clock that was once far ahead must not stop drops for as long.
-    claimed.iter_mut().for_each(|(at, _)| *at = wall.min(*at));
-    let (last_at, last) = claimed.last().copied().unwrap_or_default();
-    if last < by_all && (claimed.is_empty() || last_at + grace / STEPS <= wall) {
-        claimed.push((wall, by_all));
-    }
-    let ripe = claimed.partition_point(|(at, _)| at + grace <= wall).checked_sub(1);
-    let watermark = ripe.map_or(Ballot::ZERO, |ripe| claimed[ripe].1);
-    claimed.drain(..ripe.unwrap_or(0));
-    books.set_claimed(claimed);
-    watermark
 }

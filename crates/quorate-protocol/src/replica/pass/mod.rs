@@ -67,7 +67,7 @@ use crate::record::{Fingerprint, Id, Key, Namespace};
 use crate::replica::acceptor::{Acceptance, Acceptor, Top};
 use crate::rules::endorse::is_of_latest;
 use crate::storage::Damaged;
-use crate::storage::writes::WriteStore;
+use crate::storage::writes::{Dead, WriteStore};
 use crate::time::{Micros, Now};
 
 /// What each live write adds to the feeder's share. That pays for listing it, and no liar can spend much of it.
@@ -188,6 +188,16 @@ impl Passes {
         self.namespaces.get(namespace)?.books().latest().signed_ceiling.as_ref()
     }
 
+    /// See [`Ledger::signed_clock`].
+    pub fn signed_clock(&self, namespace: &Namespace) -> Option<Micros> {
+        Some(self.namespaces.get(namespace)?.books().latest().signed_clock)
+    }
+
+    /// The tops that it may drop.
+    pub fn dead(&self, namespace: &Namespace) -> Option<Dead> {
+        Some(self.namespaces.get(namespace)?.books().dead())
+    }
+
     /// What an answer shows of a key. It needs no read, so its ballot may be an upper bound.
     pub fn top(&self, store: &dyn WriteStore, key: &Key) -> Option<Top> {
         Some(self.namespaces.get(&key.namespace)?.books().top(store, key.id))
@@ -213,6 +223,7 @@ impl Passes {
     /// Takes in a ceiling whose signature has been checked, and whose signer may write.
     pub fn raise_ceiling(&mut self, now: Micros, ceiling: Signed<Ceiling>) {
         if let Some(pass) = self.namespaces.get_mut(&ceiling.body.namespace) {
+            pass.books_mut().hear_clock(&ceiling);
             pass.books_mut().raise_ceiling(now, ceiling);
         }
     }

@@ -43,9 +43,9 @@ impl<S: Storage> Replica<S> {
         }
         self.check_signer(&writer, ballot)?;
         let is_news = |set: SetId| {
-            self.sets[set].signed_ceiling(&namespace).is_none_or(|own| {
-                own.body.ballot() < ballot || own.body.clock.saturating_add(CLOCK_STEP) <= clock
-            })
+            let is_later = |own: Micros| own.saturating_add(CLOCK_STEP) <= clock.min(self.now.wall);
+            self.sets[set].signed_ceiling(&namespace).is_none_or(|own| own.body.ballot() < ballot)
+                || self.sets[set].signed_clock(&namespace).is_some_and(is_later)
         };
         if self.sets.ids().any(is_news) {
             if !signed.is_by(&self.state.map.cluster, &signer) {

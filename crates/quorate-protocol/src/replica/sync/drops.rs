@@ -60,9 +60,9 @@ impl Sets {
     }
 
     fn dead(&self, namespace: &Namespace) -> Option<Dead> {
-        let bounds = || self.each.iter().filter_map(|set| set.passes.bounds(namespace));
-        let below = bounds().map(|it| Dead::under(&it).below).min()?;
-        let clock = bounds().map(|it| Dead::under(&it).clock).min()?;
+        let each = || self.each.iter().filter_map(|set| set.passes.dead(namespace));
+        let below = each().map(|it| it.below).min()?;
+        let clock = each().map(|it| it.clock).min()?;
         (below > Ballot::ZERO).then_some(Dead { below, clock })
     }
 }

@@ -14,7 +14,7 @@ use super::bench::{Bench, PEERS, certificate, endorsement, is_lookup, put, rank}
 use super::quick;
 use crate::samples::*;
 
-fn endorsed(bench: &mut Bench) -> Option<Endorsement> {
+pub fn endorsed(bench: &mut Bench) -> Option<Endorsement> {
     let reports = bench.ask(Request::Open(SlotSet::from_fn(|_| true))).reports;
     let report = reports.into_iter().find(|report| report.namespace == NAMESPACE).unwrap();
     let own = report.evidence.endorsement.map(|signed| signed.body);
@@ -23,7 +23,7 @@ fn endorsed(bench: &mut Bench) -> Option<Endorsement> {
 }
 
 /// Its watermark is at 20, and these peers claim as much.
-fn claimed_by<const N: usize>(peers: [usize; N]) -> Bench {
+pub fn claimed_by<const N: usize>(peers: [usize; N]) -> Bench {
     let mut bench = Bench::new();
     bench.seal(PEERS, 20);
     bench.each(peers, |peer| peer.stance.bounds.watermark = ballot(20));

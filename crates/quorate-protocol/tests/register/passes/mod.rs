@@ -1,6 +1,7 @@
 //! Passes, merges and horizons: each rule beside scripted peers, and then whole groups.
 
 mod bench;
+mod clocks;
 mod costs;
 mod distance;
 mod feeder;

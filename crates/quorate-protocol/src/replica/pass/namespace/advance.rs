@@ -33,6 +33,7 @@ impl Pass {
     ) -> Result<Micros, Damaged> {
         let (namespace, mut notices) = (self.books.namespace(), Vec::new());
         let mut wake = self.next_tick;
+        self.books.read_clock(now);
         self.books.acceptor.poll(cx.now, &mut notices);
         if self.next_tick <= cx.now {
             self.next_tick = cx.now + tick;

@@ -54,6 +54,10 @@ impl Pass {
             .ceiling
             .take_if(|it| cx.host.could_sign(&namespace, &it.body.signer, it.body.era))
         {
+            // A merge is shown the highest ceiling that was ever signed, whose clock may have been far ahead.
+            if !self.books.is_merging() {
+                self.books.hear_clock(&ceiling);
+            }
             self.books.raise_ceiling(cx.now, ceiling);
         }
         for certificate in &mut evidence.certificates {
