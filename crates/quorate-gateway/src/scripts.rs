@@ -31,8 +31,13 @@ use crate::resp::Reply;
 
 /// How many slow scripts run at once. Each takes a thread, and up to 64 MiB.
 const WORKERS: usize = 8;
-/// A part of the script with which django-redis and django-valkey increment a key.
-const DJANGO_INCREMENT: &[u8] = b".call('INCRBY', KEYS[1], ARGV[1])";
+/// The scripts with which django-redis increments a key, without their indentation. django-valkey has `server`
+/// for `redis`.
+const DJANGO_INCREMENTS: [&str; 2] = [
+    "\nreturn redis.call('INCRBY', KEYS[1], ARGV[1])\n",
+    "\nlocal exists = redis.call('EXISTS', KEYS[1])\nif (exists == 1) then\n\
+     return redis.call('INCRBY', KEYS[1], ARGV[1])\nelse return false end\n",
+];
 
 /// What a gateway's connections share.
 pub(crate) struct Scripts {
@@ -173,7 +178,12 @@ impl Eval {
 
     /// Whether its sender takes any error for "not applied", and then writes the key by other means.
     pub(crate) fn has_fallback(&self) -> bool {
-        memchr::memmem::find(self.invocation.script.source(), DJANGO_INCREMENT).is_some()
+        let source = self.invocation.script.source();
+        let plain =
+            |line: &[u8]| String::from_utf8_lossy(line.trim_ascii()).replace("server", "redis");
+        let is_it =
+            |script: &&str| source.split(|it| *it == b'\n').map(plain).eq(script.split('\n'));
+        source.starts_with(b"\n") && DJANGO_INCREMENTS.iter().any(is_it)
     }
 
     /// The memory of its keys and arguments.

@@ -4,6 +4,12 @@ use super::{Fate, Gateway, request};
 use crate::limits::DEFAULT_TIMEOUT;
 
 const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
+const INCREMENT_IF_PRESENT: &str = "
+    local exists = redis.call('EXISTS', KEYS[1])
+    if (exists == 1) then
+        return redis.call('INCRBY', KEYS[1], ARGV[1])
+    else return false end
+    ";
 
 #[tokio::test(start_paused = true)]
 async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
@@ -30,6 +36,9 @@ async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_fro
         (INCREMENT, Fate::NotApplied, "-LOADING NOTAPPLIED "),
         (&INCREMENT.replace("redis", "server"), Fate::NotApplied, "-LOADING NOTAPPLIED "),
         (INCREMENT, Fate::Stalled, ""),
+        (INCREMENT.trim(), Fate::Stalled, "-UNKNOWN "),
+        (&format!("\n  redis.call('DEL', KEYS[1]){INCREMENT}"), Fate::Stalled, "-UNKNOWN "),
+        (INCREMENT_IF_PRESENT, Fate::NotApplied, "-LOADING NOTAPPLIED "),
         ("return 1", Fate::NotApplied, "-NOTAPPLIED "),
         ("return 1", Fate::Stalled, "-UNKNOWN "),
     ] {
