@@ -45,7 +45,7 @@ pub use cell::{Cell, Value, convert};
 pub use command::{Command, Effect, Gather, Invocation, Keys, Spec, check_keys, parse};
 pub use data::{Data, Unstorable, is_sound};
 pub use expiry::{Expiry, Guard, too_distant};
-pub use list::{Anchor, List, PageId, Pages};
+pub use list::{Anchor, Edition, List, PageId, Pages};
 pub use members::cursor;
 pub use pattern::Pattern;
 pub use reply::{Protocol, Reply, format_double};

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_commands::{Anchor, List, PageId, Pages};
+use quorate_commands::{Anchor, Edition, List, PageId, Pages};
+use quorate_protocol::time::Now;
 
 use super::turns::Turn;
 use super::{Record, hidden, lock};
@@ -125,10 +126,12 @@ impl Plan {
             if !has_slack {
                 intention.tries = TRIES;
             }
+            let recovered = client.eras().and_then(|it| it.last_recovery()).unwrap_or_default();
+            let now = Edition { recovered, time: Now::read().wall };
             match intention.carry_out(
                 (key.name, list),
                 (is_new_owner, is_urgent),
-                pages,
+                (pages, now),
                 records,
             )? {
                 Some(list) => content.bytes = list.encode().expect("it is not empty").into(),
@@ -149,7 +152,7 @@ impl Intention {
         &mut self,
         (name, mut list): (&[u8], List),
         (is_new_owner, is_urgent): (bool, bool),
-        pages: &Pages,
+        (pages, now): (&Pages, Edition),
         records: &mut Records,
     ) -> Result<Option<List>, Reason> {
         let is_full = |it: Anchor| it.owners.len() >= MAX_OWNERS && !it.owners.contains(name);
@@ -161,15 +164,20 @@ impl Intention {
             }
         }
         self.slot = list.slot().or(self.slot);
+        let has_gathered = match list.gather_short_runs(pages) {
+            Err(error) if error.is_lack_of_pages() => return Ok(None),
+            // A lost page must not fail a push.
+            gathered => gathered == Ok(true),
+        };
         let mut found = self.slot.and_then(|slot| Some((slot, anchor(records, slot)?)));
         let is_taken = |it: &Anchor| !it.is_empty() && !it.owners.contains(name);
         if found.take_if(|(_, anchor)| list.slot().is_none() && is_taken(anchor)).is_some() {
             self.slot = None;
         }
-        let must_spill = is_urgent || self.is_detached;
+        let must_spill = is_urgent || self.is_detached || has_gathered;
         if let Some((slot, mut anchor)) = found.clone() {
             let (mut spilled, mut is_short_of_keys) = (list.clone(), false);
-            let new = spilled.spill((slot, &mut anchor), self.seed, |page| {
+            let new = spilled.spill((slot, &mut anchor), (self.seed, now), |page| {
                 let has_key = records.contains_key(&Record::Page(page));
                 is_short_of_keys |= !has_key;
                 has_key
@@ -186,7 +194,7 @@ impl Intention {
             return Ok(Some(list));
         }
         let (slot, mut anchor) = found.unwrap_or_else(|| (0, Anchor::presumed(&list)));
-        let new = list.spill((slot, &mut anchor), self.seed, |_| true);
+        let new = list.spill((slot, &mut anchor), (self.seed, now), |_| true);
         self.bytes = new.iter().map(|(_, stored)| stored.len()).sum();
         self.pages = new.into_iter().map(|(page, _)| page).collect();
         self.tries += 1;

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use quorate_protocol::crypto::encode;
 use rangemap::RangeSet;
 
-use super::{List, PageId};
+use super::{Edition, List, PageId};
 
 /// Names some pages, and every key whose list may use them. The transaction that writes a page, or gives
 /// a list to another key, also changes the anchor. So a page that no owner uses will never be used again,
@@ -17,6 +18,8 @@ pub struct Anchor {
     pub owners: BTreeSet<Vec<u8>>,
     /// The numbers that each series has ever had, while it has a page left.
     used: BTreeMap<u64, Range<i64>>,
+    /// The last spill of each of those, unless 0.4.0 made it.
+    editions: BTreeMap<u64, Edition>,
     /// The series and numbers of the pages that may exist.
     stored: RangeSet<(u64, i64)>,
 }
@@ -27,25 +30,29 @@ fn only(PageId { series, number, .. }: PageId) -> Range<(u64, i64)> {
 
 impl Anchor {
     /// Returns `None` if it is damaged.
-    pub fn decode(stored: &[u8]) -> Option<Self> {
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let (owners, used, stored): (_, _, Vec<(u64, Range<i64>)>) =
-            borsh::from_slice(stored).ok()?;
+            BorshDeserialize::deserialize(&mut bytes).ok()?;
+        // That of 0.4.0 ends here.
+        let editions =
+            if bytes.is_empty() { BTreeMap::new() } else { borsh::from_slice(bytes).ok()? };
         let stored = stored.into_iter().filter(|(_, numbers)| !numbers.is_empty());
         let stored = stored.map(|(series, it)| (series, it.start)..(series, it.end)).collect();
-        Some(Self { owners, used, stored })
+        Some(Self { owners, used, editions, stored })
     }
 
     /// Its stored form, which is kept for ever.
     pub fn encode(&self) -> Vec<u8> {
         let stored =
             Vec::from_iter(self.stored.iter().map(|it| (it.start.0, it.start.1..it.end.1)));
-        encode(&(&self.owners, &self.used, stored))
+        encode(&(&self.owners, &self.used, stored, &self.editions))
     }
 
     /// What a list's anchor most likely says of its series.
     pub fn presumed(list: &List) -> Self {
         Self {
             used: list.runs().map(|run| (run.series, run.numbers())).collect(),
+            editions: list.runs().map(|run| (run.series, run.edition)).collect(),
             ..Self::default()
         }
     }
@@ -74,12 +81,14 @@ impl Anchor {
     pub fn forget(&mut self, pages: &[PageId]) {
         pages.iter().for_each(|page| self.stored.remove(only(*page)));
         self.used.retain(|&it, _| self.stored.overlaps(&((it, i64::MIN)..(it, i64::MAX))));
+        self.editions.retain(|series, _| self.used.contains_key(series));
     }
 
-    /// Whether a page would extend its series, with a number that no page has had.
-    pub(super) fn is_next(&self, page: PageId) -> bool {
+    /// Whether a page would extend its series, with a number that no page has had, right `after` that spill.
+    pub(super) fn is_next(&self, page: PageId, after: Edition) -> bool {
         let is_next = |used: &Range<i64>| page.number == used.end || page.number + 1 == used.start;
-        self.used.get(&page.series).is_some_and(is_next)
+        let last = self.editions.get(&page.series).copied().unwrap_or_default();
+        last == after && self.used.get(&page.series).is_some_and(is_next)
     }
 
     /// The first series from a random number on that it does not have.
@@ -90,7 +99,8 @@ impl Anchor {
         seed
     }
 
-    pub(super) fn add(&mut self, page: PageId) {
+    pub(super) fn add(&mut self, page: PageId, edition: Edition) {
+        self.editions.insert(page.series, edition);
         let used = self.used.entry(page.series).or_insert(page.number..page.number);
         *used = used.start.min(page.number)..used.end.max(page.number + 1);
         self.stored.insert(only(page));

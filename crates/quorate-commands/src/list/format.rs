@@ -1,7 +1,7 @@
 //! The stored form of a long list's head. It is kept for ever.
 //!
 //! It is the layout byte 2, and then the anchor's slot and the parts, in Borsh. An inline part and a page are
-//! each stored as a short list is.
+//! each stored as a short list is, and a page may have its [`Edition`] before that.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Kind};
 
-use super::{List, Part};
+use super::{Edition, List, Part};
 use crate::collection::Collection;
 
 const LONG: u8 = 2;
@@ -26,12 +26,17 @@ pub(super) struct Run {
     pub(super) positions: Range<i64>,
     /// The mean size of its pages.
     pub(super) page_bytes: u32,
+    /// That of its latest page.
+    #[borsh(skip)]
+    pub(super) edition: Edition,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Stored {
     Inline(Bytes),
+    /// One that 0.4.0 last extended. Like its pages, it has the lowest edition.
     Run(Run),
+    DatedRun(Run, Edition),
 }
 
 impl Run {
@@ -76,12 +81,13 @@ impl List {
             return Some(Self { slot: None, parts: vec![inline(stored)?] });
         };
         let (slot, parts): (u32, Vec<Stored>) = borsh::from_slice(rest).ok()?;
-        let count = parts.len();
+        let (count, sound) = (parts.len(), |run| Some(run).filter(Run::is_sound).map(Part::Run));
         let mut list = Self { slot: Some(slot), parts: Vec::with_capacity(count + 1) };
         for part in parts {
             list.push(match part {
                 Stored::Inline(stored) => inline(stored)?,
-                Stored::Run(run) => Part::Run(Some(run).filter(Run::is_sound)?),
+                Stored::Run(run) => sound(run)?,
+                Stored::DatedRun(run, edition) => sound(Run { edition, ..run })?,
             });
         }
         Some(list).filter(|list| list.parts.len() == count && list.runs().next().is_some())
@@ -91,7 +97,8 @@ impl List {
     pub fn encode(&self) -> Option<Bytes> {
         let stored = |part: &Part| match part {
             Part::Inline(inline) => Stored::Inline(inline.encode().expect("no part is empty")),
-            Part::Run(run) => Stored::Run(run.clone()),
+            Part::Run(run) if run.edition == Edition::default() => Stored::Run(run.clone()),
+            Part::Run(run) => Stored::DatedRun(run.clone(), run.edition),
         };
         match (self.slot, self.parts.first()?) {
             (None, Part::Inline(inline)) => inline.encode(),

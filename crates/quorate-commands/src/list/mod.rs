@@ -5,6 +5,7 @@
 //! pages. So every command changes only the head, and reads pages with no lock. See journal/long-lists.md.
 
 mod anchor;
+mod edition;
 mod format;
 mod pages;
 mod spill;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use quorate_protocol::envelope::Kind;
 
 pub use self::anchor::Anchor;
+pub use self::edition::Edition;
 use self::format::Run;
 use self::pages::Piece;
 pub use self::pages::{PageId, Pages};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_protocol::envelope::Kind;
 
-use super::{List, Part, directed, overlap};
+use super::{Edition, List, Part, directed, overlap};
 use crate::Reply;
 use crate::collection::Collection;
 
@@ -47,7 +47,7 @@ pub struct Pages(Option<Arc<Mutex<State>>>);
 #[derive(Default)]
 struct State {
     /// `None` stands for a page that is lost or damaged.
-    held: HashMap<PageId, Option<Arc<Collection>>>,
+    held: HashMap<PageId, Option<(Edition, Arc<Collection>)>>,
     /// Those of them that are not saved, each with its likely size.
     unsaved: Vec<(PageId, usize)>,
     /// Each with its likely size.
@@ -80,8 +80,10 @@ impl Pages {
 
     /// Takes a saved page, or `None` for one that is known to be lost.
     pub fn supply(&self, page: PageId, stored: Option<Bytes>) {
-        let opened = stored.and_then(|stored| Collection::open(Kind::List, stored));
-        self.answer(page, |state, _| _ = state.held.insert(page, opened.map(Arc::new)));
+        let opened = stored.and_then(Edition::split).and_then(|(edition, elements)| {
+            Some((edition, Arc::new(Collection::open(Kind::List, elements)?)))
+        });
+        self.answer(page, |state, _| _ = state.held.insert(page, opened));
     }
 
     /// Takes a page that the caller's own transaction has written, until it is
@@ -169,8 +171,8 @@ pub(super) struct Piece<'a> {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Inline(&'a Collection),
-    /// With its likely size.
-    Page(PageId, usize),
+    /// With its likely size, and the latest edition that it can have.
+    Page(PageId, usize, Edition),
 }
 
 impl Piece<'_> {
@@ -179,7 +181,7 @@ impl Piece<'_> {
     }
 
     fn page(&self) -> Option<(PageId, usize)> {
-        if let Source::Page(page, bytes) = self.source { Some((page, bytes)) } else { None }
+        if let Source::Page(page, bytes, _) = self.source { Some((page, bytes)) } else { None }
     }
 
     fn bytes(&self) -> usize {
@@ -212,10 +214,11 @@ impl Piece<'_> {
     ) -> Result<T, Reply> {
         match self.source {
             Source::Inline(inline) => visit(inline, self.offsets.clone()),
-            Source::Page(page, _) => {
+            Source::Page(page, _, latest) => {
                 let held = pages.state().and_then(|state| state.held.get(&page).cloned());
                 let held = held.ok_or_else(Reply::lacks_pages)?;
-                let sound = held.filter(|page| self.offsets.end <= page.len());
+                let own = held.filter(|(edition, _)| *edition <= latest).map(|it| it.1);
+                let sound = own.filter(|page| self.offsets.end <= page.len());
                 visit(&*sound.ok_or_else(Reply::damaged)?, self.offsets.clone())
             }
         }
@@ -256,7 +259,7 @@ impl List {
                     Piece {
                         start: start + (own.start - wanted.start) as usize,
                         offsets: (own.start - origin) as usize..(own.end - origin) as usize,
-                        source: Source::Page(page, OVERHEAD + run.page_bytes as usize),
+                        source: Source::Page(page, OVERHEAD + run.page_bytes as usize, run.edition),
                     }
                 }
             })

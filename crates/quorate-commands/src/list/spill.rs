@@ -1,10 +1,13 @@
 //! Decides when a head's elements *spill* into pages, and into which.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_protocol::envelope::Kind;
 use quorate_protocol::record::MAX_VALUE;
 
-use super::{Anchor, List, PAGE, PageId, Part, Run};
+use super::{Anchor, Edition, List, PAGE, PageId, Pages, Part, Run, directed};
+use crate::Reply;
 use crate::collection::Collection;
 
 /// A page has this many elements, so that few appends pay for a transaction, unless it would be too large.
@@ -12,6 +15,9 @@ const FEWEST: usize = 16;
 const LARGE_PAGE: usize = 32 << 10;
 /// A part of this size spills into pages of that one, since a transaction's keys are limited.
 const BULK: (usize, usize) = (512 << 10, 16 << 10);
+/// How many runs a spill joins at least and at most, and how many bytes at most.
+const JOINED_RUNS: (usize, usize) = (8, 256);
+const JOINED_BYTES: usize = 4 << 20;
 
 /// An inline part that may spill.
 struct Site<'a> {
@@ -67,15 +73,47 @@ impl List {
             .any(|at| self.site(at).is_some_and(|it| it.per_page(self.parts.len()).is_some()))
     }
 
+    /// Moves the short runs next to each end that is due into the head, so that a spill joins them. Returns
+    /// whether there were any.
+    ///
+    /// A list that has shrunk into a page grows by a new run. So the more parts it has, the more is joined, and
+    /// the parts stay near the square root of the pages.
+    pub fn gather_short_runs(&mut self, pages: &Pages) -> Result<bool, Reply> {
+        let windows =
+            Vec::from_iter([false, true].into_iter().filter_map(|it| self.short_runs(it)));
+        self.load(&windows, pages).map(|()| !windows.is_empty())
+    }
+
+    /// The positions of those at one end. None is over half of them, so an element is seldom rewritten.
+    fn short_runs(&self, is_last: bool) -> Option<Range<usize>> {
+        let parts = self.parts.len();
+        self.site(if is_last { parts.checked_sub(1)? } else { 0 })?.per_page(parts)?;
+        let mut inwards = directed(is_last, Vec::from_iter(self.placed()).into_iter());
+        let (mut window, _) = inwards.next()?;
+        let (mut bytes, mut largest, mut chosen) = (0usize, 0, None);
+        for (count, (own, part)) in (1..=JOINED_RUNS.1).zip(inwards) {
+            let Part::Run(run) = part else { break };
+            (bytes, largest) = (bytes.saturating_add(run.bytes()), largest.max(run.bytes()));
+            window = window.start.min(own.start)..window.end.max(own.end);
+            if bytes > JOINED_BYTES.min(parts * PAGE) {
+                break;
+            } else if count >= JOINED_RUNS.0 && largest <= bytes / 2 {
+                chosen = Some(window.clone());
+            }
+        }
+        chosen
+    }
+
     /// Moves elements into new pages, as far as it `may_write` them, and returns those. They must be saved
-    /// together with the head and with `anchor`, which is at `slot`. `seed` is a random number.
+    /// together with the head and with `anchor`, which is at `slot`. `seed` is a random number, and `now`
+    /// has the present era and time.
     pub fn spill(
         &mut self,
         (slot, anchor): (u32, &mut Anchor),
-        seed: u64,
+        (seed, now): (u64, Edition),
         may_write: impl FnMut(PageId) -> bool,
     ) -> Vec<(PageId, Bytes)> {
-        let mut spill = Spill { slot, anchor, seed, may_write, pages: Vec::new() };
+        let mut spill = Spill { slot, anchor, seed, now, may_write, pages: Vec::new() };
         let (mut index, mut has_spilled) = (0, false);
         while index < self.parts.len() {
             // What a spill has left waits for more, so that the next can extend the same run.
@@ -110,6 +148,7 @@ impl Run {
     /// Adds a run that lies just before or after it.
     fn extend(&mut self, other: &Self) {
         let bytes = self.bytes().saturating_add(other.bytes());
+        self.edition = other.edition;
         let (own, other) = (&self.positions, &other.positions);
         self.positions = own.start.min(other.start)..own.end.max(other.end);
         let pages = self.len() as f64 / f64::from(self.per_page);
@@ -121,6 +160,7 @@ struct Spill<'a, F> {
     slot: u32,
     anchor: &'a mut Anchor,
     seed: u64,
+    now: Edition,
     may_write: F,
     pages: Vec<(PageId, Bytes)>,
 }
@@ -137,15 +177,18 @@ impl<F: FnMut(PageId) -> bool> Spill<'_, F> {
             page.encode().filter(|stored| stored.len() <= MAX_VALUE)
         };
         let halves = std::iter::successors(site.per_page(parts), |it| (*it > 1).then_some(it / 2));
-        let per_page = { halves }.find(|per_page| page(0, *per_page).is_some())?;
-        let first = self.first_page(site, per_page as i64);
+        let (per_page, sample) = { halves }.find_map(|it| Some((it, page(0, it)?)))?;
+        let next = self.next_page(site, per_page as i64).filter(|it| it.1.date(&sample).is_some());
+        let new = PageId { slot: self.slot, series: self.anchor.new_series(self.seed), number: 0 };
+        let (first, edition) = next.unwrap_or((new, self.now));
         let (mut id, mut taken, mut bytes) = (first, 0, 0);
         while (site.is_middle || taken + per_page <= count)
             && let Some(stored) = page(taken, per_page)
+            && let Some(stored) = if next.is_some() { edition.date(&stored) } else { Some(stored) }
             && (self.may_write)(id)
         {
             (taken, bytes) = (count.min(taken + per_page), bytes + stored.len());
-            self.anchor.add(id);
+            self.anchor.add(id, edition);
             self.pages.push((id, stored));
             id.number += if site.is_front { -1 } else { 1 };
         }
@@ -155,19 +198,18 @@ impl<F: FnMut(PageId) -> bool> Spill<'_, F> {
             per_page: per_page as u16,
             positions: start..start + taken as i64,
             page_bytes: bytes.checked_div(taken.div_ceil(per_page))? as u32,
+            edition,
         })
     }
 
-    /// The page that extends the site's neighbour, or else the first of a new series.
-    fn first_page(&self, site: &Site, per_page: i64) -> PageId {
-        let page = |series, number| PageId { slot: self.slot, series, number };
-        let next =
-            site.neighbour.filter(|run| i64::from(run.per_page) == per_page).and_then(|run| {
-                let edge = if site.is_front { run.positions.start } else { run.positions.end };
-                let number = edge / per_page - i64::from(site.is_front);
-                (edge % per_page == 0).then(|| page(run.series, number))
-            });
-        let next = next.filter(|next| self.anchor.is_next(*next));
-        next.unwrap_or_else(|| page(self.anchor.new_series(self.seed), 0))
+    /// The page that extends the site's neighbour, if any may, and its edition.
+    fn next_page(&self, site: &Site, per_page: i64) -> Option<(PageId, Edition)> {
+        let run = site.neighbour.filter(|run| i64::from(run.per_page) == per_page)?;
+        let edge = if site.is_front { run.positions.start } else { run.positions.end };
+        let number = edge / per_page - i64::from(site.is_front);
+        let next = PageId { slot: self.slot, series: run.series, number };
+        let is_unused =
+            run.edition.recovered == self.now.recovered && self.anchor.is_next(next, run.edition);
+        (edge % per_page == 0 && is_unused).then(|| (next, self.now.after(run.edition)))
     }
 }

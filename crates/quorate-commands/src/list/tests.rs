@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::record::MAX_VALUE;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -33,10 +34,14 @@ impl Store {
                 self.heads = cells.map(|cell| self.spill(cell.into_value()?));
                 return reply;
             }
-            self.fetches += 1;
-            for (page, _) in pages.wanted() {
-                pages.supply(page, self.pages.get(&page).cloned());
-            }
+            self.fetch(&pages);
+        }
+    }
+
+    fn fetch(&mut self, pages: &Pages) {
+        self.fetches += 1;
+        for (page, _) in pages.wanted() {
+            pages.supply(page, self.pages.get(&page).cloned());
         }
     }
 
@@ -50,7 +55,12 @@ impl Store {
             return Some(head);
         }
         let is_due = list.is_due();
-        let pages = list.spill((7, &mut self.anchor), rand::random(), |_| true);
+        let pages = Pages::new(1 << 30);
+        while list.gather_short_runs(&pages).is_err_and(|error| error.is_lack_of_pages()) {
+            self.fetch(&pages);
+        }
+        let now = Edition { time: 1, ..Edition::default() };
+        let pages = list.spill((7, &mut self.anchor), (rand::random(), now), |_| true);
         assert_eq!(is_due, !pages.is_empty());
         for (page, stored) in pages {
             assert!(stored.len() <= MAX_VALUE);
@@ -190,6 +200,27 @@ fn edits_all_over_a_list_keep_its_head_small() {
 }
 
 #[test]
+fn a_growing_stack_keeps_its_head_small() {
+    for (shrink, push) in [("rpop 0", "rpush"), ("lpop 0", "lpush"), ("ltrim 0 0 -2", "rpush")] {
+        let mut store = Store::default();
+        let elements = |round, count| format!(" {round:0127}").repeat(count);
+        store.say(&format!("{push} 0{}", elements(0, 272)));
+        for round in 1..=3000 {
+            store.say(shrink);
+            store.say(&format!("{push} 0{}", elements(round, 17)));
+            assert!(store.head().len() < 16 << 10, "{push}, round {round}");
+        }
+        assert!(store.written.values().sum::<usize>() < 6 * 3000 * PAGE);
+        let Reply::Array(mut all) = store.say("lrange 0 0 -1") else { panic!() };
+        if push == "lpush" {
+            all.reverse();
+        }
+        let rounds = [0; 271].into_iter().chain((1..=3000).flat_map(|it| [it; 16])).chain([3000]);
+        assert!(all.into_iter().eq(rounds.map(|it| Reply::Bulk(format!("{it:0127}").into()))));
+    }
+}
+
+#[test]
 fn elements_of_very_different_sizes_make_few_runs() {
     let (mut store, mut rng) = (Store::default(), StdRng::seed_from_u64(1));
     for _ in 0..100_000 {
@@ -220,6 +251,11 @@ fn the_formats_are_pinned() {
     let head = stored(&format!("02000000 {run} 00 04000000 01010161"));
     let list = List::open(head.clone()).unwrap();
     assert_eq!((list.slot(), list.len(), list.encode()), (Some(7), 5, Some(head)));
+    let edition = "050000000600000000000000";
+    let dated = stored(&format!("01000000 02{} {edition}", &run[2..]));
+    assert_eq!(List::open(dated.clone()).unwrap().encode(), Some(dated));
+    let page = Edition { recovered: Era(5), time: 6 }.date(&[1, 1, 0]).unwrap();
+    assert_eq!(hex::encode(page), format!("03{edition}010100"));
     let backward = run.replace("ffffffffffffffff", "0400000000000000");
     let far = run.replace("0300000000000000", "ffffffffffffff7f");
     for part in ["00 04000000 01010161", &backward, &far, &run.replace("0200", "0000")] {
@@ -228,7 +264,36 @@ fn the_formats_are_pinned() {
 
     let mut anchor = Anchor::default();
     anchor.owners.insert("k".into());
-    anchor.add(PageId { slot: 7, series: 9, number: 2 });
+    anchor.add(PageId { slot: 7, series: 9, number: 2 }, Edition { recovered: Era(5), time: 6 });
     let series = "01000000090000000000000002000000000000000300000000000000";
-    assert_eq!(hex::encode(anchor.encode()), format!("01000000010000006b{series}{series}"));
+    let editions = format!("010000000900000000000000{edition}");
+    assert_eq!(
+        hex::encode(anchor.encode()),
+        format!("01000000010000006b{series}{series}{editions}")
+    );
+}
+
+#[test]
+fn a_list_of_0_4_0_is_read_extended_and_swept() {
+    let bytes = |digits: &str| Bytes::from(hex::decode(digits.replace(' ', "")).unwrap());
+    let run = "01 0900000000000000 1000 0000000000000000 1000000000000000 02080000";
+    let series = "01000000 0900000000000000 0000000000000000 0100000000000000";
+    let head = bytes(&format!("02 07000000 01000000 {run}"));
+    let page = bytes(&format!("01 10 {}", format!("7f{}", "61".repeat(127)).repeat(16)));
+    let mut store = Store {
+        heads: [Some(Value { kind: Kind::List, deadline: None, bytes: head }), None],
+        anchor: Anchor::decode(&bytes(&format!("01000000 01000000 30 {series} {series}"))).unwrap(),
+        pages: [(PageId { slot: 7, series: 9, number: 0 }, page)].into(),
+        ..Store::default()
+    };
+    let [old, new] = ["a", "b"].map(|it| it.repeat(127));
+    store.say(&format!("rpush 0{}", format!(" {new}").repeat(40)));
+    store.sweep();
+    assert_eq!(Vec::from_iter(store.pages.keys().map(|it| it.series)), [9; 3]);
+    let expected =
+        [vec![old; 16], vec![new; 40]].concat().into_iter().map(|it| Reply::Bulk(it.into()));
+    assert_eq!(store.say("lrange 0 0 -1"), Reply::Array(expected.collect()));
+    store.say("del 0");
+    store.sweep();
+    assert!(store.pages.is_empty());
 }

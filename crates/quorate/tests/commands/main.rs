@@ -13,6 +13,7 @@ mod guards;
 mod harness;
 mod json;
 mod logs;
+mod long_lists;
 mod offline;
 mod old_maps;
 mod operator_answers;

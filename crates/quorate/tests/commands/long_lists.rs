@@ -1,0 +1,108 @@
+//! Long lists whose heads, anchors and pages are parted by a restore or a kill.
+
+use std::fs;
+use std::ops::Range;
+use std::time::Duration;
+
+use quorate::dev::NodeEntry;
+use quorate_client::collections::{Command, List};
+use quorate_client::{Client, Kind};
+
+use crate::harness::{Background, Dev, eventually};
+use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
+
+/// How many elements a list and its copy share, and how many each push adds.
+const SHARED: usize = 200;
+
+fn open(dev: &Dev) -> Client {
+    Client::open(dev.manifest().client_config).unwrap().with_timeout(Duration::from_secs(60))
+}
+
+fn element(side: char, position: usize) -> String {
+    format!("{}{position:098}", if position < SHARED { '-' } else { side })
+}
+
+fn push(client: &Client, side: char, pairs: Range<usize>) {
+    for list in pairs.map(|pair| List::new(format!("{side}{pair}"))) {
+        let length = client.execute(list.count()).wait().unwrap();
+        let elements = (length..length + SHARED).map(|position| element(side, position));
+        client.execute(list.push_back(elements)).wait().unwrap();
+    }
+}
+
+/// Reads an element of each page, which must be the list's own or a clear error.
+#[track_caller]
+fn check(client: &Client, pairs: Range<usize>) {
+    let (mut right, mut wrong) = (0, 0);
+    for (pair, side) in pairs.flat_map(|pair| [(pair, 'a'), (pair, 'b')]) {
+        let list = List::new(format!("{side}{pair}"));
+        let positions = (SHARED..client.execute(list.count()).wait().unwrap()).step_by(20);
+        let reads = Vec::from_iter(positions.map(|it| (it, client.execute(list.get(it as i64)))));
+        for (position, read) in reads {
+            match read.wait() {
+                Ok(found) if found == Some(element(side, position).into()) => right += 1,
+                Ok(_) => wrong += 1,
+                Err(error) => assert!(error.reason().is_unreadable_record(), "{error}"),
+            }
+        }
+    }
+    assert!(right > 0 && wrong == 0, "{wrong} pages are another list's, and {right} are right");
+}
+
+#[test]
+fn restoring_one_group_shows_no_list_the_elements_of_its_copy() {
+    let mut dev = Dev::start("--groups 2 --gateways 0");
+    let client = open(&dev);
+    push(&client, 'a', 0..48);
+    for [a, b] in (0..48).map(|pair| [format!("a{pair}"), format!("b{pair}")]) {
+        client.execute(Command::raw(["COPY", &a, &b])).wait().unwrap();
+    }
+    with_each_disk(&mut dev, copy);
+    push(&open(&dev), 'a', 0..48);
+    let later = |node: &NodeEntry| node.data_dir.with_added_extension("later");
+    with_each_disk(&mut dev, |node| {
+        if node.group == 0 {
+            fs::rename(&node.data_dir, later(node)).unwrap();
+            fs::create_dir(&node.data_dir).unwrap();
+            restore(node);
+        }
+    });
+    // This client was not kept away until the restore had ended.
+    let client = open(&dev);
+    "ba".chars().for_each(|side| push(&client, side, 0..24));
+    check(&client, 0..24);
+    end_restore(&dev, 0);
+    "ba".chars().for_each(|side| push(&client, side, 24..48));
+    check(&client, 0..48);
+
+    // The operator finds a newer copy, which has the pages that the first restore erased.
+    with_each_disk(&mut dev, |node| {
+        if node.group == 0 {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            fs::rename(later(node), &node.data_dir).unwrap();
+        }
+    });
+    end_restore(&dev, 0);
+    check(&open(&dev), 24..48);
+}
+
+#[test]
+fn a_killed_import_leaves_no_part_of_a_list_and_a_second_run_gives_all() {
+    const LENGTH: usize = 100_000;
+    let dev = Dev::start("--gateways 0");
+    let (client, list) = (open(&dev), List::new("k"));
+    let elements = Vec::from_iter((0..LENGTH).map(|position| element('a', position)));
+    fs::write(dev.path("in"), serde_json::json!({"key": "k", "list": elements}).to_string())
+        .unwrap();
+    let import = Background::start(&mut dev.command("import in"), &dev.path("import.log"));
+    eventually("it has written some pages", || {
+        let mut scan = client.scan().with_hidden_keys();
+        let entries = std::iter::from_fn(|| scan.wait_next()).flatten();
+        entries.filter(|entry| entry.kind == Kind::Hidden).nth(10).is_some()
+    });
+    import.kill();
+    assert!([0, LENGTH].contains(&client.execute(list.count()).wait().unwrap()));
+    dev.run("import in").ok();
+    client.sweep_lists().wait().unwrap();
+    assert!(dev.run("export -").json()["list"] == serde_json::json!(elements));
+}
