@@ -3,17 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_commands::List;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::client::{Operation, Times};
 use quorate_protocol::composite::{Answer, Call, Mode, Update};
 use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 
+use crate::lists::check_head;
 use crate::pending::Finish;
-use crate::{Client, Error, Pending, Reason, Updated, Version};
-
-const COPIED_HEAD: &str = "that is only the head of a long list; read it with `get_whole`";
+use crate::{Client, Error, Pending, Updated, Version};
 
 /// The end of a lifetime that begins now.
 fn deadline_after(times: Times, lifetime: Duration) -> Micros {
@@ -101,8 +99,8 @@ impl Client {
         name: impl AsRef<[u8]>,
         content: Content<impl AsRef<[u8]>>,
     ) -> Pending<Certificate> {
-        if List::slot_of(&content).is_some() {
-            return Pending::refused(Reason::Refused(COPIED_HEAD.into()));
+        if let Err(reason) = check_head(Some(content.borrowed()), None) {
+            return Pending::refused(reason);
         }
         self.write(name.as_ref(), Some(content.borrowed()))
     }
@@ -131,6 +129,7 @@ impl Client {
             let old = found.content.as_ref().map(Content::borrowed);
             let mut new = old.map(|content| content.owned());
             function(&mut new);
+            check_head(new.as_ref().map(Content::borrowed), old)?;
             let writes = new.as_ref().map(Content::borrowed) != old;
             Ok(writes.then(|| new.into()))
         });

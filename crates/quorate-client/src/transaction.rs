@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -13,7 +13,8 @@ use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::transactions::id::TransactionId;
 
-use crate::{Client, Error, Id, Pager, Version};
+use crate::lists::check_head;
+use crate::{Client, Error, Id, Pager, Reason, Version};
 
 /// A key that a transaction names in advance, for [`Client::transact_declared`].
 pub type Declared = composite::Declared<Version>;
@@ -46,6 +47,17 @@ impl<T> Running<T> {
     /// Blocks this thread until the call ends.
     pub fn wait(self) -> Result<T, Error> {
         pollster::block_on(self)
+    }
+}
+
+impl<T: 'static> Running<Option<Committed<Result<T, Reason>>>> {
+    /// Fails if the run that counted was refused, and so changed nothing.
+    fn or_refusal(self) -> Running<Option<Committed<T>>> {
+        let accept = |ended: Option<Committed<_>>| ended.map(|it| it.try_map(|value| value));
+        Running(
+            self.0.map(move |it| accept(it?).transpose().map_err(Error::NotApplied)).boxed(),
+            self.1,
+        )
     }
 }
 
@@ -121,20 +133,26 @@ impl Client {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
-        Pager::new(self)
-            .transact((bytes, None), keys, move |_, contents, _, _| Poll::Ready(function(contents)))
+        let running = Pager::new(self).transact((bytes, None), keys, move |_, contents, _, _| {
+            let (before, value) = (contents.to_vec(), function(contents));
+            let held = || before.iter().flatten().map(Content::borrowed);
+            let mut new = contents.iter().flatten().map(Content::borrowed);
+            let checked = new.try_for_each(|new| check_head(Some(new), held()));
+            Poll::Ready(checked.map(|()| value).inspect_err(|_| contents.clone_from_slice(&before)))
+        });
+        running.or_refusal()
     }
 
     /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
     /// change those of the keys that it may write. It sets a key's flag in its last argument to have the key
     /// count as written, although it is left as it was. It can hand slow work to another thread, and be polled
     /// again with the same contents. Other writers wait for some 100 ms of that, and otherwise it is called
-    /// anew once it is ready. It must not move a [long list](crate::collections) to another key.
+    /// anew once it is ready. It is refused if it moves a [long list](crate::collections) to another key.
     pub fn transact_annotated<T: Send + 'static>(
         &self,
         bytes: usize,
         keys: Vec<Declared>,
-        function: impl FnMut(
+        mut function: impl FnMut(
             &mut Context,
             &mut [Option<Content>],
             &mut [Vec<u8>],
@@ -143,8 +161,27 @@ impl Client {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
-        let (call, commitment) = self.transact_revocably((bytes, None), keys, function);
-        Running::revocable(call, Mutex::new(commitment).into())
+        let (call, commitment) = self.transact_revocably(
+            (bytes, None),
+            keys,
+            move |context, contents, annotations, marks| {
+                let before = (contents.to_vec(), annotations.to_vec());
+                let value = ready!(function(context, contents, annotations, marks));
+                let checked = contents.iter().zip(&before.0).try_for_each(|(new, old)| {
+                    check_head(
+                        new.as_ref().map(Content::borrowed),
+                        old.as_ref().map(Content::borrowed),
+                    )
+                });
+                if checked.is_err() {
+                    contents.clone_from_slice(&before.0);
+                    annotations.clone_from_slice(&before.1);
+                    marks.fill(false);
+                }
+                Poll::Ready(checked.map(|()| value))
+            },
+        );
+        Running::revocable(call, Mutex::new(commitment).into()).or_refusal()
     }
 
     pub(crate) fn transact_revocably<T: Send + 'static>(

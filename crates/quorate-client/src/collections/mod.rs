@@ -37,6 +37,7 @@ mod combiner;
 mod kinds;
 mod replies;
 
+use std::any::Any;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -149,8 +150,10 @@ impl Client {
                     let (pager, keys) = (Pager::new(self), keys.to_vec());
                     let pages = pager.pages().clone();
                     pager
-                        .transact((usize::MAX, None), keys, move |_, it, _, _| {
-                            plan.run(it, &pages).0.into()
+                        .transact((usize::MAX, None), keys, move |_, contents, _, marks| {
+                            let (reply, written) = plan.run(contents, &pages);
+                            marks.copy_from_slice(&written);
+                            reply.into()
                         })
                         .map_ok(|committed| committed.expect("no version is required").value)
                         .boxed()
@@ -197,7 +200,7 @@ pub trait Execute {
 impl Execute for Transaction {
     async fn execute<T>(&mut self, Command { plan, output }: Command<T>) -> Result<T, Error> {
         let plan = plan.map_err(Error::NotApplied)?;
-        let kept = self.kept.as_ref().and_then(|kept| kept.downcast_ref::<Pager>());
+        let kept = self.kept.as_deref().and_then(|kept| (kept as &dyn Any).downcast_ref::<Pager>());
         let pager = kept.expect("`Client::transact` gives it one").clone();
         let names = plan.keys.iter().map(|key| key.name.clone()).collect();
         let reply = pager.step(self, names, |contents| plan.run(contents, pager.pages())).await?;

@@ -22,7 +22,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_commands::PageId;
+use quorate_commands::{List, PageId};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Kind, Space};
 use quorate_protocol::record::Id;
@@ -30,7 +30,7 @@ use quorate_protocol::record::Id;
 pub use self::pager::Pager;
 pub(crate) use self::whole::{LARGEST, LARGEST_PUT, join};
 use crate::seal::Namer;
-use crate::{Client, Error};
+use crate::{Client, Error, Reason};
 
 /// A key that only this module uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -69,6 +69,22 @@ impl Lists {
 
     pub(crate) fn record(&self, name: &[u8]) -> Option<Record> {
         borsh::from_slice(name.strip_prefix(&self.prefix.0)?).ok()
+    }
+}
+
+/// Refuses a caller's `new` content if that is the head of a long list, unless it is one that is `held` now.
+/// The pages of any other may be swept.
+pub(crate) fn check_head<'a>(
+    new: Option<Content<&[u8]>>,
+    held: impl IntoIterator<Item = Content<&'a [u8]>>,
+) -> Result<(), Reason> {
+    match new.filter(|new| List::slot_of(new).is_some()) {
+        Some(new) if !held.into_iter().any(|it| (it.kind, it.bytes) == (new.kind, new.bytes)) => {
+            Err(Reason::Refused(
+                "that is only the head of a long list; read it with `get_whole`".into(),
+            ))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -12,12 +12,12 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use quorate_commands::{Cell, List, Pages, Value, convert};
 use quorate_protocol::client::Cause;
-use quorate_protocol::composite::{Commitment, Committed, Consent, Spawned};
+use quorate_protocol::composite::{Commitment, Committed, Consent, Kept, Spawned};
 use quorate_protocol::time::{Micros, Now};
 
 use super::fetch::fetch;
 use super::plan::{Changed, Plan, Records};
-use super::{Record, lock, slots};
+use super::{Record, check_head, lock, slots};
 use crate::{
     Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, Reason, Running, Times,
     Transaction,
@@ -53,6 +53,12 @@ struct Shared {
 impl Drop for Shared {
     fn drop(&mut self) {
         self.client.lists().held.fetch_sub(*self.held.get_mut(), Relaxed);
+    }
+}
+
+impl Kept for Pager {
+    fn check(&self, old: Option<&Content>, new: &Content) -> Result<(), Error> {
+        check_head(Some(new.borrowed()), old.map(Content::borrowed)).map_err(Error::NotApplied)
     }
 }
 
@@ -120,21 +126,21 @@ impl Pager {
     /// Finishes a run that has turned `before` into `after`. Returns false if it must be undone.
     fn finish<'a>(
         &self,
-        names: impl Iterator<Item = &'a [u8]>,
+        names: impl Iterator<Item = &'a [u8]> + Clone,
         (before, after): (&[Option<Content>], Contents<'a>),
         records: &mut Records,
     ) -> bool {
-        if self.pages().are_lacking() {
-            self.note_holders(names, before);
-            return false;
-        }
-        let changed = names.zip(before).zip(after).filter(|((_, old), new)| old != new);
+        let changed = names.clone().zip(before).zip(after).filter(|((_, old), new)| old != new);
         let changed = changed.map(|((name, old), content)| Changed {
             name,
             old_slot: old.as_ref().and_then(List::slot_of),
             content,
         });
-        self.finish_changes((changed.collect(), before.len()), records)
+        let counts = self.finish_changes((changed.collect(), before.len()), records);
+        if !counts {
+            self.note_holders(names, before);
+        }
+        counts
     }
 
     fn finish_changes(
@@ -306,10 +312,10 @@ impl Pager {
             let (result, written) = function(&mut after);
             if self.finish(names.iter().map(Vec::as_slice), (&before, &mut after), &mut records) {
                 for ((name, content), _) in names.iter().zip(after).zip(written).filter(|it| it.1) {
-                    transaction.set_content(name, content);
+                    transaction.set_unchecked(name, content);
                 }
                 for (record, content) in records.into_iter().filter(|it| found[&it.0] != it.1) {
-                    transaction.set_content(name(&record), content);
+                    transaction.set_unchecked(name(&record), content);
                 }
                 return Ok(result);
             }

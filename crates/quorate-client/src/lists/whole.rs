@@ -11,7 +11,7 @@ use super::Record;
 use super::fetch::fetch;
 use crate::client::Direct;
 use crate::collections::reason_of;
-use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Reason, Running, Version};
+use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Pager, Reason, Running, Version};
 
 /// A list of up to this size is put as one record, and spills when it is next written.
 pub(crate) const LARGEST_PUT: usize = 64 << 10;
@@ -141,8 +141,10 @@ impl Client {
                 own[0] = Some(Content { kind: Kind::List, deadline, bytes: list.encode()?.into() });
                 Some(())
             };
-            let appended = self.transact_declared(vec![writable(draft)], append).await?;
-            appended.and_then(|it| it.value).ok_or_else(expired)?;
+            let (pager, keys) = (Pager::new(self), vec![writable(draft)]);
+            let appended =
+                pager.transact((usize::MAX, None), keys, move |_, own, _, _| append(own).into());
+            appended.await?.and_then(|it| it.value).ok_or_else(expired)?;
         }
         Ok(())
     }

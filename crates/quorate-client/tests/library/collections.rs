@@ -202,3 +202,14 @@ fn waiting_commands_share_one_cell_but_join_no_update_that_has_begun() {
     assert_eq!(Data::decode(found.kind, found.bytes.into()), Some(Data::List(vec!["a".into()])));
     assert!(first.wait() == Ok(1) && hurried.wait().is_ok() && blocker.wait().is_ok());
 }
+
+#[test]
+fn a_command_on_several_keys_writes_a_key_that_it_leaves_as_it_was() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    let set = || client.execute(Command::raw(["MSET", "a", "1", "b", "1"])).wait().unwrap();
+    set();
+    let before = client.watch("a").wait().unwrap();
+    set();
+    assert_ne!(client.watch("a").wait().unwrap(), before);
+}

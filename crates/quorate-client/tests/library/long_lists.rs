@@ -206,3 +206,64 @@ fn an_anchor_that_names_endless_pages_does_not_hold_up_a_sweep() {
     client.sweep_lists().wait().unwrap();
     assert_eq!(whole(client, "k"), lines(0..100));
 }
+
+#[tokio::test]
+async fn no_call_stores_a_head_whose_pages_nothing_keeps() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    run(client, List::new("k").push_back(lines(0..500)));
+    let old = client.get_content("k").await.unwrap();
+    run(client, List::new("k").trim(250, -1));
+    for name in ["other", "k"] {
+        let key = || vec![Declared { name: name.into(), may_write: true, required: None }];
+        let set = async |tx: &mut Transaction| {
+            tx.get_contents(vec![name.into()]).await.map(|_| tx.set_content(name, old.clone()))
+        };
+        let [a, b, c] = [(); 3].map(|()| old.clone());
+        for refusal in [
+            client.transact(set).await.err(),
+            client.update_content(name, move |it| it.clone_from(&a)).await.err(),
+            client.transact_declared(key(), move |it| it[0].clone_from(&b)).await.err(),
+            client
+                .transact_annotated(usize::MAX, key(), move |_, it, _, _| {
+                    it[0].clone_from(&c);
+                    std::task::Poll::Ready(())
+                })
+                .await
+                .err(),
+        ] {
+            assert!(matches!(refusal.unwrap().reason(), Reason::Refused(_)));
+        }
+    }
+    // A key's own head may get a deadline.
+    let expire = async |tx: &mut Transaction| {
+        let head = tx.get_contents(vec!["k".into()]).await?.remove(0);
+        tx.set_content("k", head.map(|it| Content { deadline: Some(9 << 50), ..it }));
+        Ok::<_, quorate_client::Error>(())
+    };
+    client.transact(expire).await.unwrap();
+    client.update_content("k", |it| it.as_mut().unwrap().deadline = Some(8 << 50)).await.unwrap();
+    assert!(whole(client, "k") == lines(250..500));
+    assert_eq!(client.get_content("other").await, Ok(None));
+}
+
+#[test]
+fn the_short_runs_of_a_stack_are_joined() {
+    let cluster = TestCluster::start(1);
+    let (client, list) = (&cluster.client(), List::new("k"));
+    let mut expected = Vec::new();
+    for round in 0..120 {
+        let pushed = lines(70 * round..70 * (round + 1));
+        let push = || list.push_back(&pushed);
+        match round % 2 {
+            0 => _ = run(client, push()),
+            _ => _ = block_on(client.transact(async |tx| tx.execute(push()).await)).unwrap(),
+        }
+        run(client, list.trim(0, -41));
+        expected.extend_from_slice(&pushed[..30]);
+    }
+    let head = client.get_content("k").wait().unwrap().unwrap().bytes.len();
+    assert!(head < 2500, "{head}");
+    swept(client);
+    assert!(whole(client, "k") == expected);
+}

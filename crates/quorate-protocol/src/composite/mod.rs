@@ -24,8 +24,8 @@ pub use self::executor::{Budget, Executor, Jobs, Namer, Setup, Spawned, Spawner}
 pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
-    Commitment, Committed, Consent, Declared, Keep, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS,
-    PATIENCE, Provenance, Seen, Transaction,
+    Commitment, Committed, Consent, Declared, Keep, Kept, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEYS, PATIENCE, Provenance, Seen, Transaction,
 };
 pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};

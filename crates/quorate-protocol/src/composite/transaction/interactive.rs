@@ -41,7 +41,14 @@ pub struct Transaction {
     checked: Option<(Vec<Name>, BTreeSet<Name>)>,
     /// What the library keeps from one run to the next.
     #[doc(hidden)]
-    pub kept: Option<Box<dyn Any + Send + Sync>>,
+    pub kept: Option<Box<dyn Kept>>,
+}
+
+/// What the library keeps in a [`Transaction`].
+#[doc(hidden)]
+pub trait Kept: Any + Send + Sync {
+    /// Whether a function may write `new` to a key that it has seen hold `old`.
+    fn check(&self, old: Option<&Content>, new: &Content) -> Result<(), Error>;
 }
 
 /// Why a run can't commit.
@@ -114,11 +121,15 @@ impl Transaction {
     /// as in an update. Otherwise it has none, as after a put.
     pub fn set(&mut self, name: impl AsRef<[u8]>, value: impl AsRef<[u8]>) {
         let name = name.as_ref();
-        let read = self.known.get(name).filter(|_| self.reads.contains(name));
-        let old = self.writes.get(name).or(read.map(|seen| &seen.content));
-        let deadline = old.and_then(|content| content.as_ref()?.deadline);
+        let deadline = self.shown(name).and_then(|content| content.deadline);
         let content = Content { deadline, ..Content::string(value.as_ref().to_vec()) };
         self.writes.insert(name.to_vec(), Some(content));
+    }
+
+    /// What a key holds, if this run has read or written it.
+    fn shown(&self, name: &[u8]) -> Option<&Content> {
+        let read = self.known.get(name).filter(|_| self.reads.contains(name));
+        self.writes.get(name).or(read.map(|seen| &seen.content))?.as_ref()
     }
 
     /// Deletes the key if the transaction commits.
@@ -126,8 +137,20 @@ impl Transaction {
         self.writes.insert(name.as_ref().to_vec(), None);
     }
 
-    /// Writes a value of any kind with its deadline, or deletes the key, if the transaction commits.
+    /// Writes a value of any kind with its deadline, or deletes the key, if the transaction commits. It does not
+    /// commit with the head of a long list, unless this run has read that from the same key.
     pub fn set_content(&mut self, name: impl AsRef<[u8]>, content: Option<Content>) {
+        if let Some((kept, new)) = self.kept.as_ref().zip(content.as_ref())
+            && let Err(error) = kept.check(self.shown(name.as_ref()), new)
+        {
+            self.refuse(&error);
+        }
+        self.set_unchecked(name, content);
+    }
+
+    /// The same, for the library's own code.
+    #[doc(hidden)]
+    pub fn set_unchecked(&mut self, name: impl AsRef<[u8]>, content: Option<Content>) {
         self.writes.insert(name.as_ref().to_vec(), content);
     }
 
@@ -272,7 +295,7 @@ impl Spawner {
     /// The same, with something for its runs to [keep](Transaction::kept).
     pub async fn transact_keeping<T, E: From<Error>>(
         self,
-        kept: Option<Box<dyn Any + Send + Sync>>,
+        kept: Option<Box<dyn Kept>>,
         (deadline, may_write): (Micros, bool),
         mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<Committed<T>, E> {

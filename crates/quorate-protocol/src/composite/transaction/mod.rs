@@ -36,7 +36,7 @@ use std::task::{Context, Poll};
 use self::admission::Admission;
 pub use self::commitment::{Commitment, Consent};
 use self::groups::Groups;
-pub use self::interactive::Transaction;
+pub use self::interactive::{Kept, Transaction};
 pub(super) use self::reading::read_through;
 use self::reading::{Checks, Stored};
 use self::recovery::Sightings;
@@ -149,6 +149,14 @@ pub struct Committed<T> {
     pub value: T,
     /// Those of its intents, and last that of its decision. It has none if it wrote nothing.
     pub certificates: Vec<Certificate>,
+}
+
+impl<T> Committed<T> {
+    /// The same with another value, unless `convert` fails.
+    #[doc(hidden)]
+    pub fn try_map<U, E>(self, convert: impl FnOnce(T) -> Result<U, E>) -> Result<Committed<U>, E> {
+        Ok(Committed { value: convert(self.value)?, certificates: self.certificates })
+    }
 }
 
 impl<T> Committed<Option<T>> {
