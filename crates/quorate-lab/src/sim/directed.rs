@@ -9,6 +9,8 @@ mod drops;
 mod eras;
 mod joins;
 mod offers;
+#[cfg(test)]
+mod rebuilds;
 mod restores;
 mod slips;
 mod turns;

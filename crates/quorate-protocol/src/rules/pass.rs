@@ -184,8 +184,8 @@ pub fn merged_voters(covers: &[Cover], watermark: Ballot) -> impl Iterator<Item 
 
 /// If a merge from everyone is complete, the highest watermark that any member may have endorsed.
 ///
-/// No writer can decide a key until a quorum votes, so only a disk that is known to be lost `may_wait` for
-/// its watermark to reach that. For another it is enough that only its own copies hold it back.
+/// No writer can decide a key until a quorum votes, so only a lost disk beside such a quorum `may_wait` for its
+/// watermark to reach that. For another it is enough that only its own copies hold it back.
 pub fn merged_from_everyone(
     faults: Faults,
     covers: &[Cover],

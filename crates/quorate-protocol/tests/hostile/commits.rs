@@ -1,11 +1,13 @@
 //! What a replica shows while a commit is under way.
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Reply;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Group, id};
+use crate::passes::{put, write};
 use crate::writes;
 
 #[test]
@@ -80,4 +82,27 @@ fn answers_agree_while_the_store_is_ahead_of_its_replica() {
         [(rank.fingerprint, State::Accepted); 3]
     };
     assert!(shown == thrice(2) || shown == thrice(3), "{shown:?}");
+}
+
+/// Member 0 hears of a later incarnation of itself while a write is unchecked, staged or with the disk.
+#[test]
+fn a_write_that_was_accepted_in_one_incarnation_gets_no_vote_in_the_next() {
+    for wait in [0, 1, 30, 70] {
+        let mut group = Group::new();
+        let writer = group.writer(1);
+        assert!(write(&mut group, &writer, 0, put(0, 1)));
+        let (caller, peer) =
+            (writer.call(&mut group, 0), group.call(0, group.key(1).public(), None));
+        group.commit_time = 50 * MILLISECOND;
+        for key in 1..3 {
+            group.send(caller, writer.write(put(key, 1)));
+            group.run(MILLISECOND);
+        }
+        group.run(wait * MILLISECOND);
+        let votes = group.replies(caller).iter().filter(|it| writes::is_vote(it)).count();
+        assert_eq!(votes, usize::from(wait > 50));
+        group.send(peer, Request::Learn(Fact::Incarnation(group.incarnation(0, 100))));
+        group.run(10 * SECOND);
+        assert!(group.is_voting(0) && !group.replies(caller).iter().any(writes::is_vote));
+    }
 }

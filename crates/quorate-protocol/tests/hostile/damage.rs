@@ -178,3 +178,30 @@ fn a_write_that_was_replaced_long_ago_is_mended_while_a_member_is_down() {
     assert_eq!(wired.group.replicas[0].status().unreadable, 0, "the key waits for member 3");
     assert_eq!(held(&wired.group, 0, 0), Some(3 * SECOND));
 }
+
+/// A lost disk needs all three others. It finds member 0's record unreadable, and a write then replaces that,
+/// before or after member 0 next reviews its damage.
+#[test]
+fn a_member_counts_in_merges_once_its_unreadable_top_is_overwritten() {
+    for wait in [0, 1, 5, 20, 100, 600] {
+        let mut group = Group::with(|it| it.passes.acceptor.batch_bytes = 0);
+        let writer = group.writer(1);
+        let key = writer.key_of(0);
+        (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+        group.run(SECOND);
+        group.set_script(
+            |_, to, reply| if to == 0 && has_writes(reply) { NEVER } else { MILLISECOND },
+        );
+        group.disks[0].damage(key);
+        (2..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 2))));
+        group.wipe(1);
+        group.run(wait * MILLISECOND);
+        assert!(write(&mut group, &writer, 0, put(0, 2)));
+        for member in [1, 0] {
+            group.run(20 * SECOND);
+            assert!((0..4).all(|it| group.is_voting(it) && held(&group, it, 0) == Some(2)));
+            assert_eq!(group.replicas[0].status().unreadable, 0);
+            group.reboot(member);
+        }
+    }
+}

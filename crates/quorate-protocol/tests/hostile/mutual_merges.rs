@@ -7,7 +7,7 @@ use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 
 use crate::group::{Group, NEVER, OPERATOR, id, key};
 use crate::passes::{held, put, write};
@@ -165,4 +165,51 @@ fn known_issue_a_liar_forces_a_merge_and_then_ignores_it() {
     group.send(liar, Request::Learn(Fact::Incarnation(group.incarnation(0, 2))));
     group.run(20 * SECOND);
     assert!(group.is_voting(0), "the liar keeps an honest member from voting");
+}
+
+/// Member 3 lies. With several such liars, a merge from everyone must reach all of them in the same few seconds.
+#[test]
+fn a_merge_keeps_asking_a_member_that_has_long_dropped_its_requests() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.set_script(|from, _, reply| {
+        if from == 3 && matches!(reply, Reply::Pass { .. }) {
+            *reply = Reply::NewFacts;
+        }
+        MILLISECOND
+    });
+    group.wipe(0);
+    group.run(70 * SECOND);
+    assert!(!group.is_voting(0));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(3 * SECOND);
+    assert!(group.is_voting(0) && held(&group, 0, 0) == Some(1));
+}
+
+#[test]
+fn a_merge_comes_to_wait_for_a_member_that_is_slow() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.set_script(|from, _, _| if from == 3 { 5 * SECOND } else { MILLISECOND });
+    group.wipe(0);
+    group.run_until(200 * SECOND, |group| group.is_voting(0) && held(group, 0, 0) == Some(1));
+}
+
+/// Member 3 lies once. A replica repeats its standing only when that changes, or in a new session.
+#[test]
+fn a_merge_calls_a_member_again_whose_standing_was_of_no_use() {
+    let mut group = Group::new();
+    group.set_script(|from, _, reply| {
+        if let (3, Reply::Standing(standing)) = (from, reply) {
+            std::sync::Arc::make_mut(standing).map.0[0] ^= 1;
+        }
+        MILLISECOND
+    });
+    group.wipe(0);
+    group.run(3 * SECOND);
+    assert!(!group.is_voting(0));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run_until(10 * SECOND, |group| group.is_voting(0));
 }

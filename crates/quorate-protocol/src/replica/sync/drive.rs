@@ -134,7 +134,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn sweep_sync(&mut self) {
         self.forget_closed_followers();
         self.dismiss_idle_guests();
-        self.give_up_requests();
+        self.review_timeouts();
         self.review_leftovers();
         self.review_namespaces();
         // Only a fence must be announced at once. Other news of incarnations waits until now, or a

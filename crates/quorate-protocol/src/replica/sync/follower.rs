@@ -11,7 +11,7 @@ use crate::offence::Offence;
 use crate::replica::facts::Unlearned;
 use crate::replica::{Output, Replica};
 use crate::storage::Storage;
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, Micros};
 use crate::wire::{Cursor, MAX_FACTS, Reply, Request, RequestId};
 
 /// Between listings while merging, and before trying again after a refusal.
@@ -20,11 +20,6 @@ pub(super) const RETRY: Micros = 20 * MILLISECOND;
 const BARREN_GAP: Micros = 2 * MILLISECOND;
 /// How many periods a voter waits for word of new facts before it asks anyway.
 const QUIET_PERIODS: Micros = 16;
-/// The least that it waits for the answer to a fence or a page of facts, the least for one to its passes, whose
-/// listings then begin again, and the most for either.
-const FACTS_TIMEOUT: Micros = SECOND;
-const PASS_TIMEOUT: Micros = 10 * SECOND;
-const MAX_TIMEOUT: Micros = 120 * SECOND;
 
 impl<S: Storage> Replica<S> {
     /// Runs `act` with the follower of `peer` taken out of the table. Its passes then follow it if they may.
@@ -45,10 +40,15 @@ impl<S: Storage> Replica<S> {
 
     /// Whether what the peer says can count. Nobody may hear of an incarnation before that is on disk.
     fn is_ready(&self, follower: &Follower) -> bool {
-        follower.standing.as_ref().is_some_and(|it| it.map == self.state.map.digest())
+        self.has_usable_standing(follower)
             && self.check_incarnated().is_ok()
-            && self.is_current(follower)
             && !self.must_fence(follower)
+    }
+
+    /// Whether the peer has shown the replica's map, and its own latest incarnation.
+    pub(super) fn has_usable_standing(&self, follower: &Follower) -> bool {
+        follower.standing.as_ref().is_some_and(|it| it.map == self.state.map.digest())
+            && self.is_current(follower)
     }
 
     /// A mate's later votes must void those of this replica's earlier incarnations.
@@ -84,45 +84,19 @@ impl<S: Storage> Replica<S> {
         self.peer_disconnected(peer);
         self.with_follower(peer, |replica, follower| {
             replica.greet(peer);
-            (follower.connected, follower.given_up) = (true, 0);
+            (follower.connected, follower.late_answers, follower.given_up) = (true, 0, 0..0);
+            follower.useless_since = None;
         });
     }
 
     pub(crate) fn peer_disconnected(&mut self, peer: NodeId) {
-        self.with_follower(peer, |_, follower| {
-            (follower.connected, follower.standing, follower.postponed) = (false, None, None);
-            follower.abandon(Micros::MAX);
-        });
+        self.with_follower(peer, |_, follower| follower.disconnect());
     }
 
     pub(crate) fn peer_receiving(&mut self, peer: NodeId) {
         let now = self.now.steady;
         self.with_follower(peer, |_, follower| follower.receiving_at = now);
         self.sets.each.iter_mut().for_each(|set| set.passes.receiving(now, peer));
-    }
-
-    /// Gives up the requests that peers have long ignored. A merge may need such a peer, which may answer the next.
-    pub(super) fn give_up_requests(&mut self) {
-        let now = self.now.steady;
-        for peer in Vec::from_iter(self.peers.each.keys().copied()) {
-            self.with_follower(peer, |replica, follower| {
-                let is_late = |asked: Option<(RequestId, Micros)>, least: Micros| {
-                    let patience =
-                        MAX_TIMEOUT.min(least.max(FACTS_TIMEOUT << follower.given_up.min(8)));
-                    asked.is_some_and(|(_, sent)| sent.max(follower.receiving_at) + patience <= now)
-                };
-                let is_ignored = is_late(follower.asked, FACTS_TIMEOUT);
-                let is_stalled =
-                    replica.sets.each.iter().any(|it| is_late(it.asked(peer), PASS_TIMEOUT));
-                follower.given_up += u32::from(is_ignored || is_stalled);
-                if is_ignored {
-                    follower.abandon(0);
-                }
-                if is_stalled {
-                    follower.resumes_at = Some(now + RETRY);
-                }
-            });
-        }
     }
 
     pub(crate) fn peer_reply(&mut self, peer: NodeId, reply: Reply) {
@@ -202,6 +176,7 @@ impl<S: Storage> Replica<S> {
 
     fn hear_answer(&mut self, follower: &mut Follower, reply: Reply) -> Result<(), Offence> {
         let (now, peer, request) = (self.now.steady, follower.peer, reply.request());
+        request.inspect(|it| follower.note_answer(it));
         for set in &mut self.sets.each {
             let Some(asked) = set.followed.get_mut(&peer) else { continue };
             let Some(place) = asked.iter().position(|it| Some(it.0) == request) else { continue };

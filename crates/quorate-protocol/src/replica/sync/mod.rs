@@ -8,6 +8,7 @@
 //! | `guests` | Namespaces that have readers and have never had a writer |
 //! | `drive`, `check` | Commits, polls and signature checks for those passes |
 //! | `peers`, `follower`, `neighbour` | Its sessions to peers: standings, fences and facts |
+//! | `timeouts` | When it gives up a request or a session |
 //! | `feed` | Its followers' sessions |
 //! | `merge`, `overrides`, `revocations` | When it has heard enough to vote |
 //! | `leftovers` | The keys that it has given away |
@@ -32,3 +33,4 @@ pub(super) mod peers;
 mod report;
 mod revocations;
 pub(super) mod sets;
+mod timeouts;

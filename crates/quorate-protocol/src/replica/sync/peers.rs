@@ -1,6 +1,7 @@
 //! Which peers a replica keeps sessions to, and what it has heard from each apart from its passes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::merge::Merge;
@@ -34,7 +35,7 @@ pub(super) struct Listing {
 
 pub(super) struct Follower {
     pub(super) peer: NodeId,
-    node: Node,
+    pub(super) node: Node,
     pub(super) connected: bool,
     pub(super) standing: Option<Arc<Standing>>,
     pub(super) allowance: Allowance,
@@ -51,8 +52,14 @@ pub(super) struct Follower {
     pub(super) asked: Option<(RequestId, Micros)>,
     /// When part of a long reply last came.
     pub(super) receiving_at: Micros,
-    /// How many requests it has given up in this session. Each doubles its patience.
-    pub(super) given_up: u32,
+    /// The requests that it has given up since the last late answer are among these.
+    pub(super) given_up: Range<RequestId>,
+    /// How often one was answered after all, in this session. Each time doubles its patience.
+    pub(super) late_answers: u32,
+    /// Since when the session has had no standing that lets the replica ask anything.
+    pub(super) useless_since: Option<Micros>,
+    /// How many sessions in a row it has ended for that. Each doubles its patience with the next.
+    pub(super) useless_sessions: u32,
     pub(super) wake: Micros,
     not_before: Micros,
     /// When its passes may follow it again, after a refusal.
@@ -84,7 +91,10 @@ impl Follower {
             listed: None,
             asked: None,
             receiving_at: 0,
-            given_up: 0,
+            given_up: 0..0,
+            late_answers: 0,
+            useless_since: None,
+            useless_sessions: 0,
             wake: Micros::MAX,
             not_before: 0,
             resumes_at: None,
@@ -101,6 +111,11 @@ impl Follower {
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.listing, self.asked, self.wake) = (None, None, wake.max(self.not_before));
         self.quiet_until = 0;
+    }
+
+    pub(super) fn disconnect(&mut self) {
+        (self.connected, self.standing, self.postponed) = (false, None, None);
+        self.abandon(Micros::MAX);
     }
 
     fn accuse(&mut self, offence: Offence) {

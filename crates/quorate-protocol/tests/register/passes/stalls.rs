@@ -1,7 +1,9 @@
 //! Merges that must end, or say what they need, although no writer has a quorum.
 
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
+use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Request;
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
@@ -9,7 +11,7 @@ use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::pass::{Cause, Phase, Settings};
 use quorate_protocol::time::MILLISECOND;
 
-use super::bench::{Bench, PEERS, put, rank};
+use super::bench::{Bench, PEERS, is_lookup, put, rank};
 use super::merges::{enter, merging, restore, votes_in_the_end};
 use super::quick;
 use crate::samples::*;
@@ -242,5 +244,74 @@ fn a_voter_stops_looking_up_the_keys_that_a_liar_has_invented() {
     bench.reconnect(3);
     bench.peer(1).requests.clear();
     bench.run();
-    assert!(!bench.peer(1).requests.iter().any(super::bench::is_lookup));
+    assert!(!bench.peer(1).requests.iter().any(is_lookup));
+}
+
+/// Peer 3 lies, and never ends its merge.
+#[test]
+fn a_lost_disk_waits_for_no_writer_while_too_few_vote() {
+    let mut bench = merging(Lost, [Voting, Voting, Unproven]);
+    bench.peer(1).hold(&put(10), Final);
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+    assert_eq!(bench.member.bounds().endorsed, ballot(15));
+}
+
+/// The key is written again between its lookup and its fetch. An operator would be told to salvage the group.
+#[test]
+fn members_that_have_replaced_a_top_are_not_called_lost() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.member.passes.set_informed(true);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    bench.each([1, 2], |peer| peer.stance.bounds.watermark = ballot(16));
+    bench.peer(3).hold(&put(15), Accepted);
+    bench.each(PEERS, |peer| peer.forged = Some(Held::Batched(put(15), 0).signed()));
+    for _ in 0..300 {
+        bench.step();
+        assert!(!matches!(bench.cause(), Some(Cause::Lost(_))));
+    }
+    assert!(bench.member.votes());
+}
+
+/// A damaged disk with 200 keys, beside two voters and peer 3, which merges too.
+fn comparing_with_everyone() -> Bench {
+    let mut bench = Bench::with(0, Settings { page: 1, ..quick() });
+    let all = batch((1..=200).map(|name| write(key(name), 10, &[], b"v")));
+    (0..200).for_each(|at| bench.member.disk.store(Held::Batched(all.clone(), at), Final));
+    let ledger = Ledger::of_unproven_tops(Lost, ballot(20));
+    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
+    bench.start(Some(Lost));
+    bench.seal(PEERS, 20);
+    bench.each(PEERS, |peer| peer.hold(&all, Final));
+    bench.peer(3).stance.condition = Unproven;
+    bench
+}
+
+/// Lets peer 3 answer one lookup in 50 ms.
+fn step_slowly(bench: &mut Bench) {
+    let is_due = bench.now.is_multiple_of(50 * MILLISECOND);
+    bench.peer(3).ignores = if is_due { |_| false } else { is_lookup };
+    bench.step();
+}
+
+#[test]
+fn a_merge_from_everyone_goes_at_the_pace_of_the_slowest() {
+    let mut bench = comparing_with_everyone();
+    (0..12_000).for_each(|_| step_slowly(&mut bench));
+    let lookups = bench.peer(1).requests.iter().filter(|it| is_lookup(it)).count();
+    assert_eq!((bench.member.votes(), lookups), (true, 200));
+}
+
+/// It would begin its comparison again in its next incarnation, and then call itself a voter.
+#[test]
+fn a_lost_disk_blames_no_writer_while_its_comparison_goes_on() {
+    let mut bench = comparing_with_everyone();
+    bench.peer(2).hold(&batch([write(key(0), 15, &[], b"v")]), Accepted);
+    bench.peer(2).gives_writes = false;
+    while !bench.member.passes.is_caught_up(bench.now) {
+        assert!(bench.now < 60_000 * MILLISECOND);
+        step_slowly(&mut bench);
+    }
+    assert_eq!(bench.member.progress(bench.now, NAMESPACE).unsettled_keys, 1);
 }

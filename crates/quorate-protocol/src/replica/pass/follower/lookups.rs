@@ -5,16 +5,18 @@ use std::collections::BTreeMap;
 use super::pipeline::Asked;
 use crate::formats::batch::Held;
 use crate::formats::pass::Request;
+use crate::incarnation::Condition;
 use crate::record::Namespace;
 use crate::replica::pass::api::Output;
 use crate::replica::pass::lookup::{Heard, Lookup};
+use crate::replica::pass::namespace::Pass;
 use crate::replica::pass::namespaces::Namespaces;
 use crate::replica::pass::pace::Pace;
 use crate::replica::pass::view::Context;
 use crate::storage::Damaged;
 use crate::time::Micros;
 
-/// How many are under way at most, and how many of those may have yet to be asked of a quorum.
+/// How many are under way at most, and how many of those may have yet to be asked of enough members.
 const MOST: usize = 32;
 const MOST_UNASKED: usize = 4;
 
@@ -22,8 +24,8 @@ struct Job {
     lookup: Lookup,
     /// The same for every member, so it is hashed once.
     request: Option<Request>,
-    /// The members that it has been asked of, and whether they are enough.
-    asked: (Vec<usize>, bool),
+    /// Whether it has been asked of enough members.
+    is_asked: bool,
     /// The members that are fetching for it, each with the end of its claim.
     fetchers: BTreeMap<usize, Micros>,
     /// Those for which it has had nothing to fetch since it last changed.
@@ -37,11 +39,18 @@ impl Job {
         self.unwanted.clear();
     }
 
-    fn ask(&mut self, cx: Context, serial: u64, member: usize) -> Option<(Asked, Request)> {
-        let (question, view) = (self.lookup.ask(member)?, cx.view);
-        self.asked.0.push(member);
-        let members = self.asked.0.iter().chain(&view.allowances.declared).copied();
-        self.asked.1 = view.faults().is_quorum(members.chain(view.me()));
+    fn ask(
+        &mut self,
+        cx: Context,
+        pass: &Pass,
+        serial: u64,
+        member: usize,
+    ) -> Option<(Asked, Request)> {
+        let question = pass.would_ask(member).then(|| self.lookup.ask(member))?;
+        let votes =
+            |at| pass.session(at).stance().is_some_and(|it| it.condition == Condition::Voting);
+        self.is_asked |=
+            pass.is_basis(cx.view, self.lookup.asked().iter().map(|&at| (at, votes(at))));
         let request = self.request.get_or_insert_with(|| question.request());
         Some((Asked::Lookup(serial, question), request.clone()))
     }
@@ -81,8 +90,12 @@ impl Lookups {
         self.jobs.retain(|_, job| is_kept(job.lookup.namespace()));
     }
 
-    pub(super) fn unclaim(&mut self, member: usize) {
-        self.jobs.values_mut().for_each(|job| job.unclaim(member));
+    /// The member's session has ended, and no more will come of what it was asked.
+    pub(super) fn closed(&mut self, member: usize) {
+        for job in self.jobs.values_mut() {
+            job.unclaim(member);
+            job.lookup.closed(member);
+        }
     }
 
     pub(super) fn supersede(&mut self, member: usize) {
@@ -112,7 +125,8 @@ impl Lookups {
     }
 
     fn has_room(&self) -> bool {
-        self.jobs.len() < MOST && self.jobs.values().filter(|it| !it.asked.1).count() < MOST_UNASKED
+        self.jobs.len() < MOST
+            && self.jobs.values().filter(|it| !it.is_asked).count() < MOST_UNASKED
     }
 
     /// Judges those that have news, and begins others. Returns whether it did either.
@@ -137,11 +151,11 @@ impl Lookups {
             let Some(namespace) = namespaces.take_turn(cx.now) else { break };
             let pass = namespaces.get_mut(&namespace).expect("its namespace is open");
             if let Some(lookup) = Lookup::begin(cx, pass) {
-                let (asked, fetchers, unwanted) = Default::default();
+                let (is_asked, fetchers, unwanted) = Default::default();
                 self.last_serial += 1;
                 self.jobs.insert(
                     self.last_serial,
-                    Job { lookup, request: None, asked, fetchers, unwanted },
+                    Job { lookup, request: None, is_asked, fetchers, unwanted },
                 );
             }
             has_changed = true;
@@ -158,9 +172,10 @@ impl Lookups {
         may_fetch: impl Fn(&Lookup) -> bool,
     ) -> Option<(Asked, Request)> {
         self.jobs.iter_mut().find_map(|(&serial, job)| {
-            let is_of_use = !job.asked.0.contains(&member)
-                && namespaces.get(&job.lookup.namespace()).is_some_and(|it| it.would_ask(member));
-            let question = is_of_use.then(|| job.ask(cx, serial, member)).flatten();
+            let question = match job.lookup.asked().contains(&member) {
+                true => None,
+                false => job.ask(cx, namespaces.get(&job.lookup.namespace())?, serial, member),
+            };
             question.or_else(|| may_fetch(&job.lookup).then(|| job.fetch(cx, serial, member))?)
         })
     }

@@ -238,12 +238,23 @@ impl Lookup {
         self.keys.iter().all(|key| matches!(key.stage, Stage::Ended))
     }
 
-    /// What to ask a member, unless it has been asked.
-    pub(super) fn ask(&mut self, member: usize) -> Option<Arc<Question>> {
-        (!self.asked.contains(&member)).then(|| {
-            self.asked.push(member);
-            self.question.clone()
-        })
+    /// The members that have answered, or may be about to.
+    pub(super) fn asked(&self) -> &[usize] {
+        &self.asked
+    }
+
+    /// What to ask another member.
+    pub(super) fn ask(&mut self, member: usize) -> Arc<Question> {
+        self.asked.push(member);
+        self.question.clone()
+    }
+
+    /// The member's session has ended. It is asked again in the next, unless it has answered.
+    pub(super) fn closed(&mut self, member: usize) {
+        if self.heard.iter().all(|it| it.member != member) {
+            self.asked.retain(|it| *it != member);
+            self.stale_at = 0;
+        }
     }
 
     pub(super) fn hear(&mut self, now: Micros, heard: Heard) {
@@ -253,7 +264,10 @@ impl Lookup {
 
     /// A member has a new incarnation. Members that don't vote must have known that.
     pub(super) fn supersede(&mut self, member: usize) {
-        self.heard.retain(|it| it.member != member && it.stance.condition == Condition::Voting);
+        let stands = |it: &Heard| it.member != member && it.stance.condition == Condition::Voting;
+        for void in self.heard.extract_if(.., |it| !stands(it)) {
+            self.asked.retain(|it| *it != void.member);
+        }
     }
 
     /// Gives a member up to `limit` keys to fetch. Each comes with its index.
@@ -329,8 +343,8 @@ impl Lookup {
         out: &mut Vec<Output>,
     ) -> Result<Micros, Damaged> {
         let (view, is_late) = (cx.view, self.deadline() <= cx.now);
-        let others = view.me().into_iter().chain(view.allowances.declared.iter().copied());
-        if view.faults().is_quorum(self.heard.iter().map(|it| it.member).chain(others)) {
+        let votes = |it: &Heard| (it.member, it.stance.condition == Condition::Voting);
+        if pass.is_basis(view, self.heard.iter().map(votes)) {
             self.last_call.get_or_insert(2 * cx.now - self.began + self.patience);
         }
         let is_awaited = |at| pass.would_ask(at) && self.heard.iter().all(|it| it.member != at);

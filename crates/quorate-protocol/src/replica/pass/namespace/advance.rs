@@ -258,13 +258,13 @@ impl Pass {
         let reach = target(faults, Basis::Everyone, covers).filter(|_| !has_voters);
         let reach = own.watermark.max(reach.unwrap_or_default());
         let is_backed = reach >= own.horizon.ballot.min(self.closed_below(view));
-        // A lost disk waits for a writer only if the others can make a quorum for one.
-        let is_intact = |it: &&Cover| {
-            it.condition != Condition::Lost && !view.allowances.declared.contains(&it.member)
+        // A lost disk waits for a writer only if one has a quorum without it. Liars need never end their merges.
+        let votes = |it: &&Cover| {
+            it.condition == Condition::Voting && !view.allowances.declared.contains(&it.member)
         };
         let may_wait = own.condition == Condition::Lost
             && !view.allowances.is_salvage
-            && faults.is_quorum(covers.iter().filter(is_intact).map(|it| it.member));
+            && faults.is_quorum(covers.iter().filter(votes).map(|it| it.member));
         let endorsed = if faults.is_quorum(merged_voters(covers, watermark))
             && own.head_starts.iter().all(|it| it.is_backed())
         {

@@ -25,11 +25,19 @@ impl Pass {
 
     /// Whether it has sessions with a quorum of voters, or in a merge with everyone.
     pub(super) fn has_basis(&self, view: &View, votes: impl Fn(usize, &Stance) -> bool) -> bool {
-        let peers = || (0..view.size()).filter_map(|at| Some((at, self.session(at).stance()?)));
+        let peer = |at| Some((at, votes(at, self.session(at).stance()?)));
+        self.is_basis(view, (0..view.size()).filter_map(peer))
+    }
+
+    /// Whether the answers of these peers are enough for a lookup. Each comes with whether it votes.
+    pub(in crate::replica::pass) fn is_basis(
+        &self,
+        view: &View,
+        peers: impl Iterator<Item = (usize, bool)> + Clone,
+    ) -> bool {
         let declared = || view.allowances.declared.iter().copied();
-        let voters =
-            peers().filter(|(at, stance)| votes(*at, stance)).map(|it| it.0).chain(declared());
-        let all = peers().map(|it| it.0).chain(declared()).chain(view.me());
+        let voters = peers.clone().filter(|(_, votes)| *votes).map(|it| it.0).chain(declared());
+        let all = peers.map(|it| it.0).chain(declared()).chain(view.me());
         match self.books.is_merging() {
             true => view.faults().is_quorum(voters) || view.faults().are_all(all),
             false => view.faults().is_quorum(voters.chain(view.me())),
@@ -90,6 +98,7 @@ impl Pass {
         through: Ballot,
     ) {
         self.comparison.note(through.max(current.ballot));
+        self.has_gained = self.has_gained || self.unchecked.get(&id).is_some();
         self.unchecked.dismiss(&id, |_| true);
         self.agenda.note_losers(id, None);
         // After a switch, hints hold back only the merge.

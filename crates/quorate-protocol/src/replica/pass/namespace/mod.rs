@@ -43,7 +43,7 @@ pub(super) struct Pass {
     /// Whether it has [excused](Pass::excuse) keys that it no longer remembers.
     has_forgotten_keys: bool,
     moved_at: Micros,
-    /// Whether its merge has stored a key that it needed, since the last tick.
+    /// Whether its merge has stored a key that it needed, or compared one, since the last tick.
     has_gained: bool,
     /// When it last had, or lacked the members that any namespace's would.
     unblamed_at: Micros,
