@@ -244,6 +244,12 @@ pub enum MapError {
 }
 
 impl MapBody {
+    /// Whether a server is new in a switch that has had a swap. The map does not show which newcomers that brought.
+    pub fn may_be_swapped_in(&self, node: NodeId) -> bool {
+        matches!(&self.phase, Phase::Switching { previous, since }
+            if *since != self.epoch() && previous.group_with(node).is_none())
+    }
+
     /// This map's number.
     pub fn epoch(&self) -> Epoch {
         self.history.len() as Epoch + 1

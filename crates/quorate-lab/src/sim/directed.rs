@@ -141,6 +141,7 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("stuck-group-drained", |world| joins::drain_beside_an_undecided_key(world, 1)),
     on_four("swapped-twice", swapped_twice),
     on_four("swapped-and-wiped", swapped_and_wiped),
+    on_four("swapped-beside-damage", damage::swapped_beside_damage),
     on_four("vouched-in-secret", |world| vouched_in_secret(world, Wiped)),
     on_four("vouched-and-rolled-back", |world| vouched_in_secret(world, RolledBack)),
     on_four("newcomer-vouched", newcomer_vouched),

@@ -201,6 +201,11 @@ impl State {
             || self.me.is_none_or(|me| self.map.layout.group_with(me).is_some())
     }
 
+    /// See [`MapBody::may_be_swapped_in`](crate::map::MapBody::may_be_swapped_in).
+    pub(crate) fn may_be_swapped_in(&self) -> bool {
+        self.me.is_some_and(|me| self.map.may_be_swapped_in(me))
+    }
+
     /// Whether the map has given it slots that it has still to merge from their old owners.
     pub(crate) fn is_adopting(&self) -> bool {
         matches!(self.map.phase, Phase::Switching { .. })

@@ -44,12 +44,29 @@ pub struct Allowances {
 }
 
 impl Allowances {
-    /// Whether members in these conditions may merge from each other. With more than f disks lost, a saved
-    /// write may have no honest copy left.
-    pub fn admit(&self, faults: Faults, members: impl Iterator<Item = (usize, Condition)>) -> bool {
-        let lost = members.filter(|(_, condition)| *condition == Condition::Lost);
-        self.is_salvage || !faults.include_honest(lost.map(|(member, _)| member))
+    /// Whether members may merge from each other although these [count as lost](count_as_lost). With more than f,
+    /// a saved write may have no honest copy left.
+    pub fn admit(&self, faults: Faults, lost: &[usize]) -> bool {
+        self.is_salvage || !faults.include_honest(lost.iter().copied())
     }
+}
+
+/// Those of a group's members that stand for lost disks, in every kind of merge.
+///
+/// One that was swapped in during a switch does until it has merged, since the disk that it replaces has left with
+/// its writes. A map shows only which members may have been, and no swap leaves more than f of them unmerged.
+pub fn count_as_lost<T>(
+    faults: Faults,
+    members: impl IntoIterator<Item = (T, Condition)>,
+    may_be_swapped_in: impl Fn(&T) -> bool,
+) -> Vec<T> {
+    let mut swaps = 0..faults.0;
+    let counts = |(member, condition): &(T, Condition)| match condition {
+        Condition::Voting => false,
+        Condition::Unproven => may_be_swapped_in(member) && swaps.next().is_some(),
+        Condition::Lost => true,
+    };
+    members.into_iter().filter(counts).map(|(member, _)| member).collect()
 }
 
 /// What a lookup shows of a candidate that is current.

@@ -147,6 +147,29 @@ pub fn adopted_record_is_lost(world: &mut World) {
     world.wait_for_giving_up();
 }
 
+/// Of the two honest holders of a write from after the switch, one is swapped out and one can't read it.
+pub fn swapped_beside_damage(world: &mut World) {
+    let (first, second) = (4, 5);
+    world.turn_liar(L, "amnesiac");
+    world.begin_change(&[B]);
+    world.switch();
+    world.pause();
+    world.perform(0, Put, 0, &[A, first, L]);
+    world.stop_user(0);
+    world.kill(&[A, L]);
+    world.damage_in_sight(A, 0);
+    world.begin_change(&[first]);
+    world.wait_for_giving_up();
+    let wait = world.servers[&second].machine.as_ref().and_then(|it| it.status().wait);
+    world.expect(wait.is_some_and(|it| it.needs_salvage), "the newcomer asks for no salvage");
+    world.perform(1, Get, 0, &[C, second, L]);
+}
+
+#[test]
+fn a_swap_beside_an_unreadable_last_copy_asks_for_a_salvage() {
+    super::passes(swapped_beside_damage);
+}
+
 /// A gets an orphan over a key that it is copying from a group that leaves. Its merge ends before that
 /// group answers. Calls on the key give right answers without A.
 #[test]

@@ -130,6 +130,8 @@ pub struct Group {
     pub other_scopes: Vec<Scope>,
     /// How far the slots have moved.
     pub phase: Phase,
+    /// The members that [may have been swapped in](crate::map::MapBody::may_be_swapped_in).
+    pub swapped_in: Vec<NodeId>,
 }
 
 /// What the disk holds of a namespace.

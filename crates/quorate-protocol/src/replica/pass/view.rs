@@ -7,7 +7,7 @@ use crate::crypto::{Cluster, Digest, SecretKey};
 use crate::incarnation::Condition;
 use crate::map::{NodeId, slot};
 use crate::record::Id;
-use crate::rules::pass::Allowances;
+use crate::rules::pass::{Allowances, count_as_lost};
 use crate::rules::quorum::Faults;
 use crate::time::Micros;
 
@@ -121,6 +121,18 @@ impl View {
     /// The replica's own index, unless it is taking the slots over.
     pub(super) fn me(&self) -> Option<usize> {
         self.member(self.node)
+    }
+
+    /// Those of the members in these conditions that [count as lost](count_as_lost).
+    pub(super) fn lost(&self, members: impl IntoIterator<Item = (usize, Condition)>) -> Vec<usize> {
+        count_as_lost(self.faults(), members, |it| {
+            self.group.swapped_in.contains(&self.node_of(*it))
+        })
+    }
+
+    /// Whether members in these conditions may merge from each other.
+    pub(super) fn admits(&self, members: impl IntoIterator<Item = (usize, Condition)>) -> bool {
+        self.allowances.admit(self.faults(), &self.lost(members))
     }
 
     pub(super) fn keeps(&self, id: &Id) -> bool {

@@ -106,7 +106,10 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
         let after = (role == Role::Newcomer).then(|| scope(map, &map.layout, to, slots.clone()));
         let other_scopes = [before].into_iter().chain(after).collect();
         let (epoch, scope) = (map.epoch(), scope(map, layout, id, slots));
-        Duty { node, role, id, group: pass::Group { epoch, scope, other_scopes, phase } }
+        let members = layout.members(id).iter().copied();
+        let swapped_in = members.filter(|it| map.may_be_swapped_in(*it)).collect();
+        let group = pass::Group { epoch, scope, other_scopes, phase, swapped_in };
+        Duty { node, role, id, group }
     };
     let settled = |role, id, slots: &SlotSet| {
         let (epoch, scope) = (map.epoch(), scope(map, &map.layout, id, slots.clone()));
@@ -115,7 +118,13 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
             node,
             role,
             id,
-            group: pass::Group { epoch, scope, other_scopes: Vec::new(), phase },
+            group: pass::Group {
+                epoch,
+                scope,
+                other_scopes: Vec::new(),
+                phase,
+                swapped_in: Vec::new(),
+            },
         }
     };
     let own = map.layout.group_with(node).filter(|_| state.leftovers.count() > 0);

@@ -12,6 +12,8 @@ use super::sets::Set;
 use crate::incarnation::Condition;
 use crate::map::{Layout, NodeId, Phase};
 use crate::replica::Replica;
+use crate::rules::pass::count_as_lost;
+use crate::rules::quorum::Faults;
 use crate::status::{Cause, Wait};
 use crate::storage::Storage;
 
@@ -104,22 +106,16 @@ impl<S: Storage> Replica<S> {
         tally
     }
 
-    /// How many members may have been swapped in and not merged yet. Each stands for a disk that has
-    /// left with what was saved since the switch, as a lost one has.
-    fn swapped(&self, tally: &Tally) -> usize {
-        let map = &self.state.map;
-        let Phase::Switching { previous, since } = &map.phase else { return 0 };
-        let waiting = tally.missing.iter().chain(&self.state.me);
-        let fresh = waiting
-            .filter(|node| previous.group_with(**node).is_none() && !tally.lost.contains(node));
-        if *since == map.epoch() { 0 } else { fresh.count().min(map.faults()) }
-    }
-
     /// Whether so many disks are gone that a saved write may have no honest copy left, and the
     /// operator has not accepted that.
     fn needs_salvage(&self, tally: &Tally) -> bool {
-        tally.lost.len() + self.swapped(tally) > self.state.map.faults()
-            && !self.peers.overrides.is_salvage
+        let map = &self.state.map;
+        let waiting =
+            tally.missing.iter().chain(&self.state.me).filter(|it| !tally.lost.contains(it));
+        let members = (tally.lost.iter().map(|it| (*it, Condition::Lost)))
+            .chain(waiting.map(|it| (*it, Condition::Unproven)));
+        let lost = count_as_lost(Faults(map.faults()), members, |it| map.may_be_swapped_in(*it));
+        lost.len() > map.faults() && !self.peers.overrides.is_salvage
     }
 
     /// The groups in which it may have voted, and whose facts it has yet to merge.

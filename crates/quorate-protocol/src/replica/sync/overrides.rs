@@ -46,8 +46,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn may_vouch(&self) -> bool {
         let (identity, established) = (&self.state.identity, self.state.established());
         // One that was swapped in has still to merge what its group has saved since the switch.
-        let map = &self.state.map;
-        let has_swap = matches!(map.phase, Phase::Switching { since, .. } if since != map.epoch());
+        let has_swap = self.state.may_be_swapped_in();
         let is_newcomer = established.count() == 0
             && (has_swap || self.state.is_adopting() || !self.state.may_have_voted());
         identity.condition == Condition::Unproven

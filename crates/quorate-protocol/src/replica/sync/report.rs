@@ -73,8 +73,10 @@ impl<S: Storage> Replica<S> {
         let is_behind = has_unmerged || self.lag(&[Role::Owner]) >= backlog;
         // An owner needs no more from the old group, so a namespace that waits for a writer holds up no change.
         let has_resumed = self.sets.in_role(Role::Owner).all(|set| set.passes.has_resumed(now));
+        // But a settled map would not show that it stands for a lost disk there.
+        let hides_a_loss = has_unmerged && self.state.may_be_swapped_in();
         let is_adopting = matches!(self.state.map.phase, Phase::Switching { .. })
-            && (self.state.is_adopting() || !has_resumed);
+            && (self.state.is_adopting() || !has_resumed || hides_a_loss);
         let is_busy = is_behind || is_adopting || !self.state.is_voting() || !self.has_copied();
         self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
 

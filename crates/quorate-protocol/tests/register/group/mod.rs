@@ -174,7 +174,13 @@ impl Group {
         let (faults, mut blank) = (Faults(faults), Disk::blank());
         blank.segment_bits = [0, 2, 8][seed as usize % 3];
         let (scope, phase) = (samples::scope(&map), pass::Phase::Serving);
-        let followed = pass::Group { epoch: 1, scope, other_scopes: Vec::new(), phase };
+        let followed = pass::Group {
+            epoch: 1,
+            scope,
+            other_scopes: Vec::new(),
+            phase,
+            swapped_in: Vec::new(),
+        };
         let member = |node| Member::new(node, followed.clone(), settings, blank.clone());
         let mut group = Self {
             now: 1000 * MILLISECOND,

@@ -117,7 +117,13 @@ impl Group {
         let epoch = epoch as _;
         if (member.group.epoch, &member.group.phase) != (epoch, &phase) && member.group.scope != new
         {
-            member.regroup(pass::Group { epoch, scope, other_scopes: vec![old, new], phase });
+            member.regroup(pass::Group {
+                epoch,
+                scope,
+                other_scopes: vec![old, new],
+                phase,
+                swapped_in: Vec::new(),
+            });
             self.poll_member(node);
         }
     }

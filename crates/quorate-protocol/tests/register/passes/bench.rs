@@ -204,6 +204,7 @@ impl Bench {
             scope: scope(&map(1)),
             other_scopes: Vec::new(),
             phase: Phase::Serving,
+            swapped_in: Vec::new(),
         };
         let puppet = || Puppet {
             stance: Stance {

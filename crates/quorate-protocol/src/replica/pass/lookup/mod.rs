@@ -180,6 +180,8 @@ struct Evidence {
     basis: Basis,
     /// The members whose disks are lost.
     lost: Vec<usize>,
+    /// The condition of each member that counts.
+    conditions: Vec<(usize, Condition)>,
     /// The write that the accepts on members' disks show to be chosen, whether or not those members count now.
     chosen: Option<Fingerprint>,
     own: Own,
@@ -444,6 +446,7 @@ impl Lookup {
             (has_everyone && pass.may_ask_everyone(view, conditions)).then_some(Basis::Everyone)?
         };
         let mut tally = Tally::new(view.faults());
+        let conditions = Vec::from_iter(all.iter().map(|it| (it.0, it.1.condition)));
         let mut lost = Vec::new();
         for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
@@ -459,7 +462,15 @@ impl Lookup {
             tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
         let chosen = self.chosen(cx, pass, index, own);
-        Some(Evidence { namespace: pass.books().namespace(), tally, basis, lost, chosen, own })
+        Some(Evidence {
+            namespace: pass.books().namespace(),
+            tally,
+            basis,
+            lost,
+            conditions,
+            chosen,
+            own,
+        })
     }
 
     fn chosen(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Fingerprint> {
@@ -685,11 +696,13 @@ impl Evidence {
         // A holder gives its present top, which may have replaced the one that it showed.
         let is_shown =
             |write: &Held| answers.clone().any(|it| it.top.fingerprint == write.rank().fingerprint);
-        let lost = orphans.iter().map(|it| it.member).chain(self.lost.iter().copied());
-        let lost = Vec::from_iter(lost);
+        let for_this_key = |&(member, condition): &(usize, Condition)| {
+            let has_orphan = orphans.iter().any(|it| it.member == member);
+            (member, if has_orphan { Condition::Lost } else { condition })
+        };
+        let lost = cx.view.lost(self.conditions.iter().map(for_this_key));
         let is_blocked = self.basis == Basis::Everyone && !orphans.is_empty();
-        let conditions = lost.iter().map(|it| (*it, Condition::Lost));
-        let are_few = is_blocked && cx.view.allowances.admit(cx.view.faults(), conditions);
+        let are_few = is_blocked && cx.view.allowances.admit(cx.view.faults(), &lost);
         // A salvage forgives lost disks, but not the lost credential of a write that an intact one calls final.
         let is_last_copy = |it: &Answer| {
             let is_given =

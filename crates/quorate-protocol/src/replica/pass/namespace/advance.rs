@@ -106,7 +106,7 @@ impl Pass {
         view: &View,
         members: impl Iterator<Item = (usize, Condition)>,
     ) -> bool {
-        self.books.is_merging() && view.allowances.admit(view.faults(), members)
+        self.books.is_merging() && view.admits(members)
     }
 
     fn advance(&mut self, cx: Context) {
@@ -354,8 +354,7 @@ impl Pass {
         let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
         let is_heard =
             |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
-        let has_everyone =
-            (0..view.size()).all(is_heard) && view.allowances.admit(faults, conditions());
+        let has_everyone = (0..view.size()).all(is_heard) && view.admits(conditions());
         let lacks_voters = !faults.is_quorum(voters) && !has_everyone;
         let ceiling = self.books.acceptor.staged_ceiling();
         let is_ahead =
@@ -412,10 +411,8 @@ impl Pass {
         };
         Some(if cx.host.is_full(&self.books.namespace()) {
             Cause::Full
-        } else if self.books.is_merging() && !view.allowances.admit(view.faults(), conditions()) {
-            Cause::Lost(nodes(
-                &mut conditions().filter(|it| it.1 == Condition::Lost).map(|it| it.0),
-            ))
+        } else if self.books.is_merging() && !view.admits(conditions()) {
+            Cause::Lost(nodes(&mut view.lost(conditions()).into_iter()))
         } else if let Some(losers) = self.agenda.losers().filter(|_| self.books.is_merging()) {
             Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
         } else if let Some(id) = self.agenda.offered() {
