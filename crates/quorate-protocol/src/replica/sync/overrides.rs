@@ -9,7 +9,7 @@ use super::peers::Follower;
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::incarnation::{Condition, Override, Remedy};
-use crate::map::{GroupId, NodeId, Phase};
+use crate::map::{GroupId, NodeId};
 use crate::replica::{Outcome, Replica};
 use crate::storage::Storage;
 use crate::wire::Refusal;

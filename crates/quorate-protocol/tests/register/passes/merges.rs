@@ -76,15 +76,25 @@ fn a_merge_refuses_all_that_it_may_have_promised() {
 
 #[test]
 fn a_merge_must_reach_its_peers_endorsements() {
-    for peers in [[Voting; 3], [Unproven; 3]] {
-        let mut bench = merging(Lost, peers);
-        bench.each([1, 2], |peer| peer.hold(&put(10), Copied));
-        bench.peer(1).stance.bounds.endorsed = ballot(15);
-        assert!(!votes_in_the_end(&mut bench), "{peers:?}");
-        bench.each([1, 2], |peer| peer.hold(&put(10), Final));
-        assert!(votes_in_the_end(&mut bench));
-        assert_eq!(bench.member.bounds().endorsed, ballot(20));
-    }
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Copied));
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.member.bounds().endorsed, ballot(20));
+}
+
+#[test]
+fn a_merge_from_everyone_must_see_all_that_is_below_their_endorsements() {
+    let mut bench = merging(Lost, [Unproven; 3]);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    bench.peer(2).stance.bounds.minimum = ballot(14);
+    assert!(!votes_in_the_end(&mut bench));
+    bench.seal(PEERS, 20);
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.member.bounds().endorsed, ballot(20));
 }
 
 #[test]

@@ -38,7 +38,9 @@ enum Step {
 }
 
 pub(super) struct Listing {
-    namespaces: Vec<Namespace>,
+    wanted: Vec<Wanted>,
+    /// Whether the peer has yet to be told what is wanted.
+    is_unasked: bool,
     /// Where its last page ended, of those that wait for no answers.
     pub(super) cursor: Option<Cursor>,
     /// How many tops it has yet to pass, by the peer's word.
@@ -65,12 +67,8 @@ fn largest_page(settings: &Settings) -> usize {
 }
 
 impl Listing {
-    /// Begins one of the namespaces that are due. Returns it, and what to ask the peer for.
-    pub(super) fn begin(
-        cx: Context,
-        namespaces: &mut Namespaces,
-        member: usize,
-    ) -> (Self, Vec<Wanted>) {
+    /// Begins one of the namespaces that are due.
+    pub(super) fn begin(cx: Context, namespaces: &mut Namespaces, member: usize) -> Self {
         let mut names = namespaces.unlisted(cx.now, cx.view, member);
         names.truncate(MAX_NAMESPACES);
         let begin = |&namespace: &Namespace| {
@@ -78,9 +76,9 @@ impl Listing {
             let from = pass.session_mut(member).begin_listing();
             Wanted { namespace, least: pass.least_wanted(cx.view), from }
         };
-        let wanted = names.iter().map(begin).collect();
-        let listing = Self {
-            namespaces: names,
+        Self {
+            wanted: names.iter().map(begin).collect(),
+            is_unasked: true,
             cursor: None,
             remaining: 0,
             first_end: None,
@@ -88,8 +86,12 @@ impl Listing {
             is_quiet: false,
             trails: false,
             steps: VecDeque::new(),
-        };
-        (listing, wanted)
+        }
+    }
+
+    /// What its next request must ask the peer to list.
+    pub(super) fn take_request(&mut self) -> Vec<Wanted> {
+        if std::mem::take(&mut self.is_unasked) { self.wanted.clone() } else { Vec::new() }
     }
 
     /// Whether it is ahead of the other peers' listings, or names other keys.
@@ -163,6 +165,8 @@ impl Listing {
             let haste = if pass.books().is_merging() { MERGE_HASTE } else { 1 };
             in_vain += pass.session_mut(member).take_vain_hints() / haste;
         }
+        // A peer that has hidden the listing's end has none left, and would give empty pages for ever.
+        self.is_unasked |= page.cursor.is_none() && !page.has_more;
         self.steps.extend(page.cursor.map(Step::Cursor));
         let is_due = page.ends_listing || namespaces.is_congested(member);
         self.take_answers(cx, namespaces, member, |_| is_due);
@@ -196,12 +200,12 @@ impl Listing {
         member: usize,
         is_fenced: bool,
     ) -> Vec<Namespace> {
-        for namespace in &self.namespaces {
+        for Wanted { namespace, .. } in &self.wanted {
             if let Some(session) = namespaces.get_mut(namespace).map(|it| it.session_mut(member)) {
                 session.reach(self.cursor);
                 session.end_listing(is_fenced, cx.now + cx.view.settings.period);
             }
         }
-        self.namespaces
+        self.wanted.iter().map(|it| it.namespace).collect()
     }
 }

@@ -258,12 +258,6 @@ impl Follower {
                     && reports.len() <= MAX_REPORTS
                     && (has_entries || entries == 0 && !page.ends_listing);
                 is_fit.then_some(())?;
-                // A peer whose listing has ended unannounced would give empty pages for ever.
-                let is_listing = page.cursor.is_some() || page.has_more || page.ends_listing;
-                if has_entries && peer.listing.is_some() && !is_listing {
-                    self.close(view, namespaces, node, cx.now + view.settings.period);
-                    return Some(());
-                }
                 self.pace.spend(cx.now, pace::of_probes(entries));
                 peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
             }

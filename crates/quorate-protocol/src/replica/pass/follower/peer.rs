@@ -89,11 +89,9 @@ impl Peer {
     ) -> (Asked, Request) {
         let (mut list, mut entries) = (Vec::new(), 0);
         if has_entries {
-            let listing = self.listing.get_or_insert_with(|| {
-                let listing;
-                (listing, list) = Listing::begin(cx, namespaces, member);
-                listing
-            });
+            let listing =
+                self.listing.get_or_insert_with(|| Listing::begin(cx, namespaces, member));
+            list = listing.take_request();
             (entries, self.listed_at.0) = (listing.page_size as u32, cx.now);
         }
         let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_NAMESPACES).collect();
