@@ -132,8 +132,8 @@ pub enum Output {
     Admit(SessionId, Caller),
     /// End this session, after sending what came before.
     Close(SessionId),
-    /// Keep a session open to this peer, dialling again whenever it ends. If it is asked again, as for a
-    /// new address or key, it ends the old session first.
+    /// Keep a session open to this peer, dialling again whenever it ends. It is asked again only
+    /// for a new address or key, and then ends the old session first.
     Connect(NodeId, Node),
     /// Stop doing so.
     Disconnect(NodeId),

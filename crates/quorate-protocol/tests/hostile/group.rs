@@ -313,6 +313,7 @@ impl Group {
                 }
                 self.post(MILLISECOND, self.member(to), Event::Request(from as SessionId, request));
             }
+            Output::Disconnect(to) => self.is_connected[from][self.member(to)] = false,
             Output::Connect(to, _) => self.dial(from, self.member(to)),
             Output::Check(check) => self.tell(from, Event::Checked(check.run())),
             Output::Admit(..) => {}

@@ -154,6 +154,7 @@ pub fn swapped_beside_damage(world: &mut World) {
     world.begin_change(&[B]);
     world.switch();
     world.pause();
+    world.part(first, &[A, B, C, L, second]);
     world.perform(0, Put, 0, &[A, first, L]);
     world.stop_user(0);
     world.kill(&[A, L]);

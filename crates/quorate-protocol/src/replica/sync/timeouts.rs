@@ -73,6 +73,7 @@ impl<S: Storage> Replica<S> {
         {
             follower.useless_sessions += 1;
             follower.disconnect();
+            self.sessions.outputs.push(Output::Disconnect(follower.peer));
             self.sessions.outputs.push(Output::Connect(follower.peer, follower.node.clone()));
         }
     }
