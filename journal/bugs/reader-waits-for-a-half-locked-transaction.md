@@ -18,3 +18,16 @@ In that design the entry would have needed each key's version, which costs every
 ## Test and cost
 
 `no_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys` in crates/quorate-protocol/tests/transactions/limits.rs was expected to fail, and now passes. Such a get reads fewer keys than before.
+
+## What is left
+
+A reader still waits if a key that the transaction only read has changed, or a value that it read has expired. The owner may have validated before that, and may only be paused. If it then commits, the old value was a wrong answer, and if it never does, the new one was.
+Only a write of the status record decides it, which any gateway makes within seconds.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Lock the keys that are only read | Every payment would queue on a shared fee table. An expiry can't be locked out at all |
+| Let no commit pass the entry's limit, and have readers compare that with the watermark | A watermark follows the writers' ceilings, so it stands still in exactly the namespace that has no writer |
+| Let no commit use a ballot from after its validation | The reader would still wait 10 s for the minimum ballot, and every preempted status write would need a new validation |
+
+`known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed` shows it.

@@ -72,6 +72,7 @@ With 16,000 connections that offered 3,113 a second and retried, all replicas we
 ## What stays a limit
 
 - **A client whose rounds take over 3 s can be aborted on every try,** if another wants its keys. Nobody can tell it from a client that has crashed, and those may hold a key for only 10 s. A sign of life would itself take three rounds.
+  A patience that doubles without end would let a crash or a thief hold a key as long, and would not be enough, since a turn lasts 2 s at most. `known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try` shows it, with turns that never lapse.
 
 ## The figures of the fix that was undone
 

@@ -199,7 +199,7 @@ impl Reason {
 
     /// Whether a writer of the namespace stored something that no client would have.
     pub fn is_unreadable_record(&self) -> bool {
-        matches!(self, Self::Malformed | Self::Protocol(Cause::Undecryptable(_)))
+        matches!(self, Self::Malformed | Self::Protocol(Cause::Undecryptable(_) | Cause::BadStatus))
     }
 }
 

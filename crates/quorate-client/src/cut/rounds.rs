@@ -212,6 +212,13 @@ impl<'a> Rounds<'a> {
     fn place_open_transactions(&mut self) -> io::Result<bool> {
         let Gets { spool, decisions, .. } = &mut self.gets;
         spool.flush()?;
+        decisions.find_spoiled(|name| {
+            Ok(match self.table.lookup()(self.client.id_in(Space::Status, name))?.copy {
+                Copy::Write { place, .. } => Some(spool.read(place)?.into()),
+                Copy::Unreadable => Some(Default::default()),
+                _ => None,
+            })
+        })?;
         decisions.find_receipts(|name| {
             let row = self.table.lookup()(self.client.id_in(Space::Receipt, name))?;
             Ok(matches!(row.copy, Copy::Write { .. }))

@@ -4,7 +4,7 @@
 //! its owner had crashed. But an attempt takes effect while its premises hold, so one that has been
 //! *overtaken* by a write or an expiry in the copy precedes the instant if it ever commits.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 
 use bytes::Bytes;
@@ -108,6 +108,22 @@ impl Decisions {
         Ok(())
     }
 
+    /// Finds the status records that were too corrupted to be noted. `copy` gives the plaintext of a name in
+    /// [`Space::Status`] if the copy has a write of it, and an empty one if that is unreadable.
+    pub fn find_spoiled(
+        &mut self,
+        mut copy: impl FnMut(&[u8]) -> io::Result<Option<Bytes>>,
+    ) -> io::Result<()> {
+        for record in BTreeSet::from_iter(self.lockers.iter().map(|id| id.record)) {
+            let name = Status::name(record);
+            let is_spoiled = |it| Plaintext::hidden_value((Space::Status, &name), &it).is_none();
+            if copy(&name)?.is_some_and(is_spoiled) {
+                self.records.insert(record, Status::corrupted(Ballot::MAX));
+            }
+        }
+        Ok(())
+    }
+
     /// Finds the intents that a restore has brought back after their rollback. `has_receipt` says whether the
     /// copy has this name in [`Space::Receipt`].
     pub fn find_receipts(
@@ -125,20 +141,21 @@ impl Decisions {
         Ok(())
     }
 
-    /// A live status record could show a later commit, so only the copy's count.
-    fn version(&self, key: Id, body: Body) -> Version {
-        match body {
+    /// A live status record could show a later commit, so only the copy's count. It gives nothing for a lost
+    /// attempt's intent.
+    fn version(&self, key: Id, body: Body) -> Option<Version> {
+        Some(match body {
             Body::Plain(version) => version,
             Body::Intent(intent) if self.rolled_back.contains(&intent.id) => intent.old,
             Body::Intent(intent) => match self.records.get(&intent.id.record) {
-                Some(status) => backed_up(&intent, status).clone(),
+                Some(status) => backed_up(&intent, status)?.clone(),
                 None => intent.old,
             },
             Body::OldIntent(id, old) => {
                 let status = self.old_records.get(&id.status);
                 status.and_then(|status| status.version_under(key, id, &old)).unwrap_or(old)
             }
-        }
+        })
     }
 
     /// What a key held at the instant. Its deadline is still to be [judged](Self::has_passed).
@@ -146,7 +163,7 @@ impl Decisions {
         let decoded = Plaintext::decode(&plaintext, origin);
         let decoded = decoded.map(|it| ((it.space, Name::from_slice(&it.name)), it.body));
         let (name, body) = decoded.ok_or(Reason::Malformed)?;
-        let content = self.version(key, body).content;
+        let content = self.version(key, body).ok_or(Reason::Protocol(Cause::BadStatus))?.content;
         drop(plaintext);
         Ok(Answer {
             name: Some(name),
@@ -195,9 +212,10 @@ impl Decisions {
         }
         let mut is_overtaken = premises.deadline.is_some_and(|it| self.has_passed(it));
         for premise in premises.unlocked {
-            let now = self.version(premise.key, body(premise.key)?);
-            let has_expired = now.deadline().is_some_and(|it| self.has_passed(it));
-            is_overtaken |= !premise.holds(&now, now.content.is_some() && !has_expired);
+            is_overtaken |= self.version(premise.key, body(premise.key)?).is_none_or(|now| {
+                let has_expired = now.deadline().is_some_and(|it| self.has_passed(it));
+                !premise.holds(&now, now.content.is_some() && !has_expired)
+            });
         }
         Ok(is_overtaken.then_some(Overtaken { id, changes }))
     }
@@ -250,6 +268,9 @@ impl Overtaken {
                 Err(error) if error == Cause::Unfinished.into() => break,
                 read => read?.map(|(it, origin)| Status::decode(record, &it, origin)),
             };
+            if status.as_ref().is_some_and(|status| status.is_lost(serial)) {
+                return Err(Cause::Locked.into());
+            }
             match status.and_then(|status| status.state(serial)) {
                 Some(State::Open) => {}
                 Some(decision) => return Ok(decision),

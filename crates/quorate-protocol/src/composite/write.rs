@@ -181,6 +181,12 @@ impl State {
             // That intent's attempt can't be decided until this write is saved.
             _ if turn.is_merged => return Ok((Progress::Again(0), Decision::Later)),
             intent => match self.version_under(turn.origin, intent) {
+                Some(Err(error))
+                    if error.reason().is_unreadable_record()
+                        && self.update.mode.ignores_content() =>
+                {
+                    (Version::missing(Horizon::default()), true)
+                }
                 Some(found) => (found?, true),
                 None => return Ok((Progress::Blocked, Decision::Pending)),
             },

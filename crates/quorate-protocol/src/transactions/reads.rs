@@ -18,6 +18,8 @@ pub enum ReadStep<'a> {
     /// The attempt may already have taken effect. A caller's get waits and begins again with a new reader.
     /// A validation or a nested get fails.
     Wait,
+    /// The attempt [is lost](Status::is_lost), so the get fails.
+    Lost,
 }
 
 /// One get's way past an intent.
@@ -45,6 +47,7 @@ impl Reader {
     pub fn found<'a>(&self, intent: &'a Intent, times: Times) -> ReadStep<'a> {
         match self.copies.decision(intent.id) {
             Some(decision) => Self::read(intent, decision, false),
+            None if self.copies.is_lost(intent.id) => ReadStep::Lost,
             // The copies decide the first read's intent. So this one was placed during the get, and its
             // attempt can have validated nothing before that.
             None if self.is_reread => Self::read(intent, State::Open, is_in_time(intent, times)),
@@ -91,8 +94,9 @@ fn is_in_time(intent: &Intent, times: Times) -> bool {
 }
 
 /// What a backup keeps of an intent, given the status record that it copied under the same hold. That is
-/// what a crash of all clients could leave.
-pub fn backed_up<'a>(intent: &'a Intent, status: &Status) -> &'a Version {
+/// what a crash of all clients could leave. It gives nothing if the attempt is lost.
+pub fn backed_up<'a>(intent: &'a Intent, status: &Status) -> Option<&'a Version> {
     let is_uncommitted = status.state(intent.id.serial).is_some_and(|it| it != State::Committed);
-    if is_uncommitted { &intent.old } else { &intent.new }
+    let version = if is_uncommitted { &intent.old } else { &intent.new };
+    (!status.is_lost(intent.id.serial)).then_some(version)
 }

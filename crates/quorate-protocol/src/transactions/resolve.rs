@@ -75,6 +75,7 @@ impl Resolver {
             Some(State::Open) => ResolveStep::Abort,
             Some(State::Committed) => ResolveStep::Done(Resolution::Committed),
             Some(State::Aborted) => ResolveStep::Done(Resolution::Aborted),
+            None if copy.status.is_spoiled(id.serial) => ResolveStep::Done(Resolution::Unknown),
             None => ResolveStep::ReadReceipt,
         }
     }

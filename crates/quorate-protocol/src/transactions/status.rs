@@ -93,6 +93,10 @@ pub struct Status {
     added: Vec<Ballot>,
     /// `added` says nothing of attempts up to this ballot.
     forgotten: Ballot,
+    /// The origin of its last corrupted write, which took the entries before it along. It is stored after the
+    /// rest, if there is one.
+    #[borsh(skip)]
+    spoiled: Option<Ballot>,
     /// In the order of their serials.
     entries: Vec<Entry>,
 }
@@ -103,10 +107,9 @@ impl Status {
         [0, record]
     }
 
-    /// What a write counts as if it can't be decrypted or read. Any attempt before it may have aborted.
+    /// What a write counts as if it can't be decrypted or read. Any attempt before it is [lost](Self::is_lost).
     pub fn corrupted(origin: Ballot) -> Self {
-        let last_abort = Serial { ballot: origin, place: u16::MAX };
-        Self { last_abort, forgotten: origin, ..Self::default() }
+        Self { forgotten: origin, spoiled: Some(origin), ..Self::default() }
     }
 
     /// Reads a record that was encrypted at `origin`.
@@ -118,15 +121,28 @@ impl Status {
             entry.serial.ballot <= origin && entry.limit.era == entry.serial.ballot.era
         };
         Plaintext::hidden_value((Space::Status, &Self::name(record)), plaintext)
-            .and_then(|value| borsh::from_slice::<Self>(&value).ok())
+            .and_then(|value| Self::from_value(&value))
             .filter(|status| status.entries.iter().all(is_honest))
             .filter(|status| status.entries.is_sorted_by(|a, b| a.serial < b.serial))
             .unwrap_or_else(|| Self::corrupted(origin))
     }
 
+    fn from_value(mut value: &[u8]) -> Option<Self> {
+        let mut status = Self::deserialize(&mut value).ok()?;
+        if !value.is_empty() {
+            status.spoiled = Some(borsh::from_slice(value).ok()?);
+        } else if status.forgotten > Ballot::ZERO && status.added.len() < RECENT_ERAS {
+            // Release 0.4.0 left no other trace of a corrupted write.
+            status.spoiled = Some(status.forgotten);
+        }
+        Some(status)
+    }
+
     /// The plaintext of its write at `ballot`.
     pub fn plaintext(&self, record: u8, ballot: Ballot) -> Plaintext {
-        let content = Content::string(encode(self).into());
+        let mut value = encode(self);
+        value.extend(self.spoiled.iter().flat_map(encode));
+        let content = Content::string(value.into());
         Plaintext::hidden(Space::Status, &Self::name(record), ballot, Some(content))
     }
 
@@ -150,13 +166,25 @@ impl Status {
             && !self.added.iter().any(|it| it.era == ballot.era && *it >= ballot)
     }
 
-    /// An attempt's state. `None` means that it is *gone*: it has committed, or has been rolled back on
-    /// every key. One whose entry was erased may have locked only some keys, so it counts as aborted.
+    /// Whether a corrupted write may have removed the attempt's entry, so that no abort left a receipt.
+    pub fn is_spoiled(&self, serial: Serial) -> bool {
+        Some(serial.ballot) <= self.spoiled
+    }
+
+    /// Whether it can't tell if the attempt's entry was removed in due course. An intent that such an attempt
+    /// has left may stand for either version.
+    pub fn is_lost(&self, serial: Serial) -> bool {
+        serial.ballot <= self.forgotten && self.entry(serial).is_none()
+    }
+
+    /// An attempt's state. `None` means that it is *gone*: it has committed, has been rolled back on every key,
+    /// or [is lost](Self::is_lost). One whose entry was erased may have locked only some keys, so it counts as aborted.
     pub fn state(&self, serial: Serial) -> Option<State> {
         if self.is_erased(serial) {
             return Some(State::Aborted);
         }
-        let unlisted = (serial > self.last_abort).then_some(State::Committed);
+        let is_recent = serial > self.last_abort && serial.ballot > self.forgotten;
+        let unlisted = is_recent.then_some(State::Committed);
         self.entry(serial).map(|entry| entry.state).or(unlisted)
     }
 
@@ -178,7 +206,8 @@ impl Status {
         let limit = Ballot::at(ballot.era, ballot.counter.max(latest).saturating_add(LIMIT_AHEAD));
         let entry =
             Entry { serial: Serial { ballot, place }, state: State::Open, limit, patience, keys };
-        if !borsh::object_length(&(&*self, &entry, ballot)).is_ok_and(|length| length <= MAX_VALUE)
+        if !borsh::object_length(&(&*self, &entry, ballot, self.spoiled))
+            .is_ok_and(|length| length <= MAX_VALUE)
         {
             return Err(Full);
         }
@@ -253,6 +282,11 @@ impl Copies {
         self.0.get(&id.record).is_some_and(|copy| copy.status.state(id.serial).is_none())
     }
 
+    /// Whether they show that an attempt [is lost](Status::is_lost).
+    pub fn is_lost(&self, id: AttemptId) -> bool {
+        self.0.get(&id.record).is_some_and(|copy| copy.status.is_lost(id.serial))
+    }
+
     /// The decision of an attempt that is not gone, if they show it. That holds for any of its intents.
     pub fn lasting_decision(&self, id: AttemptId) -> Option<State> {
         let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
@@ -265,6 +299,6 @@ impl Copies {
     pub fn decision(&self, id: AttemptId) -> Option<State> {
         let copy = self.0.get(&id.record).filter(|copy| copy.covers(id.serial))?;
         let state = copy.status.state(id.serial).unwrap_or(State::Committed);
-        (state != State::Open).then_some(state)
+        (state != State::Open && !self.is_lost(id)).then_some(state)
     }
 }

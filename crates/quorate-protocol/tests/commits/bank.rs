@@ -151,7 +151,7 @@ impl Client<'_> {
                 }
                 ReadStep::Reread => {}
                 ReadStep::Wait => return None,
-                ReadStep::LookUp(_) => unreachable!(),
+                ReadStep::LookUp(_) | ReadStep::Lost => unreachable!(),
             }
         }
     }

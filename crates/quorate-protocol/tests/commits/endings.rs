@@ -85,7 +85,7 @@ fn resolve_goes_by_the_entry_and_then_by_the_receipt() {
         (listed(Aborted), Done(Resolution::Aborted)),
         (tidied(), Done(Resolution::Committed)),
         (gone(Aborted), ReadReceipt),
-        (saved(400, Status::corrupted(at(400))), ReadReceipt),
+        (saved(400, Status::corrupted(at(400))), Done(Resolution::Unknown)),
         // This record has never issued the id.
         (saved(99, Status::default()), Done(Resolution::Unknown)),
         (saved(400, Status::default()), Done(Resolution::Unknown)),

@@ -179,7 +179,7 @@ fn a_backup_takes_the_old_version_of_an_open_or_aborted_entry() {
         (listed(Committed), &intent.new),
         (gone(Committed), &intent.new),
     ] {
-        assert_eq!(backed_up(&intent, &copy.status), expected);
+        assert_eq!(backed_up(&intent, &copy.status), Some(expected));
     }
 }
 

@@ -47,10 +47,12 @@ fn an_entry_that_was_never_added_reads_as_aborted_for_eight_eras() {
         status.remove(serial);
         [1, 2].map(|counter| status.state(Serial { ballot: Ballot::at(Era(1), counter), place: 0 }))
     };
-    for era in 1..=9 {
+    for era in 1..=8 {
         assert_eq!(commit(Ballot::at(Era(era), 1)), [Some(Committed), Some(Aborted)]);
     }
-    assert_eq!(commit(Ballot::at(Era(10), 1)), [Some(Committed); 2]);
+    assert_eq!(commit(Ballot::at(Era(9), 1)), [None, Some(Aborted)]);
+    let first = Serial { ballot: Ballot::at(Era(1), 1), place: 0 };
+    assert!(status.is_lost(first) && !status.is_spoiled(first));
 }
 
 #[test]
@@ -84,7 +86,7 @@ fn the_format_is_pinned() {
 
 /// No sweep may obey a thief's limit, which would have it use up the era after the revocation.
 #[test]
-fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
+fn a_corrupted_record_is_empty_and_any_earlier_attempt_is_lost() {
     let stored =
         |value: &[u8]| old_envelope((Space::Status, &Status::name(RECORD)), value, (0, &[]));
     let with = |entries: &[Entry]| {
@@ -112,7 +114,31 @@ fn a_corrupted_record_is_empty_and_any_earlier_attempt_may_have_aborted() {
         status.commit(later);
         status.remove(later);
         assert_eq!(status.state(later), Some(Committed));
+        assert!(status.is_lost(SERIAL) && !status.is_lost(later));
     }
+}
+
+#[test]
+fn a_mended_record_remembers_its_corruption_in_any_number_of_eras() {
+    let mut status = Status::corrupted(at(200));
+    for era in 2..20 {
+        let ballot = Ballot::at(Era(era), 1);
+        status.open(ballot, (0, 0), Vec::new()).unwrap();
+        let stored = status.plaintext(RECORD, ballot).encode(ballot);
+        status = Status::decode(RECORD, &stored.into(), ballot);
+        assert_eq!(status.entries().len() as u32, era - 1);
+        assert!(status.is_spoiled(SERIAL) && !status.is_spoiled(status.entries()[0].serial));
+    }
+}
+
+#[test]
+fn a_record_that_the_fourth_release_mended_has_lost_its_earlier_attempts() {
+    let last_abort = Serial { ballot: at(200), place: u16::MAX };
+    let value = encode(&(last_abort, vec![at(300)], at(200), Vec::<Entry>::new()));
+    let stored = old_envelope((Space::Status, &Status::name(RECORD)), &value, (0, &[]));
+    let (status, later) = (Status::decode(RECORD, &stored, at(400)), at(300));
+    assert!(status.is_lost(SERIAL) && status.is_spoiled(SERIAL));
+    assert_eq!(status.state(Serial { ballot: later, place: 0 }), Some(Committed));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
-use crate::world::{Ask, World, declare, id, put};
+use crate::world::{Ask, World, declare, id, is_status, put};
 
 fn user(name: &str) -> Id {
     id(Space::User, name.as_bytes())
@@ -25,13 +25,22 @@ impl Copy {
             .collect();
         let mut decisions = Decisions::default();
         decisions.begin(Times { earlier: world.time, later: world.time });
-        writes.values().for_each(|write| decisions.note(write).unwrap());
+        for (key, write) in &writes {
+            assert!(decisions.note(write).is_ok() || is_status(*key));
+        }
+        let status = |name: &[u8]| Ok(writes.get(&id(Space::Status, name)).map(|it| it.0.clone()));
+        decisions.find_spoiled(status).unwrap();
         decisions.find_receipts(|name| Ok(writes.contains_key(&id(Space::Receipt, name)))).unwrap();
         Self(decisions, writes)
     }
 
     pub fn content(&self, name: &str) -> Option<Content<Vec<u8>>> {
         self.0.resolve(user(name), self.1.get(&user(name))?.clone()).unwrap().content
+    }
+
+    pub fn is_unreadable(&self, name: &str) -> bool {
+        let resolved = self.0.resolve(user(name), self.1[&user(name)].clone());
+        resolved.is_err_and(|reason| reason.is_unreadable_record())
     }
 
     fn overtaken(&self) -> Vec<Overtaken> {

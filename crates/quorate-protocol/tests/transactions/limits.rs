@@ -1,10 +1,18 @@
 //! What a restore, a thief or a crash leaves of a transaction.
 
-use quorate_protocol::composite::{PATIENCE, Spawner};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use quorate_protocol::client::Cause;
+use quorate_protocol::composite::{Call, PATIENCE, Spawner, Update};
 use quorate_protocol::envelope::{Content, Space};
-use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::error::{Error, Reason};
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::transactions::id::TransactionId;
+use quorate_protocol::transactions::version::Body;
 
 use crate::cuts::Copy;
+use crate::registers::Registers;
 use crate::world::{Ask, World, declare, id, is_status, names, put};
 
 /// A world in which `a` and `b` hold 1, and its writer.
@@ -105,9 +113,19 @@ fn a_transaction_whose_entry_a_restore_has_erased_takes_no_effect() {
     }
 }
 
-/// An answered transaction, after the writer has crashed and a thief has spoiled the transaction's status record.
-fn spoiled() -> World {
-    let (mut world, _) = answered();
+/// A transaction that has locked only `a`.
+fn half_locked() -> World {
+    let (mut world, writer) = pair();
+    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
+    drop(world.set(&writer, "a b", (2, None)));
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    assert!(world.is_locked("a") && !world.is_locked("b"));
+    world
+}
+
+/// The same world, after its clients have crashed and a thief has spoiled the status records.
+fn spoiled(mut world: World) -> World {
     world.crash();
     let records = world.registers.tops().map(|(key, _)| key).filter(|key| is_status(*key));
     for record in Vec::from_iter(records) {
@@ -118,7 +136,7 @@ fn spoiled() -> World {
 
 #[test]
 fn a_put_frees_a_key_whose_status_record_is_spoiled() {
-    let mut world = spoiled();
+    let mut world = spoiled(answered().0);
     let writer = world.client(true, PATIENCE);
     world.start(1, "b", put("b", "new", None));
     assert!(world.finish().unwrap().certificate.is_some());
@@ -127,22 +145,80 @@ fn a_put_frees_a_key_whose_status_record_is_spoiled() {
 }
 
 #[test]
-fn a_committed_key_is_read_although_its_status_record_is_spoiled() {
-    let mut world = spoiled();
-    let reader = world.client(false, PATIENCE);
-    let seen = world.wait(reader.snapshot(world.deadline(), names("b"))).unwrap();
-    assert_eq!(seen[0].content, Some(Content::string(vec![2])));
+fn an_intent_whose_status_record_is_spoiled_gives_an_error_and_never_half_a_transaction() {
+    for (world, locked) in [(half_locked(), "a"), (answered().0, "b")] {
+        let mut world = spoiled(world);
+        let (reader, writer) = (world.client(false, PATIENCE), world.client(true, PATIENCE));
+        let Body::Intent(intent) = world.body(locked) else { panic!("it is not locked") };
+        let lost = Some(Cause::BadStatus.into());
+        // The first `resolve` mends the record.
+        for _ in 0..2 {
+            assert_eq!(world.wait(reader.snapshot(world.deadline(), names("a b"))).err(), lost);
+            world.start(1, locked, Call::Get);
+            assert_eq!(world.finish().err(), lost);
+            world.start(2, locked, Update::settle(locked.as_bytes()));
+            assert_eq!(world.finish().err(), lost);
+            assert_eq!(world.wait(world.set(&writer, "a b", (3, None))).err(), lost);
+            assert!(Copy::of(&world).is_unreadable(locked));
+            let resolved = writer.resolve(world.deadline(), TransactionId::Attempt(intent.id));
+            assert_eq!(world.wait(resolved), Err(Error::NotApplied(Reason::Unresolvable)));
+        }
+    }
 }
 
 #[test]
 fn no_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys() {
-    let (mut world, writer) = pair();
-    world.hold(|key, ask| key == id(Space::User, b"b") && ask == Ask::Lock);
-    let _call = world.set(&writer, "a b", (2, None));
-    world.pass(20 * MILLISECOND);
-    world.crash();
-    assert!(world.is_locked("a") && !world.is_locked("b"));
+    let mut world = half_locked();
     let reader = world.client(false, PATIENCE);
     let read = world.wait(reader.snapshot(world.deadline(), names("a")));
     assert!(read.is_ok(), "the reader waited");
+}
+
+#[test]
+#[should_panic(expected = "the reader waited")]
+fn known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed() {
+    let (mut world, writer) = pair();
+    world.hold(|_, ask| ask == Ask::Commit);
+    let mut keys = declare("a b");
+    keys[1].may_write = false;
+    drop(writer.transact_declared(world.deadline(), keys, |all| all[0] = None));
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    world.put("b", vec![2]);
+    world.pass(20 * SECOND);
+    let reader = world.client(false, PATIENCE);
+    world.wait(reader.snapshot(world.deadline(), names("a"))).expect("the reader waited");
+}
+
+/// Runs a transaction whose rounds take `round` on a key that a near writer wants whenever it is locked.
+fn run_beside_a_near_writer(round: Micros) {
+    let mut world = World::new();
+    world.round_trip = 50 * MILLISECOND;
+    world.registers = Registers::with_turns_of(600 * SECOND);
+    let (far, now) = (world.client(true, PATIENCE), Rc::new(Cell::new(0)));
+    let own = now.clone();
+    world.hold(move |_, _| own.get() % round != 0);
+    let (end, mut keys) = (world.time + 600 * SECOND, declare("a b"));
+    keys[1].may_write = false;
+    let call = far.transact_declared(end, keys, |all| all[0] = Some(Content::string(vec![1])));
+    while world.time < end {
+        now.set(world.time);
+        world.pass(world.round_trip);
+        if world.is_locked("a") {
+            world.put("a", vec![2]);
+        }
+    }
+    world.heal();
+    world.wait(call).expect("every try was aborted");
+}
+
+#[test]
+fn a_client_whose_rounds_take_two_seconds_commits_beside_a_near_writer() {
+    run_beside_a_near_writer(2 * SECOND);
+}
+
+#[test]
+#[should_panic(expected = "every try was aborted")]
+fn known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try() {
+    run_beside_a_near_writer(12 * SECOND);
 }

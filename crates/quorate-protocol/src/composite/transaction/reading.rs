@@ -15,6 +15,7 @@ use super::recovery::{rewrite, was_rolled_back};
 use super::sharing::share;
 use super::waiting::Wait;
 use super::{status, upgrade};
+use crate::client::Cause;
 use crate::client::{Decision, Growth, Operation, Success, Times};
 use crate::composite::executor::Handle;
 use crate::envelope::Space;
@@ -175,6 +176,7 @@ async fn glance(
                     }
                     (ReadStep::Found(version), times) => (version.clone(), times),
                     (ReadStep::Wait, _) => return Ok(Glance::Locked(intent.id)),
+                    (ReadStep::Lost, _) => return Err(Cause::BadStatus.into()),
                     _ => continue,
                 }
             }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::recovery::was_rolled_back;
 use super::status::{self, Edit};
 use super::upgrade;
+use crate::client::Cause;
 use crate::composite::executor::Handle;
 use crate::error::Error;
 use crate::record::Id;
@@ -113,7 +114,10 @@ pub(in crate::composite) async fn version_under(
     let (wait, id) = (Wait::new(handle, intent.id), intent.id);
     loop {
         let state = match handle.with(|it| it.statuses.copies.decision(id)) {
-            None => status::read(handle, id.record).await?.status.state(id.serial),
+            None => match status::read(handle, id.record).await?.status {
+                status if status.is_lost(id.serial) => return Err(Cause::BadStatus.into()),
+                status => status.state(id.serial),
+            },
             known => known,
         };
         match writes::version_under(intent, state) {
