@@ -1,5 +1,6 @@
 //! Opens what a released build stored. `../fixtures/make` made the archives, with that build.
 
+mod horizons;
 mod rotating;
 mod transactions;
 
@@ -190,6 +191,10 @@ impl Site {
         assert_eq!(self.load("restored", &restore), self.expected);
     }
 
+    fn rotation_record(&self) -> EraCertificate {
+        quorate_files::read_public(&self.path("shop.owner.rotation"), "charter").unwrap()
+    }
+
     fn put(&mut self, key: &str) {
         self.run(&format!("put {key} new")).ok();
         self.expected.insert(serde_json::json!({"key": key, "value": "new"}).to_string());
@@ -212,9 +217,7 @@ impl Site {
         self.run(&format!("namespace rotate {OWNER}")).fails(2, "no rotation is under way");
         let keep = "--keep writer.credential reader.credential";
         let rotated = self.run(&format!("namespace rotate {OWNER} {keep}")).ok();
-        let record = self.path("shop.owner.rotation");
-        let record: EraCertificate = quorate_files::read_public(&record, "charter").unwrap();
-        let keyring = record.charter().unwrap().keyring;
+        let keyring = self.rotation_record().charter().unwrap().keyring;
         assert!(rotated.contains(&format!("generation {};", keyring.current.0)), "{rotated}");
         assert_eq!(keyring.previous.0, generation);
         self.put("after-rotation");
@@ -311,6 +314,24 @@ fn a_cluster_that_was_killed_while_it_grew_upgrades_with_a_reboot() {
 #[test]
 fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
     let mut site = upgrade_in_place("9b5a03a/replacing.tar.gz");
+    fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+    site.carry_on(1);
+}
+
+#[test]
+fn a_rotated_group_of_the_fourth_release_upgrades() {
+    let mut site = upgrade_in_place("ee12be6/rotated.tar.gz");
+    site.carry_on(site.rotation_record().charter().unwrap().keyring.current.0);
+}
+
+#[test]
+fn a_growing_cluster_of_the_fourth_release_upgrades() {
+    upgrade_with_a_reboot("ee12be6/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_group_of_the_fourth_release_that_was_replacing_a_server_upgrades() {
+    let mut site = upgrade_in_place("ee12be6/replacing.tar.gz");
     fs::remove_file(site.path("server-1/replica.toml")).unwrap();
     site.carry_on(1);
 }

@@ -1,4 +1,4 @@
-//! A rotation that release 0.3.0 left unfinished.
+//! A rotation that an earlier release left unfinished.
 
 use std::fs;
 
@@ -24,4 +24,9 @@ fn it_is_finished_after_a_reboot_with_no_record() {
     let site = upgrade_with_a_reboot(ARCHIVE);
     fs::remove_file(site.path("shop.owner.rotation")).unwrap();
     finish_and_carry_on(site);
+}
+
+#[test]
+fn one_of_the_fourth_release_is_finished() {
+    finish_and_carry_on(upgrade_in_place("ee12be6/rotating.tar.gz"));
 }

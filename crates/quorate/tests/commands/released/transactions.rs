@@ -84,3 +84,13 @@ fn a_group_with_crashed_transactions_upgrades_in_place() {
 fn a_group_with_crashed_transactions_upgrades_with_a_reboot() {
     carry_on(upgrade_with_a_reboot(ARCHIVE));
 }
+
+#[test]
+fn a_group_of_the_third_release_with_crashed_transactions_upgrades() {
+    carry_on(upgrade_in_place("9b5a03a/transactions.tar.gz"));
+}
+
+#[test]
+fn a_group_of_the_fourth_release_with_crashed_transactions_upgrades() {
+    carry_on(upgrade_in_place("ee12be6/transactions.tar.gz"));
+}
