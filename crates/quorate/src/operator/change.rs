@@ -130,6 +130,11 @@ impl Change {
         self.release(body, consent, patience.deadline())
     }
 
+    /// Whether a switch has been signed that no server is known to have.
+    pub fn has_pending_switch(&self) -> bool {
+        self.ledger.pending().is_some_and(|it| matches!(it.map.phase, Phase::Switching { .. }))
+    }
+
     /// Takes the cluster to `list`, and reports progress on standard error.
     pub fn apply(&mut self, list: &ServerList, pace: Pace) -> anyhow::Result<Outcome> {
         let draft = list.revise(self.map())?;

@@ -115,6 +115,11 @@ impl Args {
             }
             Command::Abandon(patience) => {
                 let mut change = connect()?;
+                ensure!(
+                    !change.has_pending_switch(),
+                    "the switch has been signed, and a rival map could fork the cluster. Nothing was \
+                     sent. Finish the change with `quorate cluster apply`, and then apply the old list"
+                );
                 if let Some(outcome) = change.release_pending(patience)? {
                     return conclude(outcome, json);
                 }

@@ -108,6 +108,25 @@ fn abandoning_does_not_sign_a_reserved_switch() {
     get_all(&dev);
 }
 
+#[test]
+fn abandoning_does_not_publish_a_switch_that_was_signed_offline() {
+    let dev = Dev::start("--gateways 0");
+    let (online, vault) = (dev.path("cluster/operator"), dev.path("vault"));
+    fs::create_dir(&vault).unwrap();
+    fs::rename(online.join("operator.key"), vault.join("operator.key")).unwrap();
+    fs::copy(online.join("cluster.map"), vault.join("cluster.map")).unwrap();
+    let _running = start(&dev, &list_group(&dev, "new"));
+    for _ in ["copying", "switching"] {
+        dev.run("cluster apply").fails(5, "quorate cluster sign");
+        run(&vault, "cluster sign ../cluster/operator/next.draft").ok();
+        let signed = fs::read(vault.join("cluster.map")).unwrap();
+        quorate_files::replace(&online.join("cluster.map"), &signed).unwrap();
+    }
+    let ran = dev.run("cluster abandon");
+    assert_eq!(dev.status_of("node-0")["epoch"], 2, "it published the switch");
+    ran.fails(2, "has been signed");
+}
+
 /// The operator's word is true, since the first command died before it could keep its map.
 #[test]
 fn a_map_that_is_signed_past_a_reserved_switch_is_reserved_too() {
