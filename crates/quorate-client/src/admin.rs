@@ -16,6 +16,7 @@
 //! ```
 
 mod checkup;
+mod emergencies;
 mod findings;
 mod forks;
 mod lock;
@@ -206,8 +207,9 @@ impl Admin {
             });
         }
         let list = |after| Request::Facts { request, after, since: None };
+        let covers = |held: &Fact| held.topic() == fact.topic() && !fact.outranks(held);
         self.ask(nodes, &[learn, list(None)], timeout, |reply| match reply {
-            Reply::Facts { facts, .. } if facts.iter().any(|f| f.topic() == fact.topic()) => {
+            Reply::Facts { facts, .. } if facts.iter().any(covers) => {
                 Step::Finish(Delivery::Confirmed)
             }
             // At the list's end it starts again.

@@ -12,6 +12,7 @@
 
 mod change;
 pub(crate) mod commands;
+mod emergencies;
 mod ledger;
 pub(crate) mod overrides;
 mod preview;

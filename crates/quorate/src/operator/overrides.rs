@@ -16,6 +16,7 @@ use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
 use quorate_protocol::time::Now;
 
+use super::emergencies::Held;
 use super::{Home, PATIENCE, report_delivery};
 use crate::exit::Exit;
 use crate::output::{note, report};
@@ -99,27 +100,13 @@ impl Undeclare {
             map.layouts().any(|it| it.groups.contains_key(&group)),
             "the map has no group {group}"
         );
-        let orders = (vec![emergency(&map, &key, group, Vec::new())], Vec::new());
-        match out {
-            Some(path) => write(&path, &orders),
-            None => deliver(Admin::as_operator(map, &key)?, orders, json),
+        if let Some(path) = out {
+            return write(&path, &(vec![Held::default().end(&map, &key, group)?], Vec::new()));
         }
+        let mut admin = Admin::as_operator(map.clone(), &key)?;
+        let end = Held(admin.emergencies(&[], PATIENCE)).end(&map, &key, group)?;
+        deliver(admin, (vec![end], Vec::new()), json)
     }
-}
-
-fn emergency(map: &Map, key: &SecretKey, group: GroupId, absent: Vec<NodeId>) -> Signed<Emergency> {
-    Signed::new(&map.cluster, key, Emergency { group, serial: Now::read().wall, absent })
-}
-
-/// One for each group of which `remedy` declares a member faulty.
-fn emergencies(map: &Map, key: &SecretKey, remedy: &Remedy) -> Vec<Signed<Emergency>> {
-    let Remedy::Declare(faulty) = remedy else { return Vec::new() };
-    let group_of = |node: &NodeId| map.layouts().find_map(|layout| layout.group_with(*node));
-    let of_group = |group| {
-        let absent = faulty.iter().filter(|node| group_of(node) == Some(group));
-        emergency(map, key, group, absent.copied().collect())
-    };
-    BTreeSet::from_iter(faulty.iter().filter_map(group_of)).into_iter().map(of_group).collect()
 }
 
 fn write(path: &Path, orders: &Orders) -> anyhow::Result<Exit> {
@@ -188,11 +175,12 @@ impl Recipients {
         let sign = |node, ticket| {
             Signed::new(&map.cluster, &key, Override { node, ticket, remedy: remedy.clone() })
         };
-        let emergencies = emergencies(&map, &key, &remedy);
+        let faulty = if let Remedy::Declare(faulty) = &remedy { &faulty[..] } else { &[] };
         if let (Some(ticket), Some(path), Some(&node)) = (self.ticket, &self.out, nodes.first()) {
             if remedy == Remedy::Salvage {
                 note("once the group votes, run `quorate cluster restore` for it");
             }
+            let emergencies = Held::default().declare(&map, &key, faulty)?;
             return write(path, &(emergencies, vec![sign(node, ticket)]));
         }
 
@@ -222,7 +210,8 @@ impl Recipients {
             admin.begin_salvage(&mut inventory, &key, ERA_PATIENCE)?;
         }
         let overrides = waits.iter().map(|(node, wait)| sign(*node, wait.ticket)).collect();
-        deliver(admin, (emergencies, overrides), json)
+        let held = (!faulty.is_empty()).then(|| Held(admin.emergencies(faulty, PATIENCE)));
+        deliver(admin, (held.unwrap_or_default().declare(&map, &key, faulty)?, overrides), json)
     }
 
     fn nodes(&self, map: &Map, remedy: &Remedy) -> anyhow::Result<BTreeSet<NodeId>> {
@@ -251,8 +240,12 @@ fn statuses_with_tickets(admin: &mut Admin, nodes: &BTreeSet<NodeId>) -> Answers
     }
 }
 
-pub(super) fn deliver_file(admin: Admin, path: &Path, json: bool) -> anyhow::Result<Exit> {
-    deliver(admin, quorate_files::read_public(path, KIND)?, json)
+pub(super) fn deliver_file(mut admin: Admin, path: &Path, json: bool) -> anyhow::Result<Exit> {
+    let orders: Orders = quorate_files::read_public(path, KIND)?;
+    for Signed { body, .. } in &orders.0 {
+        Held(admin.emergencies(&body.absent, PATIENCE)).check(body)?;
+    }
+    deliver(admin, orders, json)
 }
 
 /// Succeeds if any replica accepts its order. Once some of a group vote, the others may end their

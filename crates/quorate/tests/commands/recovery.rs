@@ -1,5 +1,10 @@
 //! Status under faults, and the operator's overrides.
 
+use std::time::Duration;
+
+use quorate::operator::Home;
+use quorate_client::admin::Admin;
+
 use crate::harness::{Background, Dev, empty, eventually, kill};
 
 #[test]
@@ -68,6 +73,37 @@ fn declaring_ends_a_lost_replicas_wait() {
     dev.run("declare node-1 --faulty node-0").ok();
     eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
     assert_eq!(dev.run("get k").ok(), "v");
+}
+
+#[test]
+fn a_declaration_and_its_end_take_effect_or_fail_whatever_the_clock_showed_before() {
+    let dev = Dev::start("--gateways 0");
+    let (silent, wiped) = (dev.node("node-0"), dev.node("node-1"));
+    let in_emergency = || {
+        let home = Home::new(dev.path("cluster/operator"));
+        let map = quorate_files::read_map(&dev.path("cluster/operator/cluster.map")).unwrap();
+        let mut admin = Admin::as_operator(map, &home.read_key().unwrap()).unwrap();
+        let statuses = admin.statuses(Duration::from_secs(30));
+        statuses.values().flatten().filter(|it| it.standing.is_overridden).count()
+    };
+    dev.run_an_hour_ahead("undeclare --group 0").ok();
+    kill(silent.pid);
+    kill(wiped.pid);
+    empty(&wiped.data_dir);
+    let _back = dev.restart(&wiped);
+    eventually("it waits", || dev.status_of("node-1")["ticket"].is_string());
+    let ticket = dev.status_of("node-1")["ticket"].as_str().unwrap().to_owned();
+    dev.run(&format!("declare node-1 --faulty node-0 --ticket {ticket} --out early")).ok();
+    dev.run("cluster deliver early").fails(2, "a later order");
+    dev.run("declare node-1 --faulty node-0").ok();
+    eventually("it votes", || dev.status_of("node-1")["state"] == "voting");
+    let _returned = dev.restart(&silent);
+    eventually("all know of the declaration", || in_emergency() == 4);
+
+    dev.run("undeclare --group 0 --out end").ok();
+    dev.run("cluster deliver end").fails(2, "a later order");
+    dev.run("undeclare --group 0").ok();
+    eventually("it has ended", || in_emergency() == 0);
 }
 
 #[test]
