@@ -8,13 +8,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use quorate_client::admin::{Admin, Answers, Problem};
-use quorate_protocol::crypto::{SecretKey, Signed};
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::incarnation::{Emergency, Override, Remedy};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::status::{Status, Wait};
-use quorate_protocol::time::Now;
 
 use super::emergencies::Held;
 use super::{Home, PATIENCE, report_delivery};
