@@ -5,6 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryFutureExt;
 use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
@@ -27,6 +28,7 @@ use crate::transaction::{Transaction, Watched};
 
 /// How much the keys of a transaction may hold. It is more than fits in a reply.
 const MAX_HELD: usize = 32 << 20;
+const SETTLES_AT_ONCE: usize = 256;
 /// How long it waits before it tries again to resolve a transaction.
 const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
 
@@ -128,6 +130,12 @@ pub(crate) async fn run_transaction(
     deadline: Instant,
     mut fits: Fits,
 ) -> Found {
+    for keys in transaction.unsettled().chunks(SETTLES_AT_ONCE) {
+        let client = client.with_timeout(deadline - Instant::now());
+        let settles = try_join_all(keys.iter().map(|key| client.settle_content(key).map_ok(drop)));
+        let settled = by(latest(deadline), settles).await?;
+        settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
+    }
     let Some(keys) = transaction.declare() else {
         return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
     };

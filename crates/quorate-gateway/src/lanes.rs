@@ -61,7 +61,8 @@ pub(crate) struct Lanes<S: Store> {
     /// The first steps of the lanes that wait for another connection's write.
     waiting: Vec<StepId>,
     /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
-    /// writes even if it changes nothing, which does. Once it is full, every update does so.
+    /// writes even if it changes nothing, which does, and their next transaction settles them first.
+    /// Once it is full, every one does so.
     unsettled: HashSet<u64>,
     /// The first step of each lane that has nothing in flight, in order.
     idle: VecDeque<StepId>,
@@ -334,9 +335,13 @@ impl<S: Store> Lanes<S> {
             failure.outcome_unknown &= may_write;
             failure.outcome_unknown
         });
+        let has_settled = outcome.is_ok() && self.unsettled.len() < MAX_UNSETTLED;
         for id in first..end {
             if is_unknown {
                 self.fence(id, id);
+            } else if has_settled && self.steps[id].ticket.is_some() {
+                // Only the step of a key that it may write has a ticket.
+                self.unsettled.remove(&self.steps[id].lane);
             }
             let next = self.steps.end(id, std::mem::replace(&mut outcome, Ok(Reply::Null)));
             // Calls on one key take turns, so a pipeline of them may need more than one timeout.
@@ -425,9 +430,9 @@ impl<S: Store> Lanes<S> {
             }
         }
         let method = if method == Method::Settle && writes { Method::Update } else { method };
-        let is_unsettled = |step| self.unsettled.contains(&self.steps[step].lane);
-        let mut own = id..self.joins.get(&id).map_or(id + 1, |join| join.end);
-        let must_write = self.unsettled.len() == MAX_UNSETTLED || own.any(is_unsettled);
+        let is_unsettled =
+            |lane| self.unsettled.len() == MAX_UNSETTLED || self.unsettled.contains(&lane);
+        let must_write = is_unsettled(first.lane);
         let judge = || Judge::Own(Caller { sender: self.sender.clone(), due });
         let mut batch = None;
         let mut make_batch = || {
@@ -461,7 +466,9 @@ impl<S: Store> Lanes<S> {
                     }
                     self.load(id, transaction);
                     transaction.order = Some((judge(), received));
-                    transaction.must_write = must_write;
+                    if !self.unsettled.is_empty() {
+                        transaction.settle_first(|key| is_unsettled(self.steps.lane_of(key)));
+                    }
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 } else if let Call::List(listing) = &mut call {
                     listing.order = Some((judge(), received));

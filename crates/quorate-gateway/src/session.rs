@@ -261,6 +261,14 @@ impl Session {
                 keys.iter().try_for_each(|keys| check_keys(*keys))?;
                 match self.scripts.parse(*form, arguments) {
                     Ok(eval) => self.transaction.add_script(eval.into()),
+                    // phpredis would hide `NOSCRIPT`, and leave the connection inside `MULTI`.
+                    Err(Reply::Error(cause))
+                        if keys.is_ok()
+                            && form.by_digest
+                            && self.library.may_hide_errors(self.protocol) =>
+                    {
+                        return Err(self.library.unsupported(self.protocol, cause));
+                    }
                     // Redis might have compiled it, and another gateway may have loaded it.
                     Err(reply) if keys.is_ok() => return Err(reply),
                     Err(reply) => self.transaction.add_reply(reply),

@@ -52,9 +52,6 @@ pub(crate) struct Transaction {
     pub(crate) must_resolve: bool,
     /// Present once it has started.
     pub(crate) order: Option<(Judge, Received)>,
-    /// Whether its scripts must write their keys even if they change nothing, to end an earlier write of
-    /// unknown outcome.
-    pub(crate) must_write: bool,
     /// Present if it runs as a barrier, and so may use keys that it has not declared.
     pub(crate) taken: Option<Taken>,
 }
@@ -67,6 +64,8 @@ struct Key<W = Watched> {
     is_locked: bool,
     /// Whether writing it ends the earlier writes that were given up.
     may_replace: bool,
+    /// Whether it is settled first, to end an earlier write of unknown outcome.
+    must_settle: bool,
     watched: Option<W>,
 }
 
@@ -185,6 +184,15 @@ impl Transaction {
         self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
     }
 
+    /// Has it first settle each key that it may write, and that `is_unsettled`.
+    pub(crate) fn settle_first(&mut self, is_unsettled: impl Fn(&Bytes) -> bool) {
+        self.keys.iter_mut().for_each(|it| it.must_settle = it.may_write && is_unsettled(&it.name));
+    }
+
+    pub(crate) fn unsettled(&self) -> Vec<Bytes> {
+        self.keys.iter().filter(|key| key.must_settle).map(|key| key.name.clone()).collect()
+    }
+
     /// Returns where the key's version is to go, unless it is watched already.
     pub(crate) fn watch(&mut self, name: &Bytes) -> Option<Watched> {
         // A copy, since a watch may last long, and should keep no input in memory.
@@ -247,13 +255,12 @@ impl Transaction {
 
     /// Its keys, or `None` if a `WATCH` of one has failed.
     pub(crate) fn declare(&self) -> Option<Vec<Declared>> {
-        let declare = |Key { name, may_write, is_locked, watched, .. }: &Key| {
-            let may_write = *is_locked || *may_write && self.must_write;
+        let declare = |Key { name, is_locked, watched, .. }: &Key| {
             let required = match watched {
                 Some(version) => Some(*version.get()?),
                 None => None,
             };
-            Some(Declared { name: name.to_vec(), may_write, required })
+            Some(Declared { name: name.to_vec(), may_write: *is_locked, required })
         };
         self.keys.iter().map(declare).collect()
     }
@@ -373,6 +380,7 @@ impl Transaction {
                 may_write,
                 is_locked: may_write,
                 may_replace: false,
+                must_settle: false,
                 watched: None,
             });
             self.keys.len() - 1

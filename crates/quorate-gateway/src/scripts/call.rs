@@ -225,9 +225,6 @@ impl Function {
         } else if !(self.fits)(reply.size()) {
             return Ran::Refused(NO_ROOM.into());
         }
-        for (mark, key) in marks.iter_mut().zip(&self.keys) {
-            *mark = key.may_write && transaction.must_write;
-        }
         for (place, (value, is_replaced)) in written {
             (contents[place], marks[place]) = (value.map(convert), true);
             if is_replaced {

@@ -40,9 +40,13 @@ async fn a_damaged_collection_fails_its_whole_transaction() {
 #[tokio::test(start_paused = true)]
 async fn an_unknown_script_fails_its_whole_transaction() {
     let request = format!("MULTI|DECR payer|EVALSHA {:040} 1 payee|EXEC|GET payer", 0);
-    let replies = Gateway::new().connect().ask(&request).await;
-    assert!(replies.starts_with("+OK|+QUEUED|-NOSCRIPT "), "{replies}");
-    assert!(replies.contains("|-EXECABORT ") && replies.ends_with("|$-1|"), "{replies}");
+    for (hello, code) in
+        [("CLIENT SETINFO LIB-NAME x", "-NOSCRIPT"), ("PING", "-UNSUPPORTED NOSCRIPT")]
+    {
+        let replies = Gateway::new().connect().ask(&format!("{hello}|{request}")).await;
+        assert!(replies.contains(&format!("|+OK|+QUEUED|{code} ")), "{replies}");
+        assert!(replies.contains("|-EXECABORT ") && replies.ends_with("|$-1|"), "{replies}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

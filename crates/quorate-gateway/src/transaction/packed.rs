@@ -20,13 +20,12 @@ pub(crate) struct Packed {
     received: Received,
     is_bare: bool,
     is_merged: bool,
-    must_write: bool,
 }
 
 impl<W> Key<W> {
     fn with<V>(&self, watched: Option<V>) -> Key<V> {
-        let Self { may_write, is_locked, may_replace, .. } = *self;
-        Key { name: self.name.clone(), may_write, is_locked, may_replace, watched }
+        let Self { may_write, is_locked, may_replace, must_settle, .. } = *self;
+        Key { name: self.name.clone(), may_write, is_locked, may_replace, must_settle, watched }
     }
 }
 
@@ -55,7 +54,6 @@ impl Transaction {
             received: self.order.as_ref()?.1,
             is_bare: self.is_bare,
             is_merged: self.is_merged,
-            must_write: self.must_write,
         })
     }
 }
@@ -63,8 +61,7 @@ impl Transaction {
 impl Packed {
     /// It is `None` if a script does not compile.
     pub(crate) fn unpack(self, scripts: &Scripts, judge: Judge) -> Option<Transaction> {
-        let Self { keys, commands, carried, reading, received, is_bare, is_merged, must_write } =
-            self;
+        let Self { keys, commands, carried, reading, received, is_bare, is_merged } = self;
         let key =
             |key: &Key<Version>| key.with(key.watched.map(|version| Arc::new(version.into())));
         let command = |it: Command<_>| it.convert(|eval| scripts.unpack(eval).map(Arc::new));
@@ -77,7 +74,6 @@ impl Packed {
             reading,
             is_bare,
             is_merged,
-            must_write,
             ..Transaction::default()
         })
     }

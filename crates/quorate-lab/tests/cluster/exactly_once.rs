@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use quorate_client::Kind;
+use quorate_client::{Change, Kind};
 use quorate_lab::cluster::Rig;
 use redis::{Cmd, Connection, RedisResult, Value, cmd, pipe};
 
@@ -231,18 +231,41 @@ fn a_script_of_unknown_outcome_is_called_so_and_never_run_again() {
 
 #[test]
 fn a_script_that_changes_nothing_still_ends_its_connections_unknown_write() {
+    settles_once(|key, it| eval("return redis.call('GET', KEYS[1])", &[key]).exec(it));
+}
+
+#[test]
+fn an_exec_that_changes_nothing_still_ends_its_connections_unknown_write() {
+    settles_once(|key, it| pipe().atomic().cmd("COPY").arg("absent").arg(key).exec(it));
+}
+
+/// After an unknown write, the first such `request` settles its key, and no other writes it.
+fn settles_once(request: impl Fn(&str, &mut Connection) -> RedisResult<()>) {
     let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
     let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
-    cluster.eventually("a script follows an unknown write", |cluster| {
+    cluster.eventually("the request follows an unknown write", |cluster| {
         let (client, mut is_seen) = (cluster.client(), false);
         let codes = stall_under_way(cluster, &mut connection, |key| cmd("INCR").arg(key).clone());
         for (key, _) in codes.iter().filter(|(_, code)| code.as_deref() == Some("UNKNOWN")) {
             let version = || client.get_versioned(key).wait().unwrap().version;
-            _ = client.settle(key).wait().unwrap();
-            let before = version();
-            if eval("return redis.call('GET', KEYS[1])", &[key]).exec(&mut connection).is_ok() {
-                assert_ne!(version(), before);
-                is_seen = true;
+            let write = || {
+                let set = |_: Option<&[u8]>| Change::Set(rand::random::<u32>().to_string().into());
+                client.update(key, set).wait().unwrap().certificate.unwrap()
+            };
+            // A write names its parent, which shows whether another came in between.
+            let mut writes = || {
+                let (first, before) = (write(), version());
+                request(key, &mut connection).ok()?;
+                assert_eq!(version(), before, "a WATCH would fail");
+                Some(
+                    write().subject().header.trail[0]
+                        != first.subject().rank(&first.key).fingerprint,
+                )
+            };
+            if let Some(has_settled) = writes() {
+                assert!(has_settled);
+                // A get too may write a key, if it finds the replicas apart.
+                is_seen |= writes() == Some(false);
             }
         }
         is_seen
