@@ -162,7 +162,7 @@ impl Client {
         + 'static,
     ) -> Running<Option<Committed<T>>> {
         let (call, commitment) = self.transact_revocably(
-            (bytes, None),
+            (bytes, None, false),
             keys,
             move |context, contents, annotations, marks| {
                 let before = (contents.to_vec(), annotations.to_vec());
@@ -186,7 +186,7 @@ impl Client {
 
     pub(crate) fn transact_revocably<T: Send + 'static>(
         &self,
-        (bytes, consent): (usize, Option<Consent>),
+        (bytes, consent, has_priority): (usize, Option<Consent>, bool),
         keys: Vec<Declared>,
         function: impl FnMut(
             &mut Context,
@@ -201,7 +201,11 @@ impl Client {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
         let spawner = self.spawner().clone().holding_at_most(bytes).needing(consent);
-        spawner.transact_revocably(self.deadline(), keys.collect(), function)
+        spawner.with_priority(has_priority).transact_revocably(
+            self.deadline(),
+            keys.collect(),
+            function,
+        )
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.

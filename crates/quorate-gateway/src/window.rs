@@ -44,6 +44,10 @@ const fn load(method: Method) -> usize {
     }
 }
 
+/// What a call costs that rides on another, and how many may do so however busy the cluster is.
+const RIDER_LOAD: usize = load(Method::Update);
+const ASSURED_RIDERS: usize = 7;
+
 /// What all connections have in flight.
 pub(crate) struct InFlight {
     bytes: Pool,
@@ -149,24 +153,45 @@ impl Window {
         self.saw(size);
     }
 
+    /// How many calls may ride on one that starts now.
+    pub(crate) fn room_for_riders(&self) -> usize {
+        (self.limits.1.saturating_sub(self.load) / RIDER_LOAD).max(ASSURED_RIDERS)
+    }
+
+    pub(crate) fn riders_started(&mut self, count: usize) {
+        self.wants_load |= count >= self.room_for_riders();
+        self.load += count * RIDER_LOAD;
+    }
+
+    pub(crate) fn riders_ended(&mut self, count: usize, duration: Duration) {
+        self.unload(count * RIDER_LOAD, duration.as_micros());
+    }
+
     /// An operation that was given up has no `duration`. While the limit on load holds work back, it
     /// doubles with each round of quick operations, and creeps up with slower ones. It halves with each
     /// round that takes over three eighths of the timeout.
     pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
-        (self.running, self.load) = (self.running - 1, self.load - load(method));
-        let (load, eighth) = (load(method) as isize, self.timeout.as_micros() / 8);
+        self.running -= 1;
+        let eighth = self.timeout.as_micros() / 8;
         let took = duration.map_or(u128::MAX, |duration| duration.as_micros());
         let change = isize::from(took <= 2 * eighth) - isize::from(took > 3 * eighth);
         self.width = self.width.saturating_add_signed(change).clamp(WIDTHS.0, WIDTHS.1);
+        self.unload(load(method), took);
+        if method != Method::Clock {
+            [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
+        }
+    }
+
+    /// Takes away the load of something that `took` so many microseconds.
+    fn unload(&mut self, load: usize, took: u128) {
+        self.load -= load;
+        let (load, eighth) = (load as isize, self.timeout.as_micros() / 8);
         self.growth += match took {
             took if took > 3 * eighth => -load / 2,
             _ if !self.wants_load => 0,
             took if took > 2 * eighth => load / 8,
             _ => load,
         };
-        if method != Method::Clock {
-            [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
-        }
     }
 
     /// Tells the other connections what this one has in flight, and works out its limits.
@@ -186,7 +211,8 @@ impl Window {
             load_limit.update(Relaxed, Relaxed, grow);
         }
         // A connection that does not pipeline leaves the shared counters alone.
-        let part = if self.running > 1 || self.wants_load { self.load } else { 0 };
+        let pipelines = self.running > 1 || self.load > self::load(Method::Call) || self.wants_load;
+        let part = if pipelines { self.load } else { 0 };
         let ((others, sharers), limit) =
             (load.update(&mut self.parts.1, part), load_limit.load(Relaxed));
         // An equal share of what is free. Only the first half goes to those who want more than that.

@@ -5,7 +5,7 @@
 //! | `pager` | Repeats a call's function until it has had all the pages and records that it needs |
 //! | `fetch` | Gets pages, and finds out whether one is lost |
 //! | `plan` | Spills the lists that a function has changed, and keeps their anchors true |
-//! | `turns` | Chooses which call spills a hot key, and when |
+//! | `turns` | Chooses which call spills a hot key, and has a crowd wait for that |
 //! | `slots` | Finds a place for a new anchor |
 //! | `sweep` | Deletes the pages that no list uses |
 //! | `whole` | Reads and writes all of a list |

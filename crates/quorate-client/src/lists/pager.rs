@@ -14,9 +14,11 @@ use quorate_commands::{Cell, List, Pages, Value, convert};
 use quorate_protocol::client::Cause;
 use quorate_protocol::composite::{Commitment, Committed, Consent, Kept, Spawned};
 use quorate_protocol::time::{Micros, Now};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::fetch::fetch;
 use super::plan::{Changed, Plan, Records};
+use super::turns::{Crowd, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
     Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, Reason, Running, Times,
@@ -46,8 +48,20 @@ struct Shared {
     /// Its part of what the client's calls hold.
     held: AtomicUsize,
     plan: Mutex<Plan>,
+    seat: Mutex<Seat>,
     /// Why the last run can't be finished.
     refusal: Mutex<Option<Reason>>,
+}
+
+/// A call's place in the crowd of one of its keys.
+#[derive(Default)]
+enum Seat {
+    #[default]
+    Needless,
+    Awaited(Crowd),
+    Taken {
+        _permit: OwnedSemaphorePermit,
+    },
 }
 
 impl Drop for Shared {
@@ -66,9 +80,13 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (holders, held, plan, refusal)) = (Pages::new(MAX_READ), Default::default());
+        let (pages, (holders, held, plan, seat, refusal)) =
+            (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
-        Self(Shared { client, deadline, slack_until, pages, holders, held, plan, refusal }.into())
+        Self(
+            Shared { client, deadline, slack_until, pages, holders, held, plan, seat, refusal }
+                .into(),
+        )
     }
 
     /// What the call's cells must be given.
@@ -80,6 +98,48 @@ impl Pager {
     fn client(&self) -> Client {
         let left = self.0.deadline.saturating_sub(Now::read().steady);
         self.0.client.with_timeout(Duration::from_micros(left.min(self.0.client.timeout_micros())))
+    }
+
+    /// Begins a call that may write these keys. It takes a spill that others have left, or else joins a crowd.
+    fn arrive<'a>(&self, mut names: impl Iterator<Item = &'a [u8]> + Clone) {
+        let Shared { client, plan, .. } = &*self.0;
+        let turns = lock(&client.lists().turns);
+        let wanted = names.clone().find(|name| turns.is_wanted(name));
+        let crowd = names.find_map(move |name| turns.crowd(name));
+        match (wanted, crowd) {
+            (Some(name), _) => lock(plan).take_turn(client, name),
+            (None, Some(crowd)) => self.join(crowd),
+            (None, None) => {}
+        }
+    }
+
+    fn join(&self, crowd: Crowd) {
+        if let seat @ Seat::Needless = &mut *lock(&self.0.seat) {
+            let permit = crowd.clone().try_acquire_owned();
+            *seat = permit.map_or(Seat::Awaited(crowd), |_permit| Seat::Taken { _permit });
+        }
+    }
+
+    /// Waits for a seat and for another call's spill, if it must. It leaves itself half of its time after the
+    /// first and a third after the second, since a hurried write is likely to end as unknown.
+    async fn wait(&self) -> Result<(), Error> {
+        let Shared { client, deadline, plan, seat, .. } = &*self.0;
+        let (spawner, timeout) = (client.spawner(), client.timeouts()[1]);
+        let wait = lock(plan).wait.take();
+        let spill = wait.map(|Wait { spill, crowd }| {
+            self.join(crowd);
+            spill
+        });
+        let crowd = if let Seat::Awaited(it) = &*lock(seat) { Some(it.clone()) } else { None };
+        if let Some(crowd) = crowd.filter(|_| !lock(plan).has_turn()) {
+            let permit =
+                spawner.wait_for_room(deadline - timeout / 2, crowd.acquire_owned()).await?;
+            *lock(seat) = Seat::Taken { _permit: permit.expect("it is never closed") };
+        }
+        if let Some(spill) = spill {
+            _ = spawner.wait_for_room(deadline - timeout / 3, spill).await?;
+        }
+        Ok(())
     }
 
     /// Gets what the last run lacked. Returns false if that was shown a head which is not current.
@@ -95,6 +155,7 @@ impl Pager {
         } else if *deadline <= Now::read().steady {
             return Err(Cause::Locked.into());
         }
+        self.wait().await?;
         let (client, missing) = (self.client(), lock(plan).missing_slots());
         let free = try_join_all((0..missing).map(|_| slots::find_free(&client))).await;
         match free.map_err(Error::into_not_applied) {
@@ -170,7 +231,11 @@ impl Pager {
 
     /// Whether a run has lacked something that it has yet to be given.
     pub fn has_put_off(&self) -> bool {
-        self.pages().are_lacking() || !lock(&self.0.plan).is_empty()
+        let plan = lock(&self.0.plan);
+        self.pages().are_lacking()
+            || !plan.is_empty()
+            || plan.wait.is_some()
+            || matches!(*lock(&self.0.seat), Seat::Awaited(_))
     }
 
     /// Gets a key, and runs `function` on it until that lacks no page. Gives the last result, and what it found.
@@ -204,19 +269,23 @@ impl Pager {
     ) -> Running<Option<Value>> {
         let state = Mutex::new(UpdateState { function, times: None, is_put_off: false });
         let update = Arc::new(Update { pager: self.clone(), name: name.into(), state });
-        let mut running = update.start(&self.0.client, (bytes, needs_times));
+        self.arrive([name].into_iter());
+        let mut running =
+            (!self.has_put_off()).then(|| update.start(&self.0.client, (bytes, needs_times)));
         Running::new(self.0.client.spawner().clone().spawn(async move {
             loop {
-                let found = running.await?;
-                if !lock(&update.state).is_put_off {
-                    return Ok(found);
+                if let Some(running) = running {
+                    let found = running.await?;
+                    if !lock(&update.state).is_put_off {
+                        return Ok(found);
+                    }
                 }
                 lock(&self.0.holders).insert(update.name.clone());
                 self.prepare().await?;
                 if !lock(&self.0.plan).is_empty() {
                     return update.transact().await;
                 }
-                running = update.start(&self.client(), (bytes, needs_times));
+                running = Some(update.start(&self.client(), (bytes, needs_times)));
             }
         }))
     }
@@ -231,6 +300,7 @@ impl Pager {
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
+        self.arrive(keys.iter().filter(|key| key.may_write).map(|key| &*key.name));
         let call = Arc::new((keys, Mutex::new(function)));
         let (mut running, commitment) = (!self.has_put_off())
             .then(|| self.start((bytes, consent.clone()), call.clone()))
@@ -261,7 +331,7 @@ impl Pager {
     /// Starts a transaction of the call's keys and the plan's records. Its value is `None` if it was put off.
     fn start<T: Send + 'static, F>(
         &self,
-        terms: (usize, Option<Consent>),
+        (bytes, consent): (usize, Option<Consent>),
         call: Arc<(Vec<Declared>, Mutex<F>)>,
     ) -> (Spawned<Option<Committed<Option<T>>>>, Commitment)
     where
@@ -272,6 +342,7 @@ impl Pager {
         let declare =
             |&it| Declared { name: client.lists().name(it), may_write: true, required: None };
         let keys = call.0.iter().cloned().chain(records.iter().map(declare)).collect();
+        let terms = (bytes, consent, lock(&self.0.plan).has_priority());
         client.transact_revocably(terms, keys, move |context, contents, annotations, marks| {
             let ((keys, function), count) = (&*call, call.0.len());
             let (own, hidden) = contents.split_at_mut(count);
@@ -298,6 +369,7 @@ impl Pager {
         names: Vec<Vec<u8>>,
         mut function: impl FnMut(Contents) -> (T, Vec<bool>),
     ) -> Result<T, Error> {
+        lock(&self.0.plan).is_interactive = true;
         // They may be those of an earlier run.
         self.pages().forget_unsaved();
         loop {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quorate_commands::{Anchor, Edition, List, PageId, Pages};
 use quorate_protocol::time::Now;
 
-use super::turns::Turn;
+use super::turns::{Turn, Wait};
 use super::{Record, hidden, lock};
 use crate::collections::reason_of;
 use crate::{Client, Content, Kind, MAX_TRANSACTION_BYTES, Reason};
@@ -36,7 +36,14 @@ pub(super) struct Changed<'a> {
 
 /// What one call means to do with each list.
 #[derive(Default)]
-pub(super) struct Plan(BTreeMap<Vec<u8>, Intention>);
+pub(super) struct Plan {
+    intentions: BTreeMap<Vec<u8>, Intention>,
+    turns: Vec<Turn>,
+    /// Present if the last run was put off for another call's spill.
+    pub(super) wait: Option<Wait>,
+    /// Whether a caller's own code runs between its steps. It then neither waits nor is waited for.
+    pub(super) is_interactive: bool,
+}
 
 #[derive(Default)]
 struct Intention {
@@ -49,7 +56,6 @@ struct Intention {
     tries: usize,
     /// Whether it is a copy that can't share its pages.
     is_detached: bool,
-    _turn: Option<Turn>,
 }
 
 /// `None` if the run does not have it. One that is damaged has lost track of its pages, which then stay.
@@ -60,12 +66,12 @@ fn anchor(records: &Records, slot: u32) -> Option<Anchor> {
 
 impl Plan {
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.intentions.is_empty()
     }
 
     /// The hidden keys that the next run must have, for the lists that it `uses`.
     pub(super) fn records(&self, uses: impl Fn(&Vec<u8>) -> bool) -> BTreeSet<Record> {
-        let used = self.0.iter().filter(|(name, _)| uses(name));
+        let used = self.intentions.iter().filter(|(name, _)| uses(name));
         let placed = used.filter_map(|(_, it)| Some((it.slot?, &it.pages)));
         let records = placed.flat_map(|(slot, pages)| {
             pages.iter().map(move |it| Record::Page(it.at(slot))).chain([Record::Anchor(slot)])
@@ -75,18 +81,32 @@ impl Plan {
 
     /// How many free slots it needs.
     pub(super) fn missing_slots(&self) -> usize {
-        self.0.values().filter(|it| it.slot.is_none()).count()
+        self.intentions.values().filter(|it| it.slot.is_none()).count()
     }
 
     pub(super) fn take_slots(&mut self, slots: Vec<u32>) {
-        let missing = self.0.values_mut().filter(|it| it.slot.is_none());
+        let missing = self.intentions.values_mut().filter(|it| it.slot.is_none());
         missing.zip(slots).for_each(|(it, slot)| it.slot = Some(slot));
+    }
+
+    /// Makes it the call that spills this key, unless another is.
+    pub(super) fn take_turn(&mut self, client: &Client, name: &[u8]) {
+        self.turns.extend(Turn::take(client, name, !self.is_interactive));
+    }
+
+    pub(super) fn has_turn(&self) -> bool {
+        !self.turns.is_empty()
+    }
+
+    pub(super) fn has_priority(&self) -> bool {
+        self.turns.iter().any(|turn| turn.has_priority)
     }
 
     /// Whether a run that writes `bytes` should spill this key, if that is due.
     pub(super) fn is_its_turn(&self, client: &Client, name: &[u8], bytes: usize) -> bool {
         bytes > URGENT
-            || self.0.contains_key(name)
+            || self.intentions.contains_key(name)
+            || self.turns.iter().any(|turn| turn.name == name)
             || lock(&client.lists().turns).is_free(name, bytes)
     }
 
@@ -97,6 +117,7 @@ impl Plan {
         (mut changed, has_slack): (Vec<Changed>, bool),
         records: &mut Records,
     ) -> Result<bool, Reason> {
+        self.wait = None;
         let bytes = changed.iter().flat_map(|key| &*key.content).map(|it| it.bytes.len()).sum();
         let slot_of = |key: &Changed| key.content.as_ref().and_then(List::slot_of);
         for key in changed.iter().filter(|key| slot_of(key) != key.old_slot) {
@@ -114,15 +135,26 @@ impl Plan {
                 continue;
             };
             let may_spill = (content.bytes.len() > List::SHORT || List::slot_of(content).is_some())
-                && (is_urgent || has_slack || self.0.contains_key(key.name))
                 && self.is_its_turn(client, key.name, bytes);
             let open = || List::open(Bytes::copy_from_slice(&content.bytes));
             let list = (is_new_owner || may_spill).then(open).flatten();
             let Some(list) = list.filter(|list| is_new_owner || list.is_due()) else { continue };
-            let intention = self.0.entry(key.name.into()).or_insert_with(|| {
-                let (seed, _turn) = (rand::random(), Turn::take(client, key.name));
-                Intention { seed, _turn, ..Intention::default() }
-            });
+            let is_new = !self.intentions.contains_key(key.name);
+            if is_new && !has_slack && !is_urgent && !is_new_owner {
+                lock(&client.lists().turns).want(key.name);
+                continue;
+            } else if is_new || is_urgent {
+                self.take_turn(client, key.name);
+            }
+            // A call that has a turn waits for none, so no two wait for each other.
+            if is_urgent && !self.has_turn() && !self.is_interactive {
+                self.wait = lock(&client.lists().turns).wait(key.name);
+                if self.wait.is_some() {
+                    return Ok(false);
+                }
+            }
+            let new = || Intention { seed: rand::random(), ..Intention::default() };
+            let intention = self.intentions.entry(key.name.into()).or_insert_with(new);
             if !has_slack {
                 intention.tries = TRIES;
             }
@@ -138,7 +170,7 @@ impl Plan {
                 None => is_finished = false,
             }
         }
-        if self.0.values().map(|it| it.bytes).sum::<usize>() > MAX_SPILLED {
+        if self.intentions.values().map(|it| it.bytes).sum::<usize>() > MAX_SPILLED {
             let limit = MAX_SPILLED >> 20;
             return Err(Reason::Refused(format!("a transaction may rewrite {limit} MiB of lists")));
         }

@@ -1,8 +1,14 @@
 //! Lets one call at a time spill a key, while the others go on appending to its head.
+//!
+//! Once the head is full they wait for that call, and the key has a *crowd*. Only so many calls of a crowd
+//! run at once, since each that finds the head full has run for nothing.
 
 use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
+use futures_channel::oneshot;
 use quorate_protocol::time::{Micros, Now};
+use tokio::sync::Semaphore;
 
 use super::lock;
 use crate::Client;
@@ -12,48 +18,120 @@ use crate::Client;
 const REST: (Micros, usize) = (8, 32 << 10);
 /// Callers pace their writes as updates, so only this many at once become transactions by choice.
 const MOST_TAKEN: usize = 64;
+/// How many calls of a crowd run at once.
+const SEATS: usize = 512;
+
+/// Has a permit, or *seat*, for each call that may run.
+pub(super) type Crowd = Arc<Semaphore>;
 
 #[derive(Default)]
 pub(super) struct Turns {
-    /// Until when each key rests, or `None` while it is being spilled.
-    keys: HashMap<Vec<u8>, Option<Micros>>,
+    keys: HashMap<Vec<u8>, Key>,
     taken: usize,
+}
+
+#[derive(Default)]
+struct Key {
+    state: State,
+    crowd: Weak<Semaphore>,
+}
+
+#[derive(Default)]
+enum State {
+    /// It is due, and the calls that found so had no time to spill it.
+    #[default]
+    Wanted,
+    /// It is being spilled. Dropping these wakes the calls that wait, if any may.
+    Taken(Option<Vec<oneshot::Sender<()>>>),
+    RestsUntil(Micros),
+}
+
+/// What a call that has found a head full waits for.
+pub(super) struct Wait {
+    pub(super) spill: oneshot::Receiver<()>,
+    pub(super) crowd: Crowd,
 }
 
 impl Turns {
     pub(super) fn is_free(&self, name: &[u8], bytes: usize) -> bool {
-        let is_over = |until| bytes > REST.1 || until <= Now::read().steady;
-        self.taken < MOST_TAKEN && self.keys.get(name).is_none_or(|rest| rest.is_some_and(is_over))
+        let is_free = |key: &Key| match key.state {
+            State::Wanted => true,
+            State::Taken(_) => false,
+            State::RestsUntil(until) => bytes > REST.1 || until <= Now::read().steady,
+        };
+        self.taken < MOST_TAKEN && self.keys.get(name).is_none_or(is_free)
+    }
+
+    /// Leaves a spill to the next call that begins. In a standing queue, only that one has time for it.
+    pub(super) fn want(&mut self, name: &[u8]) {
+        if let state @ State::RestsUntil(_) = &mut self.key(name).state {
+            *state = State::Wanted;
+        }
+    }
+
+    pub(super) fn is_wanted(&self, name: &[u8]) -> bool {
+        self.taken < MOST_TAKEN
+            && self.keys.get(name).is_some_and(|key| matches!(key.state, State::Wanted))
+    }
+
+    pub(super) fn crowd(&self, name: &[u8]) -> Option<Crowd> {
+        self.keys.get(name)?.crowd.upgrade()
+    }
+
+    /// `None` unless a spill is under way that can be waited for.
+    pub(super) fn wait(&mut self, name: &[u8]) -> Option<Wait> {
+        let Key { state: State::Taken(Some(waiters)), crowd: kept } = self.keys.get_mut(name)?
+        else {
+            return None;
+        };
+        let ((waiter, spill), new) = (oneshot::channel(), || Semaphore::new(SEATS).into());
+        let crowd = kept.upgrade().unwrap_or_else(new);
+        *kept = Arc::downgrade(&crowd);
+        waiters.push(waiter);
+        Some(Wait { spill, crowd })
+    }
+
+    fn key(&mut self, name: &[u8]) -> &mut Key {
+        if self.keys.len() == self.keys.capacity() {
+            let now = Now::read().steady;
+            self.keys.retain(|_, key| match key.state {
+                State::Taken(_) => true,
+                State::RestsUntil(until) if now < until => true,
+                _ => key.crowd.strong_count() > 0,
+            });
+            self.keys.reserve(self.keys.len());
+        }
+        self.keys.entry(name.into()).or_default()
     }
 }
 
 /// Says that a call is about to spill a key.
 pub(super) struct Turn {
     client: Client,
-    name: Vec<u8>,
+    pub(super) name: Vec<u8>,
     began: Micros,
+    /// Whether it is one of so few that they can all pass the calls that wait.
+    pub(super) has_priority: bool,
 }
 
 impl Turn {
-    /// `None` if another call has it.
-    pub(super) fn take(client: &Client, name: &[u8]) -> Option<Self> {
-        let (Turns { keys, taken }, began) =
-            (&mut *lock(&client.lists().turns), Now::read().steady);
-        if keys.len() == keys.capacity() {
-            keys.retain(|_, rest| rest.is_none_or(|until| began < until));
-            keys.reserve(keys.len());
+    /// `None` if another call has it. Others wait only for a call that `is_prompt`.
+    pub(super) fn take(client: &Client, name: &[u8], is_prompt: bool) -> Option<Self> {
+        let mut turns = lock(&client.lists().turns);
+        match &mut turns.key(name).state {
+            State::Taken(_) => return None,
+            state => *state = State::Taken(is_prompt.then(Vec::new)),
         }
-        let is_first = keys.insert(name.into(), None) != Some(None);
-        *taken += usize::from(is_first);
-        is_first.then(|| Self { client: client.clone(), name: name.into(), began })
+        turns.taken += 1;
+        let (began, has_priority) = (Now::read().steady, turns.taken <= MOST_TAKEN);
+        Some(Self { client: client.clone(), name: name.into(), began, has_priority })
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let (now, name) = (Now::read().steady, std::mem::take(&mut self.name));
-        let mut turns = lock(&self.client.lists().turns);
+        let (now, mut turns) = (Now::read().steady, lock(&self.client.lists().turns));
         turns.taken -= 1;
-        turns.keys.insert(name, Some(now + REST.0 * (now - self.began)));
+        turns.key(&self.name).state = State::RestsUntil(now + REST.0 * (now - self.began));
     }
 }

@@ -7,6 +7,7 @@ mod access;
 mod budget;
 mod checkups;
 mod collections;
+mod crowds;
 mod executors;
 mod expiry;
 mod list_transactions;

@@ -49,6 +49,7 @@ impl<S: Store> Lanes<S> {
         let mut behind = BTreeMap::from([(first, 0)]);
         while let Some((id, count)) = behind.pop_first()
             && members.len() < MOST_MERGED >> self.merges.halvings
+            && members.len() <= self.window.room_for_riders()
         {
             let join = &self.joins[&id];
             let Some(Call::Transact(transaction)) = &join.call else { continue };
@@ -73,6 +74,7 @@ impl<S: Store> Lanes<S> {
         }
         let [_, .., last] = members[..] else { return None };
         let received = Received { at: self.steps[last].received.at, ..self.steps[first].received };
+        self.window.riders_started(members.len() - 1);
         self.merges.riders.insert(first, members.split_off(1));
         Some((Call::Transact(merged.into()), received))
     }
@@ -80,6 +82,7 @@ impl<S: Store> Lanes<S> {
     /// Ends the calls of a merged operation, or has them start again.
     pub(super) fn end_merged(&mut self, first: StepId, run: Run, found: Found, now: Instant) {
         let riders = self.merges.riders.remove(&first).expect("it is merged");
+        self.window.riders_ended(riders.len(), now - run.began);
         match found {
             Ok(Done::Reply(Reply::Array(replies))) => {
                 let mut replies = replies.into_iter();

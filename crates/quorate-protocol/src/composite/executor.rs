@@ -6,14 +6,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::task::{Context, Poll, Wake, Waker};
 
 use futures_channel::{mpsc, oneshot};
-use futures_util::future::LocalBoxFuture;
+use futures_util::future::{Either, LocalBoxFuture, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use rand::rngs::ChaCha12Rng;
@@ -69,6 +69,7 @@ pub struct Spawner {
     budget: Option<Budget>,
     max_held: usize,
     pub(super) consent: Option<Consent>,
+    has_priority: bool,
 }
 
 /// The tasks that a [`Spawner`] has sent.
@@ -78,7 +79,16 @@ impl Spawner {
     /// Makes both ends.
     pub fn new() -> (Self, Jobs) {
         let (sender, receiver) = mpsc::unbounded();
-        (Self { jobs: sender, budget: None, max_held: usize::MAX, consent: None }, Jobs(receiver))
+        (
+            Self {
+                jobs: sender,
+                budget: None,
+                max_held: usize::MAX,
+                consent: None,
+                has_priority: false,
+            },
+            Jobs(receiver),
+        )
     }
 
     /// The same, whose transactions count against `budget` until they end.
@@ -97,6 +107,27 @@ impl Spawner {
     #[must_use]
     pub fn needing(self, consent: Option<Consent>) -> Self {
         Self { consent, ..self }
+    }
+
+    /// The same, whose transactions pass those that wait if they `have_priority`. That is for the few without
+    /// which the others can't go on.
+    #[must_use]
+    pub fn with_priority(self, have_priority: bool) -> Self {
+        Self { has_priority: have_priority, ..self }
+    }
+
+    /// Waits for `room`, and fails as overloaded at `deadline`.
+    pub fn wait_for_room<T: Send + 'static>(
+        &self,
+        deadline: Micros,
+        room: impl Future<Output = T> + Send + 'static,
+    ) -> Spawned<T> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            match select(handle.sleep_until(deadline), pin!(room)).await {
+                Either::Left(_) => Err(Cause::Overloaded.into()),
+                Either::Right((room, _)) => Ok(room),
+            }
+        })
     }
 
     /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
@@ -130,9 +161,9 @@ impl Spawner {
         (deadline, stopped): (Micros, fn(Reason) -> Error),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
-        let ((sender, receiver), max_held) = (oneshot::channel(), self.max_held);
+        let ((sender, receiver), &Self { max_held, has_priority, .. }) = (oneshot::channel(), self);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
-            let own = Handle { max_held, ..handle.until(deadline) };
+            let own = Handle { max_held, has_priority, ..handle.until(deadline) };
             handle.spawn(task(own).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
@@ -247,6 +278,7 @@ impl Executor {
                 latest: 0,
                 max_held: usize::MAX,
                 is_admitted: false,
+                has_priority: false,
             },
             jobs,
             blocked,
@@ -433,6 +465,8 @@ pub(super) struct Handle {
     /// How many bytes the keys of its transaction or snapshot may hold.
     pub(super) max_held: usize,
     is_admitted: bool,
+    /// Whether its transaction passes those that wait.
+    pub(super) has_priority: bool,
 }
 
 impl Handle {
@@ -444,6 +478,10 @@ impl Handle {
     /// The same, whose operations the client neither holds back nor refuses if they `are_admitted`.
     pub(super) fn admitting(&self, are_admitted: bool) -> Self {
         Self { is_admitted: are_admitted, ..self.clone() }
+    }
+
+    pub(super) fn without_priority(self) -> Self {
+        Self { has_priority: false, ..self }
     }
 
     /// The same, for updates that may wait until `latest` in a line that moves.

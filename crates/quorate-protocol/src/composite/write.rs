@@ -275,9 +275,14 @@ impl State {
         let wrote = matches!(step, UpdateStep::Write(_, Purpose::Effect));
         let settled = verdict.as_mut().ok().and_then(Option::take).map(|it| it.annotation);
         let wrote = wrote || settled.is_some();
+        // Otherwise each update behind this one would stop at the intent, and all before it would run again.
+        let unlock = || match was_locked {
+            true => self.write(turn, (found, found.clone()), Purpose::Housekeeping),
+            false => Decision::Keep,
+        };
         let (new, purpose) = match step {
-            UpdateStep::Wait => return Ok((Progress::Again(CATCH_UP), Decision::Keep)),
-            UpdateStep::Renew => return Ok((Progress::Renews(times), Decision::Keep)),
+            UpdateStep::Wait => return Ok((Progress::Again(CATCH_UP), unlock())),
+            UpdateStep::Renew => return Ok((Progress::Renews(times), unlock())),
             UpdateStep::DecideParent(same) => {
                 return Ok((
                     Progress::Again(0),

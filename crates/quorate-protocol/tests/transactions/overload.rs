@@ -109,3 +109,32 @@ fn a_crowd_on_one_key_is_refused_as_overload_and_not_admitted_to_wait_for_it() {
     let timeouts = errors.filter(|error| error.kind() == ErrorKind::Timeout).count();
     assert!(timeouts <= 1536, "{timeouts} timed out, which is over three attempts' worth");
 }
+
+/// How many of 1,200 payments a second reach one merchant, once other traffic has made a round take this long.
+fn merchants_rate(round_trip: u64) -> usize {
+    let mut world = World::new();
+    let (client, mut calls, mut others) = (world.client(true, PATIENCE), Vec::new(), Vec::new());
+    world.wait(world.set(&client, "a shop", (1, None))).unwrap();
+    world.round_trip = round_trip * MILLISECOND;
+    for number in 1..=12_000 {
+        let keys = format!("a{number} b{number} c{number} d{number} shop");
+        calls.push(world.set(&client, &keys, (1, None)));
+        if number % 10 == 0 {
+            others.push(world.set(
+                &client,
+                &format!("v{number} w{number} x{number} y{number} z{number}"),
+                (1, None),
+            ));
+        }
+        if number % (round_trip * 6 / 5) == 0 {
+            world.pass(world.round_trip);
+        }
+    }
+    calls.into_iter().skip(6000).filter_map(|call| world.wait(call).ok()).count() / 5
+}
+
+#[test]
+fn a_merchants_payments_go_on_when_other_traffic_slows_the_rounds() {
+    let [quick, slow] = [20, 80].map(merchants_rate);
+    assert!(quick == 1200 && slow >= 1000, "{quick} and {slow}");
+}

@@ -86,7 +86,9 @@ impl Admission {
         self.usual = if self.usual == 0 { duration } else { (7 * self.usual + sample) / 8 };
         let is_unloaded = was_unloaded && self.is_unloaded();
         self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
-        if self.is_slow(duration) {
+        // A hot key takes one attempt at a time, so fewer places would lower its rate and shorten no queue.
+        let is_bound_by_key = 4 * places >= self.places && duration < 3 * self.slack;
+        if self.is_slow(duration) && !is_bound_by_key {
             self.shrink(places);
         } else if may_grow && !self.queue.is_empty() {
             self.places = (self.places + places).min(MAX_PLACES);
@@ -128,6 +130,10 @@ impl Places {
         term: Term,
         commitment: &Commitment,
     ) -> Result<Self, Error> {
+        if handle.has_priority {
+            handle.with(|it| it.admission.taken += count);
+            return Ok(Self { handle: handle.clone(), count });
+        }
         let (admitted, admission) = oneshot::channel();
         commitment.queue();
         handle.with(|it| {

@@ -213,6 +213,7 @@ impl Scheduler {
             self.start(handle, vec![member]);
         } else {
             self.enqueue(member);
+            self.waiting.rotate_right(handle.has_priority.into());
         }
     }
 
@@ -225,7 +226,7 @@ impl Scheduler {
         self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
         let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
         members.iter().for_each(|member| member.running_until.set(Some(deadline)));
-        handle.spawn(attempt::run(handle.until(deadline), members));
+        handle.spawn(attempt::run(handle.until(deadline).without_priority(), members));
     }
 
     /// Takes the members that can go on together, and leaves the others in their order.
