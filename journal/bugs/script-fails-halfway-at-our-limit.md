@@ -15,6 +15,8 @@ These limits are also ours, and also let the earlier writes count. Each now appl
 - A reply of over 100 levels.
 - JSON that only Redis decodes, such as `NaN`, unless the script catches the error. The manual says that it is refused, so a script may rely on `pcall` there.
 
+A second tester, a model, found the JSON case too, and that `redis.debug`, `redis.breakpoint` and `cjson`'s `on` and `off` raised errors. Those now do as in Redis.
+
 | Rejected | Why |
 |---|---|
 | Noting each refused allocation | It would be exact, but `mlua` owns the allocator and does not tell |

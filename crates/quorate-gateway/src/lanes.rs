@@ -521,7 +521,10 @@ impl<S: Store> Lanes<S> {
             return self.resume_reads(first, true);
         }
         let applied = run.batch.map(|batch| batch.conclude(account));
-        if applied.iter().flatten().any(Result::is_ok) && self.unsettled.len() < MAX_UNSETTLED {
+        if run.method != Method::Get
+            && applied.iter().flatten().any(Result::is_ok)
+            && self.unsettled.len() < MAX_UNSETTLED
+        {
             self.unsettled.remove(&self.steps[first].lane);
         }
         let mut applied = applied.map(IntoIterator::into_iter);

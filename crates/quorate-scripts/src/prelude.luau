@@ -257,6 +257,13 @@ end
 
 redis.acl_check_cmd = native.unsupported
 
+-- As in Redis without its debugger.
+function redis.debug() end
+
+function redis.breakpoint()
+    return false
+end
+
 -- Every write is replicated.
 function redis.replicate_commands()
     return true

@@ -140,6 +140,13 @@ fn a_run_that_lacks_heap_at_any_point_is_stopped() {
 }
 
 #[test]
+fn what_does_nothing_in_redis_raises_no_error() {
+    let source = "redis.debug('x') return {redis.breakpoint(), cjson.encode_sparse_array('on'), \
+                  cjson.encode_sparse_array('off')}";
+    assert_eq!(run(source), Reply::Array(vec![Reply::Null, Reply::Integer(1), Reply::Null]));
+}
+
+#[test]
 fn bytecode_is_no_script() {
     let bytecode = mlua::chunk::Compiler::new().compile("return 1").unwrap();
     assert!(Script::compile(&bytecode).is_err());

@@ -157,7 +157,8 @@ impl Pager {
         }
         self.wait().await?;
         let (client, missing) = (self.client(), lock(plan).missing_slots());
-        let free = try_join_all((0..missing).map(|_| slots::find_free(&client))).await;
+        let chosen = Mutex::new(lock(plan).slots());
+        let free = try_join_all((0..missing).map(|_| slots::find_free(&client, &chosen))).await;
         match free.map_err(Error::into_not_applied) {
             Err(error) if self.does_without(&error) => {}
             free => lock(plan).take_slots(free?),

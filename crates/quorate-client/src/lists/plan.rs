@@ -79,6 +79,10 @@ impl Plan {
         records.collect()
     }
 
+    pub(super) fn slots(&self) -> BTreeSet<u32> {
+        self.intentions.values().filter_map(|it| it.slot).collect()
+    }
+
     /// How many free slots it needs.
     pub(super) fn missing_slots(&self) -> usize {
         self.intentions.values().filter(|it| it.slot.is_none()).count()

@@ -2,9 +2,12 @@
 //!
 //! A new anchor takes a free slot at random. Whoever finds none doubles the number of slots, which never falls.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use futures_util::future::try_join_all;
 
-use super::{Record, exists, hidden};
+use super::{Record, exists, hidden, lock};
 use crate::{Client, Content, Error};
 
 const FEWEST: u32 = 256;
@@ -20,8 +23,12 @@ pub(super) async fn count(client: &Client) -> Result<u32, Error> {
     Ok(decode(&client.get_content(client.lists().name(Record::Slots)).await?))
 }
 
-/// A slot that was free a moment ago, and that every later sweep comes to.
-pub(super) async fn find_free(client: &Client) -> Result<u32, Error> {
+/// A slot that was free a moment ago, and that every later sweep comes to. It adds that to those that
+/// its call has `chosen`.
+pub(super) async fn find_free(
+    client: &Client,
+    chosen: &Mutex<BTreeSet<u32>>,
+) -> Result<u32, Error> {
     let mut count = match count(client).await {
         Err(error) if error.reason().is_unreadable_record() => {
             client.delete(client.lists().name(Record::Slots)).await.map(|_| 0)?
@@ -33,8 +40,11 @@ pub(super) async fn find_free(client: &Client) -> Result<u32, Error> {
             let slots = Vec::from_iter((0..probes).map(|_| rand::random_range(0..count)));
             let are_taken =
                 try_join_all(slots.iter().map(|it| exists(client, Record::Anchor(*it)))).await?;
-            if let Some(free) = are_taken.iter().position(|is_taken| !is_taken) {
-                return Ok(slots[free]);
+            let mut probed = slots.into_iter().zip(are_taken);
+            if let Some((free, _)) =
+                probed.find(|(slot, is_taken)| !is_taken && lock(chosen).insert(*slot))
+            {
+                return Ok(free);
             }
         }
         count = count.saturating_mul(2).max(FEWEST);

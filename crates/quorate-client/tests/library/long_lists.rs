@@ -253,6 +253,8 @@ fn the_short_runs_of_a_stack_are_joined() {
     let (client, list) = (&cluster.client(), List::new("k"));
     let mut expected = Vec::new();
     for round in 0..120 {
+        // A client that has just spilled a key lets it rest.
+        let client = &cluster.client();
         let pushed = lines(70 * round..70 * (round + 1));
         let push = || list.push_back(&pushed);
         match round % 2 {
@@ -262,8 +264,20 @@ fn the_short_runs_of_a_stack_are_joined() {
         run(client, list.trim(0, -41));
         expected.extend_from_slice(&pushed[..30]);
     }
-    let head = client.get_content("k").wait().unwrap().unwrap().bytes.len();
-    assert!(head < 2500, "{head}");
+    let head = client.get_content("k").wait().unwrap().unwrap().bytes;
+    let runs = head.len() - quorate_commands::List::open(head.into()).unwrap().inline_bytes();
+    assert!(runs < 2500, "its runs take {runs} bytes");
     swept(client);
     assert!(whole(client, "k") == expected);
+}
+
+#[test]
+fn one_transaction_makes_more_lists_long_than_there_are_slots() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    let key = |it: usize| Declared { name: it.to_string().into(), may_write: true, required: None };
+    let list = Data::List(lines(0..90)).encode().ok();
+    let fill = move |contents: &mut [_]| contents.fill(list.clone());
+    client.transact_declared((0..300).map(key).collect(), fill).wait().unwrap();
+    assert!((0..300).all(|key| whole(client, &key.to_string()) == lines(0..90)));
 }

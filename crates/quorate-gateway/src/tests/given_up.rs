@@ -108,6 +108,18 @@ async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Stalled]);
+    peer.send("RPUSH jobs a\n").await;
+    assert!(peer.first_lines(1).await[0].starts_with("-UNKNOWN"));
+    sleep(DEFAULT_TIMEOUT).await;
+    assert_eq!(peer.ask("LLEN jobs").await + &peer.ask("LPOP jobs").await, ":0|$-1|");
+    assert_eq!(gateway.started(), ["update", "get", "rewrite"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
     let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(100));

@@ -46,6 +46,9 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
                 _ if !more.is_nil() => return Err(meter.stop(Stop::Unsupported)),
                 (Value::Nil, ..) => setting.get(),
                 (&Value::Boolean(is_on), _, 1) => is_on.into(),
+                (Value::String(word), _, 1) if *word == "on" || *word == "off" => {
+                    (*word == "on").into()
+                }
                 (_, Some(chosen @ 1..), 2..) => chosen.min(maximum),
                 _ => return Err(Error::runtime(format_args!("bad argument #1 to '{name}'"))),
             });
