@@ -34,12 +34,58 @@ where the last one's had got to. A counter that is still over a minute ahead is 
 | A member disowns the writes of an era that is dated before its last reboot, and that its disk did not know | It needs a stored time and a right clock. A liar beats it by showing the write to the last member that merges |
 | A member that is shown such an era stops serving until the operator comes | A power cut during a rotation would stop the namespace, and the later write has been saved by then |
 
-Two cases remain, and each has a test that is expected to fail.
+Two cases remained, and the manual asked the operator to keep clients away until the command had finished.
 
 - **The key has not been written since.** The erased write then looks like one of unknown outcome that takes effect late.
 - **Too few members show the later write as decided,** since an honest one lacks it, or has rebooted and copied the erased one. Say that A holds the later write, B the erased one, C neither, and D is silent. With a restore, A, D and the liar B saved A's.
   With none, B, D and the liar C saved B's, and A took a write that was never chosen, from a client that had not heard of the era. The answers are the same, and the client must do without D.
 
+## Marked copies
+
+Both need a group that serves before it knows of the restore. So the step that emptied each runtime directory is now `quorate mark-restored`, which also leaves a file beside the store. Two rules follow.
+
+1. **A marked server answers no client** until `cluster restore` releases it, which it does once that server has every namespace's new era on disk. Every later write is then in an era above the erased ones.
+   Nor does it give slots to another group meanwhile, which would serve them.
+2. **Until a member has seen 2f+1 horizons in that era, it shows clients its older tops as copies,** and lists nothing. A copy decides nothing, so a writer's get makes an identity write in the new era, and a reader waits.
+   One honest member that shows more proves that f+1 honest horizons are above every erased write, and no such write can be current again.
+
+So whatever a client sees first of a key stays. A liar can still have an erased write be that first value. Its disk is then just a later copy, and an honest later copy must be taken, since it may have the only trace of a saved write.
+
+| Rejected | Why |
+|---|---|
+| Any new recovery lifts the mark | After a second restore, a liar shows the first one's, which the second erased. Only the operator's live session is fresh without a clock |
+| Serve nobody until the era is complete | Where copies differ, it needs a writer |
+| Rule 1 alone | A get returns the copy's value, and a liar then has an update build on the erased write |
+| A member ends rule 2 at its own horizon | It and f liars then decide the value, while 2f others still agree with the erased write |
+| Hold every group that has wholly rebooted | Each power cut would need a person |
+
+The release names the operator's epoch, and a member refuses it under an older map. So a restored group can no longer take writes of keys that it has given away, whatever its `map_file` says.
+
+Rule 2 needs one stored flag. It is the last byte of a namespace's ledger, and a ledger of 0.4.0 that ends before it reads as having none. A first version added a plain field, and the stores of 0.4.0 no longer opened.
+
+## Copies that nobody marked
+
+An operator can forget the mark, or follow the manual of 0.4.0. So a server keeps a file, `birth`, which holds its own birth time. `cp`, `tar` and `rsync` can't keep that time, and a mismatch holds the server as the mark does.
+
+The first version rejected this, since a move to larger disks would stop the group. But one copy among intact peers is only an old disk, which a merge mends. So an unmarked copy releases itself once it has merged and 2f+1 peers say that they are no copies.
+At most f honest members are copies then. f+1 would be too few: one member that has no copy, and a liar, would release the rest. A whole group that moves at once needs its `birth` files deleted.
+
+| Rejected | Why |
+|---|---|
+| The inode's number | ext4 gives a freed number to the next file, and overlay and network file systems change numbers with no copy |
+| The directory's birth time | A mount point outlives its contents |
+| Count a missing or damaged `birth` as a copy | Every store of an earlier release lacks it, and two bad sectors would stop a group |
+| Let `vouch` release a copy | `status` advises it for a rebooted group with a dead member, which is how a restored one looks |
+
+A liar that calls itself a copy keeps a moved server waiting, until the operator deletes the file or replaces the liar. By silence it could already stall that server's merge.
+
+What remains is an unmarked copy that keeps birth times or has none: a volume's snapshot, files written over their originals, or a copy that an earlier release made. Its disks, its markers and all that it hears are those of a group after a power cut, which must serve with no operator. The two cases above are then possible, and the threat model says so.
+The client's rule stays, since it still protects the common case there.
+
 ## Tests and cost
 
-`a_rotation_that_outlives_a_restore_overwrites_no_later_write` runs on real processes, and the mutant is `erased-era-reopens`. `a_write_of_an_erased_era_replaces_no_later_one` has the liar, and its mutant is `erased-era-replaces-a-later-write`. A client whose clock is slow is preempted once in each new era.
+`a_rotation_that_outlives_a_restore_overwrites_no_later_write` runs on real processes, and the mutant is `erased-era-reopens`. `on_unmarked_snapshots_a_write_of_an_erased_era_replaces_none_that_all_members_have` has the liar, and its mutant is `erased-era-replaces-a-later-write`. A client whose clock is slow is preempted once in each new era.
+
+The other tests in `tests/hostile/restores.rs` cover the marks, with seven mutants in `copies.toml`. Two of them were expected to fail. `marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart` and `copied_files_with_their_old_map_take_no_write_until_the_restores_command` run the commands. Older tests of bare copies now delete `birth`, and so test snapshots. The simulator marks half of its restores.
+
+Outside a restore, an answer costs one more test of a flag. In one, readers and listings wait for the comparison of every key, and each key that a writer reads meanwhile costs a write. While a member is declared faulty nobody endorses, so that lasts until it is replaced.

@@ -108,6 +108,8 @@ pub struct Standing {
     pub adopting: bool,
     /// Whether it votes but has much to fetch, so that reads are better sent elsewhere.
     pub behind: bool,
+    /// Whether it runs on a copy of its disk, and answers no client yet.
+    pub is_restored: bool,
     /// The slots that it has given away and still holds, if there are any.
     pub leftovers: Option<SlotSet>,
     /// Whether its group is in an [`Emergency`], so that writers must take the highest current parent.
@@ -129,6 +131,7 @@ impl Standing {
             condition,
             adopting: false,
             behind: false,
+            is_restored: false,
             leftovers: None,
             is_overridden: false,
             grace: u32::MAX,

@@ -154,6 +154,10 @@ pub enum Request {
     Reserve { request: RequestId, draft: Box<Draft>, signature: Option<Signature> },
     /// Asks for a [`Reply::Pong`]. The transport sends and answers it, and reports neither.
     Ping,
+    /// From the operator: lets a replica on a restored disk answer clients, since it has that restore's eras on disk.
+    /// Only a live session shows that those are not an earlier restore's. Answered by [`Reply::Done`], unless the
+    /// replica's map is older than `epoch`.
+    Release { request: RequestId, epoch: Epoch },
 }
 
 impl Request {
@@ -180,6 +184,7 @@ impl Request {
             | Self::Status { request }
             | Self::Usage { request, .. }
             | Self::Lock { request }
+            | Self::Release { request, .. }
             | Self::Reserve { request, .. }
             | Self::Hold { request, .. }
             | Self::Clock { request }

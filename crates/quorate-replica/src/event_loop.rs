@@ -15,6 +15,7 @@ use crate::disk::{DiskThread, Failed};
 use crate::duplicate::{Duplicate, DuplicateCheck};
 use crate::health::Health;
 use crate::log::ChangeLog;
+use crate::origin;
 
 /// How often the loop reports its state, and looks for damage that the scrub has found.
 const TICK: Micros = 100 * MILLISECOND;
@@ -46,6 +47,7 @@ pub(crate) struct EventLoop<'a, 'scope, M> {
     pub(crate) health: &'a Health,
     pub(crate) log: ChangeLog,
     pub(crate) duplicate_check: DuplicateCheck,
+    pub(crate) data_dir: &'a std::path::Path,
 }
 
 impl<M: Machine> EventLoop<'_, '_, M> {
@@ -129,6 +131,13 @@ impl<M: Machine> EventLoop<'_, '_, M> {
             Output::Commit(commit, marker) => self.disk.commit(commit, marker)?,
             Output::Check(check) => self.checkers.begin(check),
             Output::Damaged(damage) => return Err(Exit::Damaged(damage)),
+            Output::Released => match origin::adopt(self.data_dir) {
+                Ok(()) => tracing::info!("the copy of the store now serves clients"),
+                Err(error) => tracing::error!(
+                    %error,
+                    "data_dir still counts as a copy, so the next start will wait again"
+                ),
+            },
             Output::Retired => {
                 self.endpoint.flush();
                 return Err(Exit::Retired);

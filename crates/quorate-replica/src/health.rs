@@ -108,6 +108,9 @@ impl Probe for Health {
         match status.standing.condition {
             Condition::Unproven => Err("not voting: its disk is unproven".into()),
             Condition::Lost => Err("not voting: its disk was lost or damaged".into()),
+            Condition::Voting if status.standing.is_restored => {
+                Err("not serving: its disk waits for `quorate cluster restore`".into())
+            }
             Condition::Voting if status.is_stalled() => {
                 Err(format!("a commit has been in flight for {} s", status.commit_age / SECOND))
             }
@@ -137,7 +140,12 @@ impl Collector for Scrape {
             ConstGauge::new(value).encode(metric)
         };
         let condition = self.0.as_ref().map(|(report, _)| report.status.standing.condition);
-        gauge("voting", "Whether it votes.", (condition == Some(Condition::Voting)).into())?;
+        let is_restored = self.0.as_ref().is_some_and(|(it, _)| it.status.standing.is_restored);
+        gauge(
+            "voting",
+            "Whether it votes.",
+            (condition == Some(Condition::Voting) && !is_restored).into(),
+        )?;
         let Some((Report { status, map, traffic, buffered, .. }, stats)) = &self.0 else {
             return Ok(());
         };

@@ -12,6 +12,7 @@ mod health;
 mod log;
 mod marker;
 mod open;
+mod origin;
 mod server;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use quorate_protocol::storage::Storage;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use config::{Config, Tuning};
+pub use origin::mark_restored;
 pub use server::serve_until;
 
 /// The real state machine, on the real store.

@@ -12,6 +12,7 @@ use quorate_protocol::crypto::{PublicKey, encode};
 use quorate_protocol::replica::Marker;
 use sha2::{Digest, Sha256};
 
+const NAME: &str = "marker";
 /// Starts the file, and names its format's version.
 const MAGIC: [u8; 16] = *b"quorate-marker-1";
 /// The file is a body padded with zeros, then its SHA-256. Every write replaces all of it.
@@ -49,16 +50,13 @@ impl MarkerFile {
     }
 
     fn open_in_boot(dir: &Path, key: &PublicKey, boot: [u8; 32]) -> anyhow::Result<Self> {
-        let path = dir.join("marker");
+        let path = dir.join(NAME);
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
         let file = fs::create_dir_all(dir)
             .and_then(|()| options.open(&path))
             .with_context(|| format!("can't open the marker {path:?}"))?;
-        let file = match Lock::take(file) {
-            Err(TryLockError::WouldBlock) => bail!("another replica is using runtime_dir {dir:?}"),
-            locked => locked.with_context(|| format!("can't lock the marker {path:?}"))?,
-        };
+        let file = lock(file, dir)?;
         let owner = *key.0.first_chunk().expect("a key has 32 bytes");
         // A file on a disk can be rolled back together with the store, with no reboot.
         let is_in_memory = IN_MEMORY.contains(&(rustix::fs::fstatfs(&*file)?.f_type as u32));
@@ -76,6 +74,21 @@ impl MarkerFile {
         Ok(Self { file, boot, owner, marker })
     }
 
+    /// Runs `act` unless a replica is using `dir`, and then removes the marker there, if it has one.
+    pub(crate) fn remove_after(
+        dir: &Path,
+        act: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let path = dir.join(NAME);
+        let file = match File::options().write(true).open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return act(),
+            opened => opened.with_context(|| format!("can't open the marker {path:?}"))?,
+        };
+        let _held = lock(file, dir).context("stop the server first")?;
+        act()?;
+        fs::remove_file(&path).with_context(|| format!("can't remove the marker {path:?}"))
+    }
+
     /// The marker, if one was written to memory for this key since the machine booted.
     pub(crate) fn marker(&self) -> Option<Marker> {
         self.marker
@@ -91,6 +104,13 @@ impl MarkerFile {
         bytes.extend(Sha256::digest(&bytes));
         let written = self.file.write_all_at(&bytes, 0);
         written.map_err(|e| io::Error::other(format!("can't write the marker in runtime_dir: {e}")))
+    }
+}
+
+fn lock(marker: File, dir: &Path) -> anyhow::Result<Lock> {
+    match Lock::take(marker) {
+        Err(TryLockError::WouldBlock) => bail!("another replica is using runtime_dir {dir:?}"),
+        locked => locked.with_context(|| format!("can't lock the marker {:?}", dir.join(NAME))),
     }
 }
 

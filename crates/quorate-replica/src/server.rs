@@ -11,7 +11,7 @@ use anyhow::{Context, bail};
 use quorate_net::{Endpoint, http};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::Map;
-use quorate_protocol::replica::{self, Disk, Machine, StartError};
+use quorate_protocol::replica::{self, Disk, Machine, Origin, StartError};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
@@ -24,7 +24,7 @@ use crate::health::Health;
 use crate::log::ChangeLog;
 use crate::marker::MarkerFile;
 use crate::open::open_store;
-use crate::{Config, Replica};
+use crate::{Config, Replica, origin};
 
 /// The server gives up after this many runs in a row that met damage within `SHORT_RUN`.
 const MAX_SHORT_RUNS: u32 = 8;
@@ -129,8 +129,18 @@ impl Server<'_> {
         let Some(store) = open_store(&config.data_dir, &options, stop)? else {
             return Ok(Exit::Stopped);
         };
-        let disk = Disk { marker: marker.marker(), damaged: *met_damage || store.damaged };
+        let data_dir = &config.data_dir;
+        let origin =
+            origin::establish(data_dir).with_context(|| format!("can't read {data_dir:?}"))?;
+        let disk = Disk { marker: marker.marker(), damaged: *met_damage || store.damaged, origin };
         info!(marker = disk.marker.is_some(), damaged = disk.damaged, "opened the store");
+        if origin != Origin::Own {
+            warn!(
+                ?origin,
+                "the store is a copy, and serves no client until `quorate cluster restore`; one that \
+                 is not marked as restored also serves once it has merged from peers that are no copies"
+            );
+        }
         let settings = replica::Config {
             key: key.clone(),
             map: map.clone(),
@@ -168,6 +178,7 @@ impl Server<'_> {
                 health,
                 log,
                 duplicate_check,
+                data_dir,
             };
             let exit = exit.run(stop);
             endpoint.reset();

@@ -17,13 +17,22 @@ use quorate_protocol::storage::Damaged;
 
 use crate::files::Files;
 use crate::name::{self, Name};
-use crate::{OpenError, identity, rescue};
+use crate::{BIRTH_DRAFT, BIRTH_FILE, OpenError, RESTORE_MARK, identity, rescue};
 
 /// The format file, until it is complete.
 const DRAFT: &str = "creating";
 /// What a directory may hold and still count as empty.
-const IGNORED: [&str; 6] =
-    [DRAFT, name::DRAFT, name::SPARE, name::RESERVE, name::SHORT_RESERVE, "lost+found"];
+const IGNORED: [&str; 9] = [
+    DRAFT,
+    name::DRAFT,
+    name::SPARE,
+    name::RESERVE,
+    name::SHORT_RESERVE,
+    RESTORE_MARK,
+    BIRTH_FILE,
+    BIRTH_DRAFT,
+    "lost+found",
+];
 /// Anything else at the start of the format file counts as a raised flag.
 const INTACT: &[u8] = b"+";
 pub const FLAGGED: &[u8] = b"!";

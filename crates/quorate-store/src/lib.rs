@@ -29,6 +29,13 @@ use crate::directory::Directory;
 /// The longest commit that is sure to be taken. A longer one may fail, and poison the writer.
 pub const MAX_COMMIT_BYTES: usize = 512 << 20;
 
+/// The file by which the operator marks a restored copy. The store ignores it, and the next two.
+pub const RESTORE_MARK: &str = "restored";
+/// The file by which the server tells its directory from a copy.
+pub const BIRTH_FILE: &str = "birth";
+/// That file, until it is complete.
+pub const BIRTH_DRAFT: &str = "birth.new";
+
 /// How to open a store. Start from `Options::default()`.
 #[derive(Clone, Debug)]
 pub struct Options {

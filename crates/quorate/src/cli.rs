@@ -31,7 +31,7 @@ const EXIT_CODES: &str = "Exit codes: 0 success; 1 no (absent key, failed compar
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub(crate) struct Global {
-    /// The client's configuration file; for serve and format, the replica's
+    /// The client's configuration file; for serve, format and mark-restored, the replica's
     #[arg(long, global = true, env = "QUORATE_CONFIG", value_name = "PATH")]
     pub config: Option<PathBuf>,
     /// Print results as JSON; for serve and gateway, log as JSON
@@ -67,6 +67,8 @@ enum Command {
     Keygen(keygen::Args),
     /// Prepare a new server's store, once
     Format,
+    /// Mark a stopped server's store as a copy from which its whole group is being restored
+    MarkRestored,
     /// Run a replica
     Serve,
     /// Create a cluster, and change its servers
@@ -129,6 +131,7 @@ fn run(command: Command, global: &Global) -> anyhow::Result<Exit> {
         Command::Dev(command) => command.run()?,
         Command::Keygen(args) => args.run(global.json)?,
         Command::Format => quorate_replica::format(&replica()?)?,
+        Command::MarkRestored => quorate_replica::mark_restored(&replica()?)?,
         Command::Serve => quorate_replica::serve(&replica()?)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();

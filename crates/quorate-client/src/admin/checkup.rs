@@ -117,7 +117,7 @@ impl Exam<'_> {
         for (&node, status) in &self.found.statuses {
             if let Ok(Status { standing, .. }) = status
                 && self.map.layout.group_with(node).is_some()
-                && (standing.is_voting() && !standing.adopting)
+                && (standing.is_voting() && !standing.adopting && !standing.is_restored)
                 && standing.epoch == self.map.epoch()
             {
                 self.found.findings.insert(node, Finding::default());

@@ -77,7 +77,9 @@ impl Admin {
         self.list_namespaces(&mut found, timeout)?;
         for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
             let surveys = self.survey_some(&mut found, (Vec::new(), some), (timeout, GRACE))?;
-            let members = self.map.layout.members(group);
+            // A group that is being removed is only in the previous layout.
+            let members = self.map.layouts().find_map(|it| it.groups.get(&group));
+            let members = members.map_or(&[][..], Vec::as_slice);
             found
                 .silent
                 .extend(members.iter().filter(|it| surveys.report(**it, &some[0]).is_none()));
@@ -136,6 +138,22 @@ impl Admin {
                 eras.learn(certificate);
             }
         }
+        Ok(surveys)
+    }
+
+    /// Surveys some namespaces, after offering the certificates of those that a server had `missed` the last time.
+    fn offer_some(
+        &mut self,
+        inventory: &mut Inventory,
+        some: &[Namespace],
+        missed: &mut BTreeSet<Namespace>,
+        patience: (Duration, Duration),
+    ) -> Result<Surveys, Error> {
+        let owed = some.iter().filter(|it| missed.remove(*it));
+        let offered =
+            owed.flat_map(|it| inventory.namespaces[it].certificates()).cloned().collect();
+        let surveys = self.survey_some(inventory, (offered, some), patience)?;
+        missed.extend(some.iter().filter(|it| surveys.is_missed(&inventory.namespaces[*it])));
         Ok(surveys)
     }
 
@@ -203,6 +221,44 @@ impl Admin {
         Ok(clock)
     }
 
+    /// Lets the group's members that have the map and those eras on disk answer clients again. Returns the others.
+    pub fn release_members(
+        &mut self,
+        inventory: &mut Inventory,
+        timeout: Duration,
+    ) -> Result<BTreeSet<NodeId>, Error> {
+        let (began, all) = (Instant::now(), Vec::from_iter(inventory.namespaces.keys().copied()));
+        let members = self.map.layouts().flat_map(|it| it.members(inventory.group));
+        let mut held = BTreeSet::from_iter(members.copied());
+        let mut missed = BTreeSet::new();
+        loop {
+            let (mut ready, waited) = (self.map.nodes.clone(), began.elapsed());
+            ready.retain(|node, _| held.contains(node));
+            for some in all.chunks(MAX_SURVEYED) {
+                let surveys = self.offer_some(inventory, some, &mut missed, (timeout, waited))?;
+                for own in some.iter().map(|it| inventory.namespaces[it].summary()) {
+                    ready.retain(|node, _| {
+                        surveys
+                            .report(*node, &own.namespace)
+                            .is_some_and(|it| it.known.covers(&own))
+                    });
+                }
+            }
+            let request = self.next_request();
+            let release = Request::Release { request, epoch: self.map.epoch() };
+            let requests = [Request::Map(self.map.signed().clone()), release];
+            let answers = self.ask(ready, &requests, GRACE, |reply| match reply {
+                Reply::Done { request: answered } if answered == request => Step::Finish(()),
+                _ => Step::Ignore,
+            });
+            held.retain(|node| answers.get(node).is_none_or(Result::is_err));
+            if held.is_subset(&inventory.silent) || waited >= timeout {
+                return Ok(held);
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+
     /// Waits for those eras to complete. Returns the namespaces whose era has not, and why.
     pub fn await_recovery(
         &mut self,
@@ -236,11 +292,8 @@ impl Admin {
         loop {
             let (mut lags, waited) = (BTreeMap::new(), began.elapsed());
             for some in left.chunks(MAX_SURVEYED) {
-                let owed = some.iter().filter(|it| missed.remove(*it));
-                let offered =
-                    owed.flat_map(|it| inventory.namespaces[it].certificates()).cloned().collect();
                 let surveys =
-                    self.survey_some(inventory, (offered, some), (timeout, waited / 4))?;
+                    self.offer_some(inventory, some, &mut missed, (timeout, waited / 4))?;
                 for namespace in some {
                     let eras = &inventory.namespaces[namespace];
                     let lag = surveys.lag(&self.map, eras, |reports| {
@@ -248,7 +301,6 @@ impl Admin {
                             >= self.map.quorum()
                     });
                     lags.extend(lag.map(|lag| (*namespace, lag)));
-                    missed.extend(surveys.is_missed(eras).then_some(*namespace));
                 }
             }
             if lags.is_empty() || waited >= timeout {

@@ -1,6 +1,7 @@
 //! The operator's recoveries: it restores a whole group from copies of its disks, or salvages one.
 //!
-//! Each copy is of another moment. A copy starts as after a reboot, and may serve before it hears of the restore.
+//! Each copy is of another moment. A copy starts as after a reboot. If the operator has forgotten to mark the copies,
+//! they may serve before they hear of the restore.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +11,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::era::{EraCertificate, EraReport, Recovery, Remedy};
 use quorate_protocol::map::{Epoch, GroupId, Phase};
 use quorate_protocol::record::{Key, Namespace};
+use quorate_protocol::replica::Origin;
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::wire::{Request, RequestId};
 
@@ -108,6 +110,7 @@ impl World {
         self.oracle.begin_restore(self.users.iter().flat_map(|user| user.unfinished()));
         self.bank.begin_restore(&self.env);
         self.nemesis.restored.insert(self.restorer.target.0);
+        let is_marked = !self.plan.directed && self.env.chance(0.5);
         for index in self.restored_members() {
             let downtime = self.env.up_to(self.network.weather.worst);
             self.reboot(index, downtime);
@@ -115,6 +118,7 @@ impl World {
             let server = self.server(index);
             server.store.image.replace(image);
             (server.amnesia, server.ever_harmed, server.unmounted) = (Amnesia::Hidden, true, None);
+            server.origin = if is_marked && !server.liar { Origin::Restored } else { Origin::Own };
         }
         // The restore may have erased the thief's revocation.
         self.thief.iter_mut().for_each(|thief| thief.is_locked_out = false);
@@ -173,7 +177,17 @@ impl World {
     fn announce_restore(&mut self, certificates: Vec<EraCertificate>) {
         let note = encode(&Fact::from(certificates[0].clone()));
         if self.honest_members().all(|server| server.store.image.borrow().has_note(&note)) {
-            return self.end_restore();
+            let marked = self
+                .restored_members()
+                .into_iter()
+                .filter(|it| self.servers[it].origin != Origin::Own);
+            let marked = Vec::from_iter(marked);
+            if marked.is_empty() {
+                return self.end_restore();
+            }
+            marked.into_iter().for_each(|it| {
+                self.visit_as_operator(it, Request::Release { request: 0, epoch: 0 })
+            });
         }
         for index in Vec::from_iter(self.servers.keys().copied()) {
             if self.plan.directed || self.env.chance(0.7) {

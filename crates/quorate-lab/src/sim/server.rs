@@ -4,7 +4,9 @@ use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
-use quorate_protocol::replica::{self, Config, Disk, Event, Machine, Marker, Output, Replica};
+use quorate_protocol::replica::{
+    self, Config, Disk, Event, Machine, Marker, Origin, Output, Replica,
+};
 use quorate_protocol::storage::{Commit, DiskFull, Storage};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -66,6 +68,8 @@ pub struct Server {
     pub fate: Fate,
     pub amnesia: Amnesia,
     pub ever_harmed: bool,
+    /// Whether its disk shows that it is a copy.
+    pub origin: Origin,
     /// Its real disk, while it runs on an empty directory.
     pub unmounted: Option<Unmounted>,
     pub ever_unmounted: bool,
@@ -115,6 +119,7 @@ impl Server {
             fate: Fate::Serving,
             amnesia: Amnesia::None,
             ever_harmed: false,
+            origin: Origin::Own,
             unmounted: None,
             ever_unmounted: false,
             is_relisted: false,
@@ -196,7 +201,7 @@ impl World {
         }
         let (key, map, seed) = (server.key.clone(), server.map.clone(), self.env.rng.random());
         let config = Config { key, map, seed, tuning: self.plan.replica };
-        let disk = Disk { marker: server.marker, damaged };
+        let disk = Disk { marker: server.marker, damaged, origin: server.origin };
         let (replica, marker) = match Replica::start(now, config, server.store.clone(), disk) {
             Ok(started) => started,
             Err(error) => return self.oracle.fail(Check::Contract, format!("{host}: {error}")),
@@ -443,6 +448,7 @@ impl World {
                 let downtime = self.env.between(1, self.plan.weather.worst);
                 self.restart_server(index, downtime);
             }
+            Output::Released => self.server(index).origin = Origin::Own,
             // It heard of its removal first. The operator puts its key back, and starts afresh.
             Output::Retired if std::mem::take(&mut self.server(index).is_relisted) => {
                 self.restart_server(index, 0);

@@ -110,7 +110,7 @@ impl Link {
     }
 
     pub(crate) fn obstacle(&self) -> Option<Obstacle> {
-        let catching_up = self.standing().filter(|standing| !standing.is_voting());
+        let catching_up = self.standing().filter(|it| !it.is_voting() || it.is_restored);
         self.trouble.clone().or(catching_up.map(|_| Obstacle::Refused(Refusal::CatchingUp)))
     }
 

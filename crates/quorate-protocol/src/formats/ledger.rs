@@ -42,6 +42,15 @@ pub struct Ledger {
     /// The incarnation that it knew of each member at its latest accept, or nothing. It could have voted then for
     /// every top that is still an accepted one.
     pub accepted_in: Vec<(NodeId, u32)>,
+    /// Whether it has yet to see the last restore's era complete. An erased write can be built on until then.
+    #[borsh(deserialize_with = "trailing_flag")]
+    pub is_restoring: bool,
+}
+
+/// A ledger is a whole note, and those of release 0.4.0 end before this flag.
+fn trailing_flag(reader: &mut impl std::io::Read) -> std::io::Result<bool> {
+    let mut byte = [0];
+    if reader.read(&mut byte)? == 0 { Ok(false) } else { borsh::from_slice(&byte) }
 }
 
 impl Ledger {
@@ -62,6 +71,7 @@ impl Ledger {
             restored: Ballot::ZERO,
             suspect_below: Ballot::ZERO,
             accepted_in: Vec::new(),
+            is_restoring: false,
         }
     }
 
@@ -78,6 +88,7 @@ impl Ledger {
         let first = Ballot::first_of(era);
         if self.restored < first {
             (self.restored, self.suspect_below) = (first, self.suspect_below.max(first));
+            self.is_restoring = true;
             (self.horizon.ballot, self.endorsed) = (floor, floor);
             // A watch must still learn that keys may have been dropped.
             self.ripe = self.ripe.min(floor);
@@ -160,6 +171,7 @@ impl Ledger {
             head_starts: HeadStarts::default(),
             claimed: Vec::new(),
             restored: self.restored.max(other.restored),
+            is_restoring: self.is_restoring || other.is_restoring,
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),
             accepted_in: if is_alike { other.accepted_in.clone() } else { Vec::new() },
         }

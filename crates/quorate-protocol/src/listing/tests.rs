@@ -68,6 +68,7 @@ impl Stage {
 
     fn stand(&mut self, member: usize, alter: impl FnOnce(&mut Standing)) {
         let mut standing = Standing {
+            is_restored: false,
             epoch: 1,
             map: self.map.digest(),
             condition: Condition::Voting,

@@ -258,7 +258,7 @@ impl Known {
         self.current(cx, tally).into_iter().filter(test).find_map(|rank| {
             let of = rank.fingerprint;
             let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
-            let is_authentic = is_decided || self.is_signed(cx, rank);
+            let is_authentic = is_decided || rank.is_absent() || self.is_signed(cx, rank);
             is_authentic.then_some(Candidate { rank, is_decided })
         })
     }

@@ -41,6 +41,20 @@ pub struct Disk {
     pub marker: Option<Marker>,
     /// Whether the store dropped anything that was damaged.
     pub damaged: bool,
+    /// Whether it is a copy.
+    pub origin: Origin,
+}
+
+/// Where a disk came from. On a copy, a replica answers no client until it is [released](Output::Released).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    /// Nothing shows that it is a copy.
+    #[default]
+    Own,
+    /// Its files have been copied. The operator releases it, or a merge from peers that are no copies does.
+    Copied,
+    /// The operator has marked it as a copy from which its whole group is being restored, and must release it.
+    Restored,
 }
 
 /// Who a replica is.
@@ -147,6 +161,8 @@ pub enum Output {
     /// A read found damage, and the replica has stopped. Reopen the store, and start a new replica
     /// with [`Disk::damaged`] set.
     Damaged(Damaged),
+    /// The disk is [its own](Origin::Own) from now on.
+    Released,
     /// The map has dropped this server for good. Erase its key and exit.
     Retired,
 }

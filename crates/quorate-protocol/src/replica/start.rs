@@ -98,6 +98,7 @@ impl<S: Storage> Replica<S> {
             state,
             rng,
         };
+        replica.sets.origin = disk.origin;
         replica.restore_facts(notes.facts);
         replica.restore_reservation(notes.reserved);
         if condition != Condition::Voting {

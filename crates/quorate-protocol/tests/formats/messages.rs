@@ -133,6 +133,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("hold", Request::Hold { request, is_on: true }),
         ("clock", Request::Clock { request }),
         ("ping", Request::Ping),
+        ("release", Request::Release { request, epoch: 3 }),
         ("revoked", Request::Revoked { request, keys: vec![writer().public()] }),
         ("override", Request::Override { request, order }),
         (
@@ -151,6 +152,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
 pub fn replies() -> Vec<(&'static str, Reply)> {
     let request = 13;
     let standing = Standing {
+        is_restored: false,
         epoch: 1,
         map: map(1).digest(),
         condition: Condition::Unproven,

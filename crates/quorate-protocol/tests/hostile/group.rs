@@ -12,7 +12,7 @@ use quorate_protocol::map::{Map, MapBody, Node, NodeId};
 use quorate_protocol::placement::first_map;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{
-    self, Disk, Event, Machine, Marker, Output, Replica, SessionId, Tuning,
+    self, Disk, Event, Machine, Marker, Origin, Output, Replica, SessionId, Tuning,
 };
 use quorate_protocol::storage::DiskFull;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
@@ -161,12 +161,22 @@ impl Group {
 
     /// The same, on a store that has found damage of unknown extent.
     pub fn reboot_damaged(&mut self, member: usize) {
-        self.start_again(member, Disk { marker: None, damaged: true });
+        self.start_again(member, Disk { damaged: true, ..Disk::default() });
+    }
+
+    /// Restarts every member on a copy.
+    pub fn restore(&mut self, copies: Vec<Memory>, origin: Origin) {
+        self.disks = copies;
+        (0..4).for_each(|it| self.reboot_on(it, origin));
+    }
+
+    pub fn reboot_on(&mut self, member: usize, origin: Origin) {
+        self.start_again(member, Disk { origin, ..Disk::default() });
     }
 
     /// Restarts a member with its marker, so that it votes at once.
     pub fn restart(&mut self, member: usize) {
-        self.start_again(member, Disk { marker: Some(self.markers[&member]), damaged: false });
+        self.start_again(member, Disk { marker: Some(self.markers[&member]), ..Disk::default() });
     }
 
     fn start_again(&mut self, member: usize, disk: Disk) {
@@ -316,7 +326,7 @@ impl Group {
             Output::Disconnect(to) => self.is_connected[from][self.member(to)] = false,
             Output::Connect(to, _) => self.dial(from, self.member(to)),
             Output::Check(check) => self.tell(from, Event::Checked(check.run())),
-            Output::Admit(..) => {}
+            Output::Admit(..) | Output::Released => {}
             Output::Close(session) => self.closed.push(session),
             Output::Commit(..) if self.is_full && from == 0 => {
                 self.tell(from, Event::Committed(Err(DiskFull)));

@@ -62,7 +62,7 @@ fn a_start_marks_a_commit_that_a_kill_had_left_unmarked() {
     let earlier = group.markers[&0];
     group.writer(1).call(&mut group, 0);
     group.run_until(2 * SECOND, |group| group.markers[&0] != earlier);
-    let (_, marker) = group.start(0, Disk { marker: Some(earlier), damaged: false });
+    let (_, marker) = group.start(0, Disk { marker: Some(earlier), ..Disk::default() });
     assert_eq!(marker, group.markers[&0]);
 }
 

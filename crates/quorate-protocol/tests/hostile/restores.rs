@@ -1,80 +1,234 @@
-//! A restored group, before the operator has begun the restore's era.
+//! A restored group, until the restore's era is complete.
 
 use std::ops::Range;
 
 use quorate_protocol::client::Operation;
+use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
+use quorate_protocol::formats::pass;
+use quorate_protocol::map::{GroupId, SlotSet};
+use quorate_protocol::placement::{proceed, revise};
+use quorate_protocol::replica::Origin;
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::{Reply, Request};
+use quorate_protocol::wire::{Cursor, Reply, Request};
 
 use crate::eras::{self, second_era};
-use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key};
+use crate::gains::install;
+use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key, server};
 use crate::passes::write;
 use crate::wired::Wired;
-use crate::writes;
+use crate::writes::{self, Item};
 
 const LIAR: usize = 3;
 
-/// A restore erases a rotation and a write in its era. `savers` then save another write of that key. The liar
-/// shows the rotation's charter and the erased write, while member 2 is slow. Returns what an update finds.
-fn update_beside_an_erased_era(savers: Range<usize>) -> Option<Vec<u8>> {
-    let mut group = Group::new();
-    let writer = group.writer(1);
-    let save = |group: &mut Group, members: Range<usize>, era, value: &'static str| {
-        let item = writes::item(id(1), Ballot::at(Era(era), group.now), value);
-        members.for_each(|member| assert!(write(group, &writer, member, item.clone())));
-        item
-    };
-    save(&mut group, 0..4, 1, "copied");
-    group.run(LONG_AGO);
-    let copies = group.disks.iter().map(|disk| disk.copy()).collect();
-    let charter = second_era(&group, 0, &[writer.key.public()]);
-    eras::tell(&mut group, 0..4, &charter);
-    let erased = save(&mut group, 0..4, 2, "erased");
+fn save(group: &mut Group, members: Range<usize>, era: u32, value: &'static str) -> Item {
+    let (writer, item) =
+        (group.writer(1), writes::item(id(1), Ballot::at(Era(era), group.now), value));
+    members.for_each(|member| assert!(write(group, &writer, member, item.clone())));
+    item
+}
 
-    group.disks = copies;
-    (0..4).for_each(|member| group.reboot(member));
-    group.run(5 * SECOND);
-    let reached = savers.clone();
-    group.set_script(move |_, to, _| if reached.contains(&to) { MILLISECOND } else { NEVER });
-    save(&mut group, savers, 1, "saved");
-    group.run(SECOND);
+/// A rotation and a write in its era, which a restore has erased.
+struct Erased {
+    charter: Request,
+    write: Item,
+}
+
+impl Erased {
+    /// Runs a group on copies from before those, in which the key has the value `copied`.
+    fn by_a_restore(copied: Option<&'static str>, origin: Origin) -> (Group, Self) {
+        let mut group = Group::new();
+        let writer = group.writer(1);
+        copied.inspect(|value| _ = save(&mut group, 0..4, 1, value));
+        group.run(LONG_AGO);
+        let copies = group.disks.iter().map(|disk| disk.copy()).collect();
+        let charter = second_era(&group, 0, &[writer.key.public()]);
+        eras::tell(&mut group, 0..4, &charter);
+        let write = save(&mut group, 0..4, 2, "erased");
+        group.restore(copies, origin);
+        group.run(5 * SECOND);
+        (group, Self { charter, write })
+    }
+
+    /// The liar shows both while member 2 is slow, in the latest `era`. Returns what an update finds.
+    fn show(self, mut group: Group, era: u32) -> Option<Vec<u8>> {
+        let writer = group.writer(1);
+        group.set_script(|_, _, _| NEVER);
+        group.disks[LIAR].plant(writer.sign(self.write));
+        eras::tell(&mut group, 0..4, &self.charter);
+        writer.call_in(&mut group, LIAR, era);
+        group.run(10 * MILLISECOND);
+        group.restart(LIAR);
+
+        let mut wired = Wired::join(group, &writer, 0);
+        wired.up.speeds[2] = 0;
+        wired.submit(1, Operation::update(|_| Some("updated".into())));
+        wired.run(3 * SECOND);
+        wired.up.speeds[2] = usize::MAX;
+        wired.finish(1).unwrap().found
+    }
+}
+
+fn order(group: &mut Group, request: &Request) {
+    for member in 0..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, request.clone());
+    }
+    group.run(5 * MILLISECOND);
+}
+
+/// Offers the restore of the group `restored`.
+fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
+    let (namespace, remedy) = (group.writer(1).namespace, Remedy::Restore { floor: Ballot::ZERO });
+    let body = Recovery { namespace, era: Era(era), group: restored, remedy };
+    let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+    Request::Era(EraCertificate::Recovery(signed.into()))
+}
+
+/// Does what `cluster restore` does, while the members can't hear each other. So its era stays incomplete.
+fn release(group: &mut Group) {
     group.set_script(|_, _, _| NEVER);
-    group.disks[LIAR].plant(writer.sign(erased.clone()));
-    eras::tell(&mut group, 0..4, &charter);
-    writer.call_in(&mut group, LIAR, 2);
-    group.run(10 * MILLISECOND);
-    group.restart(LIAR);
-
-    let mut wired = Wired::join(group, &writer, 0);
-    wired.up.speeds[2] = 0;
-    wired.submit(1, Operation::update(|_| Some("updated".into())));
-    wired.run(SECOND);
-    wired.up.speeds[2] = usize::MAX;
-    wired.finish(1).unwrap().found
+    for request in
+        [recovery(group, 0, 3), Request::Release { request: 1, epoch: group.map.epoch() }]
+    {
+        order(group, &request);
+    }
 }
 
 #[test]
-fn a_write_of_an_erased_era_replaces_no_later_one() {
-    assert_eq!(update_beside_an_erased_era(0..4), Some("saved".into()));
+fn on_unmarked_snapshots_a_write_of_an_erased_era_replaces_none_that_all_members_have() {
+    let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Own);
+    save(&mut group, 0..4, 1, "saved");
+    group.run(SECOND);
+    assert_eq!(erased.show(group, 2), Some("saved".into()));
 }
 
-/// The client can't tell this from a history with no restore, in which members 2 and 3 saved the other write,
-/// member 1 holds one that was never chosen, and member 0 lies.
+/// The limit that the threat model states. The key has a later write that one member has missed, or has none.
 #[test]
-#[should_panic(expected = "the erased write has returned")]
-fn known_issue_a_write_of_an_erased_era_replaces_one_that_a_member_has_missed() {
-    let found = update_beside_an_erased_era(1..4);
-    assert_ne!(found, Some("erased".into()), "the erased write has returned");
+fn on_unmarked_snapshots_a_liar_can_bring_back_an_erased_write() {
+    for savers in [1..4, 0..0] {
+        let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Own);
+        let reached = savers.clone();
+        group.set_script(move |_, to, _| if reached.contains(&to) { MILLISECOND } else { NEVER });
+        save(&mut group, savers, 1, "saved");
+        group.run(SECOND);
+        assert_eq!(erased.show(group, 2), Some("erased".into()));
+    }
 }
 
-/// With no restore, it could be a write of unknown outcome that took effect late.
 #[test]
-#[should_panic(expected = "the erased write has returned")]
-fn known_issue_an_erased_write_returns_on_a_key_that_has_not_been_written_since() {
-    let found = update_beside_an_erased_era(0..0);
-    assert_ne!(found, Some("erased".into()), "the erased write has returned");
+fn marked_copies_serve_no_client_though_a_liar_replays_an_earlier_restore() {
+    let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    let (writer, earlier) = (group.writer(1), recovery(&group, 0, 2));
+    eras::tell(&mut group, 0..4, &earlier);
+    group.run(LONG_AGO);
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.submit(1, Operation::Get);
+    assert!(wired.finish(1).is_err());
+}
+
+fn serves(group: &mut Group, member: usize, era: u32) -> bool {
+    let (writer, ballot) = (group.writer(1), Ballot::at(Era(era), group.now));
+    write(group, &writer, member, writes::item(id(2), ballot, "probe"))
+}
+
+/// One peer has kept its disk and the liar claims to have, which is not enough.
+#[test]
+fn an_unmarked_copy_serves_by_itself_only_beside_a_quorum_that_is_no_copy() {
+    for (copies, origin) in
+        [(1, Origin::Copied), (2, Origin::Copied), (4, Origin::Copied), (1, Origin::Restored)]
+    {
+        let mut group = Group::new();
+        save(&mut group, 0..4, 1, "copied");
+        (0..copies).for_each(|member| group.reboot_on(member, origin));
+        group.run(LONG_AGO);
+        assert_eq!(serves(&mut group, 0, 1), (copies, origin) == (1, Origin::Copied), "{copies}");
+    }
+}
+
+#[test]
+fn a_copy_is_not_released_under_an_old_map() {
+    let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    for (ahead, is_released) in [(1, false), (0, true)] {
+        let release = Request::Release { request: 1, epoch: group.map.epoch() + ahead };
+        order(&mut group, &release);
+        assert_eq!(serves(&mut group, 0, 1), is_released);
+    }
+}
+
+/// That group has no marks, and would serve the copies' keys.
+#[test]
+fn marked_copies_give_no_slots_to_another_group() {
+    let mut group = Group::new();
+    let grown = revise(&group.map, &Vec::from_iter((0..8).map(server))).unwrap().unwrap();
+    install(&mut group, grown);
+    let switching = proceed(&group.map).unwrap();
+    install(&mut group, switching);
+    group.restore(group.disks.clone(), Origin::Restored);
+    group.run(5 * SECOND);
+    let feeds = |group: &mut Group| {
+        let slots = group.map.layout.slots_of(group.map.node_with_key(&server(4).key).unwrap());
+        let (slot, message) = (slots.first().unwrap(), pass::Request::Open(slots).into());
+        let newcomer = group.call(0, server(4).key, None);
+        group.send(newcomer, Request::Pass { request: 1, slot, message });
+        matches!(group.answers(newcomer)[..], [Reply::Pass { .. }])
+    };
+    assert!(!feeds(&mut group));
+    release(&mut group);
+    assert!(feeds(&mut group));
+}
+
+#[test]
+fn a_write_of_an_erased_era_replaces_none_that_a_member_has_missed() {
+    let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    let (writer, early) = (group.writer(1), Ballot::at(Era(1), group.now));
+    for member in 0..4 {
+        let is_taken = write(&mut group, &writer, member, writes::item(id(1), early, "early"));
+        assert!(!is_taken, "it took a write that the erased one outranks");
+    }
+    release(&mut group);
+    group.run(3 * SECOND);
+    save(&mut group, 1..4, 3, "saved");
+    assert_eq!(erased.show(group, 3), Some("saved".into()));
+}
+
+#[test]
+fn no_erased_write_returns_on_a_key_that_has_only_been_read_since() {
+    for copied in [Some("copied"), None] {
+        let (mut group, erased) = Erased::by_a_restore(copied, Origin::Restored);
+        release(&mut group);
+        let writer = group.writer(1);
+        let mut wired = Wired::join(group, &writer, 0);
+        assert_eq!(wired.perform(1, Operation::Get), copied.map(Into::into));
+        assert_eq!(erased.show(wired.group, 3), copied.map(Into::into));
+    }
+}
+
+#[test]
+fn listings_and_gets_that_write_nothing_return_once_the_era_is_complete() {
+    let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    let writer = group.writer(1);
+    let lists = |group: &mut Group| {
+        let (caller, slots) = (writer.connect(group, 0), SlotSet::from_fn(|_| true));
+        let (cursor, since) = (Cursor::default(), Ballot::ZERO);
+        group.send(
+            caller,
+            Request::List { request: 1, slots, cursor, with_fingerprints: false, since },
+        );
+        matches!(group.answers(caller)[..], [Reply::Listed { .. }])
+    };
+    release(&mut group);
+    group.restart(0);
+    assert!(!lists(&mut group));
+    group.set_script(|_, _, _| MILLISECOND);
+    eras::complete(&mut group, 0..4, 3);
+    group.run(SECOND);
+    assert!(lists(&mut group));
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.is_lost = |_, request| matches!(request, Request::Write { .. });
+    assert_eq!(wired.perform(1, Operation::Get), Some("copied".into()));
 }
 
 /// A floor that skipped its copy would be a horizon which its watermark does not back.

@@ -71,7 +71,7 @@ fn upgraded_with(nonce: u64, position: Position) -> Condition {
     drop(open(dir.path()));
     let store = open(dir.path());
     let marker = Marker { incarnation: LATEST, condition: Condition::Voting, commit: 0 };
-    let disk = Disk { marker: Some(marker), damaged: store.damaged };
+    let disk = Disk { marker: Some(marker), damaged: store.damaged, ..Disk::default() };
     let config = Config { key: key(0), map: map(), seed: [0; 32], tuning: Default::default() };
     Replica::start(Now::read(), config, store.reader.clone(), disk).unwrap().1.condition
 }

@@ -36,7 +36,8 @@ impl Restore {
         let key = home.key_for(&map)?;
         let mut admin = Admin::as_operator(map.clone(), &key)?;
         admin.offer_map(&map, PATIENCE)?;
-        ensure!(admin.map().layout.groups.contains_key(&group), "the map has no group {group}");
+        let exists = admin.map().layouts().any(|it| it.groups.contains_key(&group));
+        ensure!(exists, "the map has no group {group}");
         let statuses = admin.statuses(PATIENCE);
         let members = admin.map().layout.members(group).iter();
         let waits = members.filter_map(|node| statuses.get(node)?.as_ref().ok()?.wait.as_ref());
@@ -64,16 +65,27 @@ impl Restore {
             );
         }
         admin.begin_restore(&mut inventory, &key, timeout)?;
+        let held = admin.release_members(&mut inventory, timeout)?;
+        let held = names(admin.map(), held);
+        let warning = format!(
+            "{} did not take the restore, and will serve no client until this is run again",
+            held.join(", ")
+        );
+        ensure!(held.len() <= map.faults(), warning);
+        if !held.is_empty() {
+            note(warning);
+        }
         let unfinished = admin.await_recovery(&mut inventory, timeout)?;
         for (namespace, why) in &unfinished {
             note(format_args!(
-                "namespace {namespace} will finish by itself, and an erased write can surface until then. \
+                "namespace {namespace} will finish by itself, and its listings and read-only clients wait for that. \
                  A server says that {why}"
             ));
         }
         let count = inventory.namespaces().count();
         let unfinished = Vec::from_iter(unfinished.keys().map(Namespace::to_string));
-        let value = json!({ "group": group, "namespaces": count, "unfinished": unfinished });
+        let value =
+            json!({ "group": group, "namespaces": count, "unfinished": unfinished, "held": held });
         report(json, value, format_args!("restored group {group} in {count} namespaces"))?;
         Ok(Exit::Success)
     }

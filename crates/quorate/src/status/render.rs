@@ -122,6 +122,7 @@ fn notes(node: &Replica, faults: u8) -> String {
         (node.disk_full && node.state != State::DiskFull).then(|| "its disk is full".into()),
         unreadable.map(|records| format!("{} to mend", count(records as usize, "damaged record"))),
         reached_by.map(|peers| format!("reached by only {}", count(peers as usize, "peer"))),
+        (node.state == State::Restored).then(|| "waits for `quorate cluster restore`".into()),
         node.waits_for.clone(),
         node.ticket.as_ref().map(|ticket| format!("ticket {ticket}")),
     ];

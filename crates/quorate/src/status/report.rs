@@ -67,6 +67,8 @@ pub(super) enum State {
     Adopting,
     Unproven,
     Lost,
+    /// Runs on a restored disk, and waits for `cluster restore`.
+    Restored,
     OldMap,
     Joining,
     Leaving,
@@ -252,6 +254,7 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
         // The new owners of its keys wait for it, even if it is leaving.
         Condition::Lost => State::Lost,
         Condition::Unproven => State::Unproven,
+        Condition::Voting if status.standing.is_restored => State::Restored,
         Condition::Voting if !is_member => State::Leaving,
         Condition::Voting if status.is_stalled() || fault == Some(&Fault::Stalled) => {
             State::DiskStalled

@@ -13,6 +13,7 @@ use rustix::process::Signal;
 
 use crate::changes::copy_directory;
 use crate::harness::{Background, Dev, empty, eventually, finish, kill, signal};
+use crate::rotation::restores::{hide_copy, mark, restore_files};
 
 const KEYS: usize = 40;
 const FIRST_MAP: &str = "cluster/operator/maps/000001.map";
@@ -45,9 +46,11 @@ fn copy_disks(dev: &mut Dev) {
     dev.resume("");
 }
 
+/// Nothing shows that the disk is a copy, as with a volume's snapshot.
 fn restore_disk(node: &NodeEntry) {
     empty(&node.data_dir);
     copy_directory(&node.data_dir.with_added_extension("copy"), &node.data_dir);
+    hide_copy(node);
     empty(&node.runtime_dir);
 }
 
@@ -298,6 +301,7 @@ fn update_after_a_restore(is_ended: bool, update: Option<&'static str>) {
     let kept = nodes[0].data_dir.with_added_extension("kept");
     copy_directory(&nodes[0].data_dir, &kept);
     nodes.iter().for_each(restore_disk);
+    nodes.iter().filter(|_| is_ended).for_each(|node| _ = mark(node).ok());
 
     dev.resume("");
     if is_ended {
@@ -329,8 +333,81 @@ fn after_the_manuals_procedure_no_record_that_the_restore_erased_returns() {
 }
 
 #[test]
-fn no_erased_record_outranks_an_update_that_precedes_the_restores_command() {
+fn no_erased_record_outranks_an_update_on_bare_copies() {
     update_after_a_restore(false, Some("saved"));
+}
+
+#[test]
+fn marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    put_all(&dev, "erased");
+    let nodes = dev.manifest().nodes;
+    mark(&nodes[0]).fails(2, "stop the server first");
+    dev.stop();
+    for node in &nodes {
+        crate::rotation::restores::restore(node);
+        mark(node).ok();
+    }
+    dev.resume("");
+    dev.stop();
+    dev.resume("");
+    assert_eq!(dev.status_of(&nodes[0].name)["state"], "restored");
+    let early = client(&dev).with_timeout(Duration::from_millis(500));
+    assert!(early.get("key0").wait().is_err() && early.put("key0", "early").wait().is_err());
+
+    assert_eq!(dev.run("--json cluster restore --group 0").json()["held"], serde_json::json!([]));
+    assert_eq!(count(&dev, "copied"), KEYS);
+    dev.stop();
+    dev.resume("");
+    assert_eq!(dev.run("list").ok().lines().count(), KEYS);
+}
+
+/// Nobody has marked the copies or given them the current map, and the other group is down.
+#[test]
+fn copied_files_with_their_old_map_take_no_write_until_the_restores_command() {
+    let mut dev = Dev::start("--gateways 0");
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    dev.stop();
+    let (old, new) = (group(&dev, 0), group(&dev, 1));
+    for node in &old {
+        restore_files(node);
+        empty(&node.runtime_dir);
+    }
+    let _old: Vec<_> = old.iter().map(|node| start_with_first_map(&dev, node)).collect();
+    let key = Home::new(dev.path("cluster/operator")).read_key().unwrap();
+    eventually("they have merged", || {
+        let map = quorate_files::read_map(&dev.path(FIRST_MAP)).unwrap();
+        let statuses = Admin::as_operator(map, &key).unwrap().statuses(Duration::from_secs(1));
+        statuses.values().flatten().filter(|status| status.standing.is_voting()).count() == 4
+    });
+    configure_with_first_map(&dev);
+    let early = Client::open(dev.path("first.toml")).unwrap().with_timeout(Duration::from_secs(3));
+    assert!(early.put("key", "early").wait().is_err(), "a copy took a write");
+    drop(early);
+
+    let _new: Vec<_> = new.iter().map(|node| dev.restart(node)).collect();
+    eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    put_all(&dev, "saved");
+    assert_eq!(count(&dev, "saved"), KEYS);
+}
+
+#[test]
+fn servers_whose_files_are_moved_one_at_a_time_need_no_operator() {
+    let dev = Dev::start("--gateways 0");
+    put_all(&dev, "saved");
+    let move_files = |node: &NodeEntry| {
+        kill(node.pid);
+        crate::rotation::restores::copy(node);
+        restore_files(node);
+        let running = dev.restart(node);
+        eventually("it serves", || dev.status_of(&node.name)["state"] == "voting");
+        running
+    };
+    let _running = Vec::from_iter(dev.manifest().nodes.iter().map(move_files));
+    assert_eq!(count(&dev, "saved"), KEYS);
 }
 
 #[test]
@@ -342,7 +419,7 @@ fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
     dev.stop();
     let nodes = dev.manifest().nodes;
     nodes[1..].iter().for_each(restore_disk);
-    empty(&nodes[0].runtime_dir);
+    nodes.iter().for_each(|node| _ = mark(node).ok());
     let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
     let asks =
         |node: &NodeEntry| dev.status_of(&node.name)["advice"].to_string().contains("salvage");
@@ -366,9 +443,13 @@ fn a_client_decides_every_key_of_copies_of_different_ages() {
         copy_directory(&node.data_dir, &node.data_dir.with_added_extension("copy"));
         dev.resume("");
     }
-    crate::rotation::restores::with_each_disk(&mut dev, restore_disk);
-    client.put("another", "key").wait().unwrap();
+    crate::rotation::restores::with_each_disk(&mut dev, |node| {
+        restore_disk(node);
+        mark(node).ok();
+    });
+    let put = client.put("another", "key");
     let report = dev.run("--json cluster restore --group 0 --timeout 2m").json();
+    put.wait().unwrap();
     assert_eq!(report["unfinished"], serde_json::json!([]));
     assert!(client.multi_get(&names).wait().into_iter().all(|value| value.unwrap().is_some()));
 }
@@ -393,4 +474,19 @@ fn known_issue_vouching_for_old_disks_loses_a_write() {
     }
     let value = client(&dev).get("k").wait().unwrap();
     assert_eq!(value.as_deref(), Some(&b"saved"[..]), "a saved put is lost");
+}
+
+#[test]
+fn a_marked_server_that_has_no_copy_starts_and_merges() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    dev.stop();
+    let nodes = dev.manifest().nodes;
+    std::fs::remove_dir_all(&nodes[0].data_dir).unwrap();
+    std::fs::create_dir(&nodes[0].data_dir).unwrap();
+    nodes.iter().for_each(|node| _ = mark(node).ok());
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    eventually("the restore ends", || dev.run("cluster restore --group 0").code == 0);
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    assert_eq!(count(&dev, "copied"), KEYS);
 }

@@ -419,9 +419,8 @@ impl Proposer {
             return false;
         }
         let parent = self.parent(cx);
-        let Some(parent) =
-            parent.filter(|it| it.is_decided || self.known.link(&it.rank.fingerprint).is_some())
-        else {
+        let has_trail = |it: Rank| it.is_absent() || self.known.link(&it.fingerprint).is_some();
+        let Some(parent) = parent.filter(|it| it.is_decided || has_trail(it.rank)) else {
             if !std::mem::replace(&mut self.asked.headers, true) {
                 out.push(WriteStep::Send(
                     To::All,

@@ -164,6 +164,16 @@ impl Books {
         Top { rank, state: if is_suspect { state.min(State::Accepted) } else { state } }
     }
 
+    /// What a client is shown of a top. Until a restore's era is complete, an erased write can replace any older
+    /// one. So those count as copies, and a client that needs such a key must decide it in the new era.
+    #[inline]
+    pub(super) fn for_clients(&self, id: Id, top: Top) -> Top {
+        let is_older = |top: Top| top.rank.ballot < self.durable.restored;
+        let may_fall =
+            self.latest.is_restoring && self.acceptor.durable_top(&id).is_none_or(is_older);
+        if may_fall { Top { state: State::Copied, ..top } } else { top }
+    }
+
     #[inline]
     fn stored_top(&self, mut rank: Rank, id: Id) -> Top {
         // The store may show a commit that has yet to land. Nothing is known of such a top.
@@ -353,6 +363,10 @@ impl Books {
         self.in_flight.iter_mut().chain([&mut self.durable]).for_each(|it| it.restore(era, floor));
         (self.certificates, self.has_new_certificates) = (Default::default(), true);
         true
+    }
+
+    pub(super) fn end_restore(&mut self) {
+        self.edit(0).is_restoring = false;
     }
 
     /// It stops voting at once. A lost disk stays lost until a merge ends.

@@ -155,6 +155,11 @@ impl Passes {
         self.namespaces.get(namespace).is_some_and(|pass| pass.votes(&self.view))
     }
 
+    /// See [`Ledger::is_restoring`].
+    pub fn is_restoring(&self, namespace: &Namespace) -> bool {
+        self.namespaces.get(namespace).is_some_and(|pass| pass.books().latest().is_restoring)
+    }
+
     /// A namespace's acceptor.
     pub fn acceptor(&self, namespace: &Namespace) -> Option<&Acceptor> {
         Some(&self.namespaces.get(namespace)?.books().acceptor)
@@ -200,20 +205,22 @@ impl Passes {
 
     /// What an answer shows of a key. It needs no read, so its ballot may be an upper bound.
     pub fn top(&self, store: &dyn WriteStore, key: &Key) -> Option<Top> {
-        Some(self.namespaces.get(&key.namespace)?.books().top(store, key.id))
+        let books = self.namespaces.get(&key.namespace)?.books();
+        Some(books.for_clients(key.id, books.top(store, key.id)))
     }
 
     /// The same with a looser bound, from the fingerprint that the store has just shown.
     #[inline]
     pub fn top_by_fingerprint(&self, key: &Key, fingerprint: Fingerprint) -> Option<Top> {
         let stored = || Rank::at_most(fingerprint);
-        Some(self.namespaces.get(&key.namespace)?.books().top_over(key.id, stored))
+        let books = self.namespaces.get(&key.namespace)?.books();
+        Some(books.for_clients(key.id, books.top_over(key.id, stored)))
     }
 
     /// Those of these keys of which an answer may show more than that the store's top is final.
     pub fn restless(&self, namespace: &Namespace, ids: &[Id]) -> Bitmap {
         match self.namespaces.get(namespace).map(Pass::books) {
-            Some(books) if !books.durable().is_suspect() => {
+            Some(books) if !books.durable().is_suspect() && !books.latest().is_restoring => {
                 (0..ids.len()).filter(|at| !books.acceptor.is_surely_at_rest(&ids[*at])).collect()
             }
             _ => Bitmap::all(ids.len()),

@@ -110,7 +110,7 @@ impl<S: Storage> Replica<S> {
     /// Says whether the feed goes on. A page counts only if it is read while the replica votes on
     /// all of the slots.
     fn list_page(&mut self, namespace: Namespace, asked: &mut Asked) -> Outcome<bool> {
-        self.sets.check_votes(&namespace, &asked.slots)?;
+        self.sets.check_lists(&namespace, &asked.slots)?;
         self.sessions.get(asked.session).ok_or(Refusal::Inapplicable)?;
         self.serving.lists.next_page = self.now.steady + PAGE_INTERVAL;
         let (storage, limit) = (&self.store, self.tuning.page_records);

@@ -246,6 +246,7 @@ impl<S: Storage> Replica<S> {
                 self.sessions.lock(session)?;
                 self.report(session, request)
             }
+            (Request::Release { request, epoch }, None) => self.release(session, request, epoch),
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)
             }

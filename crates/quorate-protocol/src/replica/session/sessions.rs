@@ -238,7 +238,7 @@ impl Sessions {
         if standing == *self.standing {
             return;
         }
-        let own = |s: &Standing| (s.epoch, s.condition, s.adopting, s.behind);
+        let own = |s: &Standing| (s.epoch, s.condition, s.adopting, s.behind, s.is_restored);
         let is_new_map = standing.epoch != self.standing.epoch;
         let urgent = own(&standing) != own(&self.standing) || !standing.is_voting();
         (self.map, self.standing, self.serial) = (map.clone(), standing.into(), self.serial + 1);

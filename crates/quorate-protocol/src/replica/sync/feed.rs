@@ -1,5 +1,6 @@
 //! What a replica gives the peers that follow it: fences, facts, and the answers of its passes.
 
+use super::duties::Role;
 use crate::crypto::Signed;
 use crate::fact::Topic;
 use crate::formats::pass;
@@ -103,6 +104,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         self.check_incarnated()?;
         let slot = Some(usize::from(slot)).filter(|slot| *slot < SLOTS).ok_or(Denial::Violation)?;
+        let is_withheld = self.sets.holds_clients() && !self.peers.is_mate(follower);
         let set = self.sets.each.iter_mut().find(|set| set.duty.slots().contains(slot));
         let may_follow = match &message {
             pass::Request::Open(slots) => {
@@ -111,6 +113,10 @@ impl<S: Storage> Replica<S> {
             _ => true,
         };
         let set = set.filter(|_| may_follow).ok_or(Refusal::Moved)?;
+        // Another group would serve a restored copy's keys too soon. A salvage begins its own era first.
+        if is_withheld && set.duty.role != Role::Donor {
+            return Err(Refusal::CatchingUp.into());
+        }
         let (latest, unanswered) = set.followers.entry(follower).or_insert((session, [].into()));
         let earlier = std::mem::replace(latest, session);
         // A follower that has given up its requests, or a session, has missed replies.

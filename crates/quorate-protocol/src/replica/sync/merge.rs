@@ -165,6 +165,7 @@ impl<S: Storage> Replica<S> {
         if is_steady && !self.adopt() && self.has_recovered() {
             self.resume_voting();
         }
+        self.review_origin();
     }
 
     fn review_facts(&mut self) {

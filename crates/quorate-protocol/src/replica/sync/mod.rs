@@ -11,6 +11,7 @@
 //! | `timeouts` | When it gives up a request or a session |
 //! | `feed` | Its followers' sessions |
 //! | `merge`, `overrides`, `revocations` | When it has heard enough to vote |
+//! | `restored` | When a copy of a disk may serve |
 //! | `leftovers` | The keys that it has given away |
 //! | `drops` | The orders by which the store drops dead keys |
 //! | `report` | Its standing and its status |
@@ -31,6 +32,7 @@ mod neighbour;
 mod overrides;
 pub(super) mod peers;
 mod report;
+mod restored;
 mod revocations;
 pub(super) mod sets;
 mod timeouts;

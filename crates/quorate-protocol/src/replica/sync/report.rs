@@ -166,6 +166,7 @@ impl<S: Storage> Replica<S> {
         let standing = Standing {
             adopting: report.is_adopting,
             behind: report.is_behind,
+            is_restored: self.sets.holds_clients(),
             leftovers: Some(state.leftovers.clone()).filter(|slots| slots.count() > 0),
             is_overridden: group.is_some_and(|group| self.is_in_emergency(group)),
             grace: self.tuning.passes.grace.div_ceil(SECOND).try_into().unwrap_or(u32::MAX),

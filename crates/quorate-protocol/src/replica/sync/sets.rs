@@ -9,8 +9,8 @@ use super::drops::Drops;
 use super::duties::{Duty, Role};
 use crate::map::{NodeId, SlotSet, slot};
 use crate::record::{Id, Key, Namespace};
-use crate::replica::SessionId;
 use crate::replica::pass::Passes;
+use crate::replica::{Origin, SessionId};
 use crate::time::Micros;
 use crate::wire::{Refusal, RequestId};
 
@@ -70,6 +70,8 @@ pub(crate) struct Sets {
     pub(super) guests: BTreeSet<Namespace>,
     pub(super) last_serial: u64,
     pub(super) drops: Drops,
+    /// While the disk counts as a copy, only its group is answered.
+    pub(crate) origin: Origin,
 }
 
 impl Sets {
@@ -79,6 +81,10 @@ impl Sets {
 
     pub(crate) fn slots(&self, set: SetId) -> &SlotSet {
         self.each[set].duty.slots()
+    }
+
+    pub(crate) fn holds_clients(&self) -> bool {
+        self.origin != Origin::Own
     }
 
     /// The set that has `id`, whether or not the replica votes on it.
@@ -105,7 +111,8 @@ impl Sets {
 
     /// Whether the replica votes on a set's keys of one namespace.
     pub(crate) fn check_set(&self, set: SetId, namespace: &Namespace) -> Result<(), Refusal> {
-        self.each[set].check_votes(namespace)
+        self.each[set].check_votes(namespace)?;
+        if self.holds_clients() { Err(Refusal::CatchingUp) } else { Ok(()) }
     }
 
     /// Whether it votes on all of a namespace's keys in these slots.
@@ -115,14 +122,27 @@ impl Sets {
         slots: &SlotSet,
     ) -> Result<(), Refusal> {
         let mut found = 0;
-        for set in &self.each {
-            let shared = set.duty.slots().intersection(slots).count();
+        for set in self.ids() {
+            let shared = self.slots(set).intersection(slots).count();
             if shared > 0 {
-                set.check_votes(namespace)?;
+                self.check_set(set, namespace)?;
             }
             found += shared;
         }
         if found == slots.count() { Ok(()) } else { Err(Refusal::Moved) }
+    }
+
+    /// Whether it may list those keys. A restored group's lists could leave out a key that an erased write then fills.
+    pub(crate) fn check_lists(
+        &self,
+        namespace: &Namespace,
+        slots: &SlotSet,
+    ) -> Result<(), Refusal> {
+        self.check_votes(namespace, slots)?;
+        let mut asked =
+            self.each.iter().filter(|it| it.duty.slots().intersection(slots).count() > 0);
+        let is_restoring = asked.any(|set| set.passes.is_restoring(namespace));
+        if is_restoring { Err(Refusal::CatchingUp) } else { Ok(()) }
     }
 
     /// When a commit must begin, as of the last poll.

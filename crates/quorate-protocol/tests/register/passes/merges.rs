@@ -4,11 +4,11 @@ use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
 use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::ledger::Ledger;
-use quorate_protocol::formats::pass::Request;
+use quorate_protocol::formats::pass::{Body, Request};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::incarnation::Condition::{self, Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
-use quorate_protocol::map::NodeId;
+use quorate_protocol::map::{NodeId, SlotSet};
 use quorate_protocol::replica::pass::{Cause, Group, Phase};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -345,6 +345,14 @@ pub(super) fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
     first
 }
 
+/// The state of key 1 that the member shows to a peer, and to a client.
+fn shown_states(bench: &mut Bench) -> (State, State) {
+    bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+    let lookup = Request::Lookup { namespace: NAMESPACE, ids: vec![key(1).id], expected: None };
+    let Body::Answers(runs, ..) = bench.ask(lookup).body else { panic!("it gives no answer") };
+    (runs[0].as_ref().unwrap()[0].1, bench.top().1)
+}
+
 #[test]
 fn after_a_restore_no_older_top_is_final_until_every_key_is_compared() {
     let mut bench = Bench::new();
@@ -354,9 +362,14 @@ fn after_a_restore_no_older_top_is_final_until_every_key_is_compared() {
     bench.each(PEERS, |peer| peer.ignores = is_lookup);
     let first = restore(&mut bench, ballot(3));
     bench.run();
-    assert_eq!((bench.top().1, bench.watermark()), (Accepted, ballot(11)));
+    assert_eq!((shown_states(&mut bench), bench.watermark()), ((Accepted, Copied), ballot(11)));
     bench.each(PEERS, |peer| peer.ignores = |_| false);
     bench.run_for(3 * SECOND);
+    bench.show_horizon([1], first, 0);
+    bench.run();
+    assert_eq!(shown_states(&mut bench), (Final, Copied), "two horizons complete no era");
+    bench.show_horizon([2], first, 0);
+    bench.run();
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(5)), Final), first));
     assert!(bench.member.disk.top(&key(2)).is_some(), "it lists below its watermark");
 }

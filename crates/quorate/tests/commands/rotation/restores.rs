@@ -8,7 +8,7 @@ use quorate_client::Client;
 use rustix::process::Signal;
 
 use super::{OWNER, issue, open};
-use crate::harness::{Background, Dev, empty, eventually, kill, signal};
+use crate::harness::{Background, Dev, Ran, empty, eventually, finish, kill, signal};
 
 const KEEP: &str = "--keep kept cluster/client/dev.credential";
 
@@ -41,9 +41,24 @@ pub(crate) fn copy(node: &NodeEntry) {
     assert!(Command::new("cp").arg("-a").arg(&node.data_dir).arg(copy).status().unwrap().success());
 }
 
+/// Puts the copy back as a volume's snapshot would, with nothing to show that it is one.
 pub(crate) fn restore(node: &NodeEntry) {
+    restore_files(node);
+    hide_copy(node);
+}
+
+pub(crate) fn hide_copy(node: &NodeEntry) {
+    fs::remove_file(node.data_dir.join(quorate_store::BIRTH_FILE)).unwrap();
+}
+
+pub(crate) fn restore_files(node: &NodeEntry) {
     fs::remove_dir_all(&node.data_dir).unwrap();
     fs::rename(node.data_dir.with_added_extension("copy"), &node.data_dir).unwrap();
+}
+
+pub(crate) fn mark(node: &NodeEntry) -> Ran {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+    finish(command.args(["mark-restored", "--config"]).args(node.command.last()), b"")
 }
 
 pub(crate) fn end_restore(dev: &Dev, group: u16) {
@@ -52,7 +67,10 @@ pub(crate) fn end_restore(dev: &Dev, group: u16) {
 
 /// Restores the only group, as the manual says.
 pub(crate) fn restore_all(dev: &mut Dev) {
-    with_each_disk(dev, restore);
+    with_each_disk(dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
     end_restore(dev, 0);
 }
 

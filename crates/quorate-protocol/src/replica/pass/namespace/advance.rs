@@ -119,6 +119,7 @@ impl Pass {
         }
         self.follow_ceilings(view);
         self.follow_horizons(view);
+        self.follow_restore(view);
         self.follow_minimums(view);
         self.follow_head_starts(view);
         match self.books.is_merging() {
@@ -236,6 +237,17 @@ impl Pass {
         let (horizon, ripe) = attested(view.faults(), &shown);
         self.books.raise_horizon(horizon);
         self.books.raise_ripe(ripe);
+    }
+
+    /// Ends a restore once 2f+1 horizons have entered its era. Every quorum then has an honest member that agrees
+    /// with no erased write.
+    fn follow_restore(&mut self, view: &View) {
+        let stances = (0..view.size()).filter_map(|at| Some((at, *self.session(at).stance()?)));
+        let entered = (stances.chain(view.me().map(|me| (me, self.stance(view)))))
+            .filter(|(_, it)| it.bounds.horizon.ballot >= self.books.latest().restored);
+        if self.books.latest().is_restoring && view.faults().is_quorum(entered.map(|it| it.0)) {
+            self.books.end_restore();
+        }
     }
 
     fn must_compare(&self, cx: Context, goal: Ballot) -> bool {
