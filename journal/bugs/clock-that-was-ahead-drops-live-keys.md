@@ -50,7 +50,7 @@ Every use of the wall clock outside the lab was read.
 | Time | Verdict |
 |---|---|
 | A gateway's times of arrival | [The same mistake](gateway-keeps-its-clocks-lead.md) |
-| The serial number of an emergency | [The same mistake](declaration-loses-to-an-earlier-one.md) |
+| The serial number of an emergency | [The same mistake](order-loses-to-a-fast-clock.md) |
 | The serial numbers of charters and quotas, and eras | Each new one passes the last that is known |
 | Ballots, ceilings and a client's lead | They stay ahead, and only order writes. The limit of a transaction's entry follows them, but an entry also goes stale by the steady clock |
 | The discard time of a delete, and the deadline of an abort receipt | A fast clock keeps the record longer. A slow one can't skip the grace |

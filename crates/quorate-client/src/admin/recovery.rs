@@ -43,6 +43,8 @@ pub struct Inventory {
     /// The members whose watermark is below another's horizon. A restore may then bring back a key that
     /// was deleted after that watermark.
     pub outdated: BTreeSet<NodeId>,
+    /// Whether any member says that it may have dropped keys.
+    pub has_dropped: bool,
 }
 
 impl Inventory {
@@ -71,8 +73,9 @@ impl Admin {
         others: &[Namespace],
         timeout: Duration,
     ) -> Result<Inventory, Error> {
-        let (namespaces, registers, floors, silent, outdated) = Default::default();
-        let mut found = Inventory { group, namespaces, registers, floors, silent, outdated };
+        let (namespaces, registers, floors, silent, outdated, has_dropped) = Default::default();
+        let mut found =
+            Inventory { group, namespaces, registers, floors, silent, outdated, has_dropped };
         others.iter().for_each(|namespace| found.add_with_register(*namespace));
         self.list_namespaces(&mut found, timeout)?;
         for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
@@ -94,6 +97,7 @@ impl Admin {
                 found
                     .outdated
                     .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));
+                found.has_dropped |= copies().any(|(_, it)| it.ripe > Ballot::ZERO);
                 found.floors.extend(copies().map(|(_, it)| (*namespace, it.watermark)).min());
             }
         }

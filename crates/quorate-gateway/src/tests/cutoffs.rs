@@ -211,3 +211,25 @@ async fn a_clock_that_steps_back_keeps_the_order_of_its_own_gateways_commands() 
     assert!(closed.replies().await.starts_with("-NOTAPPLIED"));
     assert_eq!(gateway.send_and_close("INCR k").await.replies().await, ":8|");
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_write_of_a_closed_connection_brings_back_a_key_that_any_command_has_deleted() {
+    for (command, left) in [
+        ("EXPIRE k 0", "$-1|"),
+        ("PEXPIREAT k 1", "$-1|"),
+        ("GETEX k EXAT 1", "$-1|"),
+        ("RENAME k j", "$-1|"),
+        ("MULTI|EXPIRE k 0|APPEND k 7|EXEC", "$1|7|"),
+        ("EXPIRE k 100", "$3|old|"),
+    ] {
+        let first = Gateway::new();
+        let mut peer = first.sibling(0).connect();
+        peer.ask("APPEND k 1").await;
+        first.script([Fate::Overtaken(1000)]);
+        let mut closed = first.send_and_close("SET k old").await;
+        sleep(20 * MOMENT).await;
+        assert!(!peer.ask(command).await.starts_with('-'));
+        closed.replies().await;
+        assert_eq!(peer.ask("GET k").await, left, "{command}");
+    }
+}

@@ -91,8 +91,11 @@ impl Ledger {
             self.is_restoring = true;
             (self.horizon.ballot, self.endorsed) = (floor, floor);
             // A watch must still learn that keys may have been dropped.
+            for start in std::mem::take(&mut self.head_starts).iter() {
+                self.ripe = self.ripe.max(start.ripe);
+                self.horizon.clock = self.horizon.clock.max(start.horizon.clock);
+            }
             self.ripe = self.ripe.min(floor);
-            self.head_starts = HeadStarts::default();
             self.claimed.clear();
             self.ceiling = self.ceiling.max(first);
         }

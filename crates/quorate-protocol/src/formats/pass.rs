@@ -6,11 +6,12 @@ mod runs;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::ballot::Ballot;
+use super::ballot::{Ballot, Rank};
 use super::batch::{Batch, SignedWrite};
-use super::bounds::{Bounds, Ceiling};
+use super::bounds::{Bounds, Ceiling, State};
 use super::head_start::HeadStarts;
 use super::horizon::{Certificates, Endorsement};
+use super::ledger::Ledger;
 use super::votes::Bitmap;
 use crate::bounded;
 use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
@@ -130,6 +131,15 @@ pub struct Stance {
     pub restored: Ballot,
 }
 
+impl Stance {
+    /// That of a member that does not hold the slots, and will accept nothing in them.
+    pub fn vacant() -> Self {
+        let Ledger { condition, ceiling, restored, .. } = Ledger::new(Condition::Lost);
+        let bounds = Bounds { ceiling, minimum: Ballot::MAX, ..Bounds::default() };
+        Self { condition, bounds, restored }
+    }
+}
+
 /// A member's stance in one namespace, and what backs it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
@@ -178,6 +188,14 @@ pub enum Body<W = SignedWrite, B = (PublicKey, Batch)> {
     Writes(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<W>>),
     /// The first one or more batches with their signers, if they are still in memory.
     Batches(#[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Option<B>>),
+}
+
+impl Body {
+    /// Answers a lookup of so many keys, none of which has a top.
+    pub fn absent(keys: usize) -> Self {
+        let tops = vec![(Rank::ABSENT, State::Final); keys];
+        Self::Answers(tops.chunks(RUN).map(|run| Some(run.to_vec())).collect(), Vec::new())
+    }
 }
 
 /// What a peer answers.

@@ -126,7 +126,7 @@ pub(crate) struct State {
     pub(crate) identity: Identity,
     /// The slots that it holds although the map gives it none of them.
     pub(crate) leftovers: SlotSet,
-    /// Its own slots that it is merging from other groups' leftovers. They are not stored.
+    /// Its own slots that it must merge from other groups' leftovers, one part after another. They are not stored.
     pub(crate) legacies: Vec<(GroupId, SlotSet)>,
 }
 

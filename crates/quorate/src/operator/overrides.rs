@@ -7,12 +7,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use quorate_client::admin::{Admin, Answers, Problem};
-use quorate_protocol::crypto::Signed;
+use quorate_client::admin::{Admin, Answers, Inventory, Problem};
+use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::incarnation::{Emergency, Override, Remedy};
-use quorate_protocol::map::{GroupId, Map, NodeId};
+use quorate_protocol::map::{GroupId, Map, NodeId, SLOTS};
 use quorate_protocol::status::{Status, Wait};
 
 use super::emergencies::Held;
@@ -76,6 +76,9 @@ pub(crate) struct Salvage {
     /// Accept that a saved write is gone for good if no honest member has a copy left
     #[arg(long)]
     accept_loss: bool,
+    /// Go on though a server holds an old copy, and accept that the keys deleted since may return
+    #[arg(long)]
+    accept_deleted_keys: bool,
 }
 
 #[derive(Debug, clap::Args)]
@@ -153,11 +156,53 @@ impl Salvage {
             self.accept_loss,
             "salvaging lets a group vote on what its members have left, although more than f have \
              lost their disks. A saved write of which no honest member has a copy is then gone for \
-             good, and its key reads as older or absent. First restart each server that runs on the \
-             wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
+             good, and its key reads as older or absent. A key that was deleted over a grace ago can \
+             come back, from an old copy or a lying server. First restart each server that runs on \
+             the wrong data_dir, or whose volume is not mounted. To go on, add --accept-loss"
         );
-        self.recipients.issue(json, |_| Ok(Remedy::Salvage))
+        self.recipients.issue_after(
+            json,
+            |_| Ok(Remedy::Salvage),
+            |admin, key, group| {
+                let mut inventory = admin.inventory(group, &[], ERA_PATIENCE)?;
+                let holders = holders_of_dropped_keys(admin, group, &inventory);
+                ensure!(
+                    holders.is_empty() || self.accept_deleted_keys,
+                    "nothing was done, since {} may hold keys that were deleted later, and too few \
+                 members are left to prove that. If you trust the members that are intact, stop \
+                 those of group {group} that are named here, and start them on empty disks. To go \
+                 on, add --accept-deleted-keys: such keys then return",
+                    names(admin.map(), holders).join(", ")
+                );
+                Ok(admin.begin_salvage(&mut inventory, key, ERA_PATIENCE)?)
+            },
+        )
     }
+}
+
+/// The servers whose old copies would bring dropped keys back, since no f+1 members can show that those are gone.
+fn holders_of_dropped_keys(admin: &mut Admin, group: GroupId, found: &Inventory) -> Vec<NodeId> {
+    let usages = admin.usage(None, PATIENCE);
+    let is_empty =
+        |node| matches!(usages.get(node), Some(Ok(all)) if all.iter().all(|it| it.keys == 0));
+    let (statuses, map) = (admin.statuses(PATIENCE), admin.map());
+    let (mut intact, mut holders) = (0, Vec::new());
+    for (node, Status { standing, .. }) in
+        statuses.iter().filter_map(|(node, it)| Some((node, it.as_ref().ok()?)))
+    {
+        let is_member = map.layout.members(group).contains(node);
+        // One with an earlier map has yet to find that it has leftovers.
+        let is_donor = standing.epoch < map.epoch()
+            || standing.leftovers.iter().any(|held| {
+                (0..SLOTS).any(|slot| held.contains(slot) && map.layout.slots[slot] == group)
+            });
+        if is_member && standing.condition != Condition::Lost && !found.outdated.contains(node) {
+            intact += 1;
+        } else if (is_member || is_donor) && !is_empty(node) {
+            holders.push(*node);
+        }
+    }
+    if found.has_dropped && intact <= map.faults() { holders } else { Vec::new() }
 }
 
 impl Recipients {
@@ -165,6 +210,16 @@ impl Recipients {
         &self,
         json: bool,
         remedy: impl Fn(&Map) -> anyhow::Result<Remedy>,
+    ) -> anyhow::Result<Exit> {
+        self.issue_after(json, remedy, |_, _, _| Ok(()))
+    }
+
+    /// `prepare` gets the group of the waiting replicas, unless the override is only written to a file.
+    fn issue_after(
+        &self,
+        json: bool,
+        remedy: impl Fn(&Map) -> anyhow::Result<Remedy>,
+        prepare: impl Fn(&mut Admin, &SecretKey, GroupId) -> anyhow::Result<()>,
     ) -> anyhow::Result<Exit> {
         let map =
             if self.out.is_some() { self.home.last_signed_map() } else { self.home.newest_map() }?;
@@ -203,10 +258,8 @@ impl Recipients {
             remedy != Remedy::Salvage || waits.iter().any(|(_, wait)| wait.needs_salvage),
             "{who} does not wait because of lost disks; `quorate cluster status` says why it waits"
         );
-        let group = map.layouts().find_map(|layout| layout.group_with(waits[0].0));
-        if let (Remedy::Salvage, Some(group)) = (&remedy, group) {
-            let mut inventory = admin.inventory(group, &[], ERA_PATIENCE)?;
-            admin.begin_salvage(&mut inventory, &key, ERA_PATIENCE)?;
+        if let Some(group) = map.layouts().find_map(|layout| layout.group_with(waits[0].0)) {
+            prepare(&mut admin, &key, group)?;
         }
         let overrides = waits.iter().map(|(node, wait)| sign(*node, wait.ticket)).collect();
         let held = (!faulty.is_empty()).then(|| Held(admin.emergencies(faulty, PATIENCE)));

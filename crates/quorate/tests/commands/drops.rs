@@ -137,6 +137,43 @@ fn copies_from_both_sides_of_a_drop_bring_no_key_back() {
     assert_every_other_is_left(&dev);
 }
 
+/// Repeats a salvage until the servers have heard of each other. It must then name the one with the old copy.
+fn assert_asks_for_consent(dev: &Dev, salvage: &str, old: &NodeEntry) {
+    eventually("all answer", || {
+        let report = dev.run("status --json").json();
+        report["nodes"].as_array().unwrap().iter().all(|it| it["records"].is_u64())
+    });
+    eventually("it asks", || {
+        let ran = dev.run(salvage);
+        assert_ne!(ran.code, 0, "it did not ask");
+        ran.stderr.contains("--accept-deleted-keys") && ran.stderr.contains(&old.name)
+    });
+}
+
+#[test]
+fn a_salvage_asks_before_it_takes_dropped_keys_from_an_old_copy() {
+    let (mut dev, client) = start();
+    put_all(&client);
+    with_disks(&mut dev, |_, node| copy(node));
+    drop_every_other(&dev, &client);
+    dev.stop();
+    let nodes = dev.manifest().nodes;
+    restore(&nodes[0]);
+    nodes[1..3].iter().for_each(|node| empty(&node.data_dir));
+    let mut running = Vec::from_iter(nodes.iter().map(|node| dev.restart(node)));
+    dev.run("salvage --group 0").fails(2, "deleted");
+    assert_asks_for_consent(&dev, "salvage --group 0 --accept-loss", &nodes[0]);
+
+    drop(running.remove(0));
+    empty(&nodes[0].data_dir);
+    running.push(dev.restart(&nodes[0]));
+    eventually("it is salvaged", || {
+        dev.run("salvage --group 0 --accept-loss");
+        dev.run("cluster status --strict").code == 0
+    });
+    assert_every_other_is_left(&dev);
+}
+
 /// Salvages a group that has dropped every other key and `lost` some disks, beside its restored old owners.
 fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
     let (mut dev, client) = start();
@@ -155,8 +192,13 @@ fn salvage_beside_leftovers(lost: usize, is_kept: fn(usize) -> bool) {
     }
     new[..lost].iter().for_each(|node| empty(&node.data_dir));
     let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
+    let mut salvage = "salvage --group 1 --accept-loss".to_owned();
+    if is_kept(0) {
+        assert_asks_for_consent(&dev, &salvage, &old[0]);
+        salvage += " --accept-deleted-keys";
+    }
     eventually("it is salvaged", || {
-        dev.run("salvage --group 1 --accept-loss");
+        dev.run(&salvage);
         dev.run("cluster status --strict").code == 0
     });
     for (place, name) in names().enumerate().filter(|(_, name)| has_moved(name)) {

@@ -12,6 +12,7 @@ use quorate_protocol::storage::{Commit, Storage};
 use rustix::process::Signal;
 
 use crate::changes::copy_directory;
+use crate::drops::await_records;
 use crate::harness::{Background, Dev, empty, eventually, finish, kill, signal};
 use crate::rotation::restores::{hide_copy, mark, restore_files};
 
@@ -219,6 +220,65 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
         let keys = usages.values().flatten().flatten().map(|usage| usage.keys as usize);
         usages.values().all(Result::is_ok) && keys.sum::<usize>() == 4 * KEYS
     });
+}
+
+/// Restores everything from before some servers were replaced and a group was added.
+fn salvage_beside_few_old_owners(replaced: usize) {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    await_records(&dev, KEYS);
+    copy_disks(&mut dev);
+    (0..replaced)
+        .for_each(|it| drop(dev.run(&format!("dev replace node-{it} --dir cluster")).ok()));
+    dev.run("dev grow --dir cluster").ok();
+    dev.stop();
+    for node in dev.manifest().nodes {
+        fs::create_dir_all(node.data_dir.with_added_extension("copy")).unwrap();
+        restore_disk(&node);
+    }
+    let _running = Vec::from_iter(dev.manifest().nodes.iter().map(|node| dev.restart(node)));
+    for id in [0, 1] {
+        eventually("it is salvaged", || {
+            dev.run(&format!("salvage --group {id} --accept-loss"));
+            group(&dev, id).iter().all(|node| dev.status_of(&node.name)["state"] == "voting")
+        });
+    }
+    assert_eq!(count(&dev, "copied"), KEYS);
+}
+
+#[test]
+fn a_salvage_takes_the_keys_that_two_old_owners_hold() {
+    salvage_beside_few_old_owners(2);
+}
+
+#[test]
+fn a_salvage_takes_the_keys_that_one_old_owner_holds() {
+    salvage_beside_few_old_owners(3);
+}
+
+#[test]
+fn a_salvage_waits_for_a_silent_server_that_may_hold_the_last_copies() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    await_records(&dev, KEYS);
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    await_records(&dev, KEYS);
+    dev.stop();
+    let (old, new) = (group(&dev, 0), group(&dev, 1));
+    restore_disk(&old[0]);
+    new.iter().for_each(|node| empty(&node.data_dir));
+    let _running = Vec::from_iter(old[1..].iter().chain(&new).map(|node| dev.restart(node)));
+    eventually("they wait for it", || {
+        dev.run("salvage --group 1 --accept-loss");
+        new.iter().map(|node| dev.status_of(&node.name)).all(|status| {
+            assert_ne!(status["state"], "voting");
+            status["waits_for"].to_string().contains(&old[0].name)
+        })
+    });
+    let _last = dev.restart(&old[0]);
+    eventually("all vote", || new.iter().all(|it| dev.status_of(&it.name)["state"] == "voting"));
+    assert_eq!(count(&dev, "copied"), KEYS);
 }
 
 #[test]

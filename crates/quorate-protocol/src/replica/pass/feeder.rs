@@ -236,8 +236,7 @@ impl Feeder {
                     feed.look_up(cx, pass, ids, expected.as_deref(), &mut effort)
                 }
                 None if feed.wants(ids) => {
-                    let absent = |run: &[Id]| Some(vec![(Rank::ABSENT, State::Final); run.len()]);
-                    let body = Body::Answers(ids.chunks(RUN).map(absent).collect(), Vec::new());
+                    let body = Body::absent(ids.len());
                     effort += pace::of_probes(ids.len());
                     Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
                 }

@@ -30,7 +30,10 @@ impl<S: Storage> Replica<S> {
         for mut set in std::mem::take(&mut self.sets.each) {
             let namespaces = self.sets.namespaces.iter();
             ceilings.extend(namespaces.filter_map(|it| set.passes.signed_ceiling(it).cloned()));
-            let essence = |it: &Duty| (it.node, it.slots().clone(), it.role == Role::Donor);
+            let essence = |it: &Duty| {
+                let donors = (it.role == Role::Heir).then_some(it.id);
+                (it.node, it.slots().clone(), it.role == Role::Donor, donors)
+            };
             let is_same = |it: &Duty| essence(it) == essence(&set.duty);
             match wanted.iter().position(is_same) {
                 Some(same) => {
@@ -144,7 +147,8 @@ impl<S: Storage> Replica<S> {
             ledger.ceiling = ledger.ceiling.max(Ballot::first_of(era));
             ledger.suspect_below = ledger.suspect_below.max(Ballot::first_of(era));
         }
-        if are_tops_unproven {
+        // An heir's watermarks knew nothing of its donors' tops.
+        if are_tops_unproven || duty.role == Role::Heir {
             ledger.forget_watermarks();
             ledger.accepted_in.clear();
         }

@@ -82,7 +82,8 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
         Phase::Copying { next } => (&map.layout, next),
         Phase::Switching { previous, .. } => (previous, &map.layout),
     };
-    let kept = state.legacies.iter().fold(state.kept(), |kept, (_, slots)| kept.without(slots));
+    let legacy = state.legacies.first();
+    let kept = legacy.iter().fold(state.kept(), |kept, (_, slots)| kept.without(slots));
     let route = |slot: usize| (old.slots[slot], map.layout.slots[slot]);
     let routes = BTreeSet::from_iter((0..SLOTS).filter(|slot| kept.contains(*slot)).map(route));
     let duty = |(from, to): (GroupId, GroupId)| {
@@ -129,6 +130,6 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
     };
     let own = map.layout.group_with(node).filter(|_| state.leftovers.count() > 0);
     let donor = own.map(|own| settled(Role::Donor, own, &state.leftovers));
-    let heirs = state.legacies.iter().map(|(donors, slots)| settled(Role::Heir, *donors, slots));
-    routes.into_iter().map(duty).chain(donor).chain(heirs).collect()
+    let heir = legacy.map(|(donors, slots)| settled(Role::Heir, *donors, slots));
+    routes.into_iter().map(duty).chain(donor).chain(heir).collect()
 }

@@ -5,7 +5,7 @@ use crate::crypto::Signed;
 use crate::fact::Topic;
 use crate::formats::pass;
 use crate::incarnation::Incarnation;
-use crate::map::{NodeId, SLOTS};
+use crate::map::{NodeId, Phase, SLOTS};
 use crate::replica::fact_table::Listed;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
@@ -112,6 +112,16 @@ impl<S: Storage> Replica<S> {
             }
             _ => true,
         };
+        let map = &self.state.map;
+        if set.is_none()
+            && map.phase == Phase::Settled
+            && map.layout.members(map.layout.slots[slot]).contains(&follower)
+            && !self.peers.is_mate(follower)
+        {
+            let message = Box::new(self.answer_heir(message));
+            self.sessions.reply(session, Reply::Pass { request, message });
+            return Ok(());
+        }
         let set = set.filter(|_| may_follow).ok_or(Refusal::Moved)?;
         // Another group would serve a restored copy's keys too soon. A salvage begins its own era first.
         if is_withheld && set.duty.role != Role::Donor {

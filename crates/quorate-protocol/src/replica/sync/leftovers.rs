@@ -2,9 +2,10 @@
 //!
 //! A settled map says that the new owners once had those keys. If disks have been restored since, the old
 //! owners may have the only copies. So an old owner drops a slot only once 2f+1 of its owners vote on it,
-//! and a group that is salvaged first merges what the other groups have left over.
+//! and a group that is salvaged first merges what any other server has left over.
 
 use super::duties::Role;
+use crate::formats::pass::{Body, MAX_REPORTS, Page, Reply, Report, Request, Stance};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{GroupId, NodeId, Phase, SLOTS, SlotSet};
 use crate::replica::Replica;
@@ -15,6 +16,16 @@ use crate::storage::Storage;
 fn owners(State { map, leftovers, .. }: &State) -> impl Iterator<Item = (&GroupId, &Vec<NodeId>)> {
     let owns = |group| (0..SLOTS).any(|it| leftovers.contains(it) && map.layout.slots[it] == group);
     map.layout.groups.iter().filter(move |(group, _)| leftovers.count() > 0 && owns(**group))
+}
+
+/// Splits `slots` into parts of which each of the `held` sets has all or nothing, and counts those that have all.
+fn split_by_holders(slots: &SlotSet, held: &[&SlotSet]) -> Vec<(SlotSet, usize)> {
+    held.iter().fold(vec![(slots.clone(), 0)], |parts, held| {
+        let halves = |(part, holders): (SlotSet, usize)| {
+            [(part.intersection(held), holders + 1), (part.without(held), holders)]
+        };
+        parts.into_iter().flat_map(halves).filter(|(part, _)| part.count() > 0).collect()
+    })
 }
 
 impl<S: Storage> Replica<S> {
@@ -67,24 +78,32 @@ impl<S: Storage> Replica<S> {
         map.layout.groups.iter().filter(move |(group, _)| is_due && Some(**group) != own)
     }
 
-    /// The slots that it has never merged, and that 2f+1 of these members have left over. If that may yet be
-    /// so of more, it returns the members that have not answered.
-    pub(super) fn legacy_of(&self, members: &[NodeId]) -> Result<SlotSet, Vec<NodeId>> {
+    /// The slots that it has never merged, and that any member of another group has left over. Each part has the
+    /// same holders throughout.
+    ///
+    /// A server that has not answered may hold the last copy, and would erase it on its return. So it returns
+    /// those instead, unless 2f+1 members of some group hold each slot.
+    pub(super) fn find_legacies(&self) -> Result<Vec<(GroupId, SlotSet)>, Vec<NodeId>> {
         let State { map, identity, .. } = &self.state;
         let lacked = self.state.established().without(&identity.merged);
-        let (mut shown, mut silent, mut declared) = (Vec::new(), Vec::new(), 0);
-        for member in members {
-            match self.peers.standing(*member).filter(|it| it.map == map.digest()) {
-                _ if self.peers.overrides.declared.contains(member) => declared += 1,
-                Some(standing) => shown.extend(&standing.leftovers),
-                None => silent.push(*member),
+        let (mut found, mut silent, mut scarce) = (Vec::new(), Vec::new(), lacked.clone());
+        for (group, members) in self.donors() {
+            let (mut shown, mut declared) = (Vec::new(), 0);
+            for member in members {
+                match self.peers.standing(*member).filter(|it| it.map == map.digest()) {
+                    _ if self.peers.overrides.declared.contains(member) => declared += 1,
+                    Some(standing) => shown.extend(&standing.leftovers),
+                    None => silent.push(*member),
+                }
+            }
+            for (slots, holders) in split_by_holders(&lacked, &shown) {
+                if holders + declared >= map.quorum() {
+                    scarce = scarce.without(&slots);
+                }
+                found.extend((holders > 0).then_some((*group, slots)));
             }
         }
-        let held_with = |others: usize| {
-            let holders = |slot| shown.iter().filter(|it| it.contains(slot)).count() + declared;
-            SlotSet::from_fn(|slot| lacked.contains(slot) && holders(slot) + others >= map.quorum())
-        };
-        Some(held_with(0)).filter(|held| *held == held_with(silent.len())).ok_or(silent)
+        if silent.is_empty() || scarce.count() == 0 { Ok(found) } else { Err(silent) }
     }
 
     /// Whether it has yet to merge what other groups have left over.
@@ -93,28 +112,50 @@ impl<S: Storage> Replica<S> {
             || [&self.state, &self.next].iter().any(|it| !it.legacies.is_empty())
     }
 
-    /// Begins that merge once every group has answered, or ends it.
+    /// Begins those merges once every group has answered, and ends each in turn.
     pub(super) fn review_legacies(&mut self) {
-        let found = self.donors().map(|(group, members)| Ok((*group, self.legacy_of(members)?)));
-        let Ok(found) = Result::<Vec<_>, Vec<NodeId>>::from_iter(found) else { return };
+        let Ok(mut found) = self.find_legacies() else { return };
         let is_unheard = |mate| {
             self.peers.standing(mate).is_none() && !self.peers.overrides.declared.contains(&mate)
         };
-        if found.iter().any(|(_, slots)| slots.count() > 0) && self.peers.mates().any(is_unheard) {
+        if !found.is_empty() && self.peers.mates().any(is_unheard) {
             return;
         }
         let mut legacies = self.state.legacies.clone();
-        if self.sets.in_role(Role::Heir).all(|set| self.has_merged_outside(set)) {
-            legacies.clear();
+        if self.sets.in_role(Role::Heir).any(|set| self.has_merged_outside(set)) {
+            legacies.remove(0);
         }
-        self.peers.overrides.has_asked_donors |= !found.is_empty();
-        for (group, slots) in found {
-            let slots = legacies.iter().fold(slots, |slots, (_, taken)| slots.without(taken));
-            legacies.extend((slots.count() > 0).then_some((group, slots)));
-        }
+        let has_asked = self.donors().next().is_some();
+        self.peers.overrides.has_asked_donors |= has_asked;
+        found.retain(|it| !legacies.contains(it));
+        legacies.extend(found);
         if legacies != self.state.legacies {
             self.next.legacies = legacies;
             self.staging.state(&self.next);
+        }
+    }
+
+    /// What it answers an heir about slots that it does not hold. It then counts as a lost disk, so that the heir
+    /// can merge from every member of its group, however few of them hold the slots.
+    pub(super) fn answer_heir(&self, request: Request) -> Reply {
+        let page = |ends_listing| Body::Page(Page { ends_listing, ..Page::default() });
+        let (namespaces, body) = match request {
+            Request::Open(_) => (Vec::new(), page(false)),
+            Request::Pull { again, entries, .. } => (again, page(entries > 0)),
+            Request::Lookup { namespace, ids, .. } => (vec![namespace], Body::absent(ids.len())),
+            Request::Fetch(..) | Request::Batches(_) => (Vec::new(), Body::Closed),
+        };
+        let report = |namespace| Report {
+            namespace,
+            stance: Stance::vacant(),
+            evidence: Default::default(),
+        };
+        let incarnations = self.sessions.standing().incarnations.iter();
+        Reply {
+            epoch: self.state.map.epoch(),
+            incarnations: incarnations.map(|it| (it.body.node, it.body.number)).collect(),
+            reports: namespaces.into_iter().take(MAX_REPORTS).map(report).collect(),
+            body,
         }
     }
 

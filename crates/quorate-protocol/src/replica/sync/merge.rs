@@ -125,7 +125,7 @@ impl<S: Storage> Replica<S> {
         };
         let has_facts = self.state.is_voting() || self.peers.merge.has_facts;
         let homes = if has_facts { Vec::new() } else { self.homes() };
-        let donors = self.donors().filter_map(|(_, members)| self.legacy_of(members).err());
+        let donors = self.find_legacies().err();
         let donors = donors.map(|missing| Tally { needed: 1, missing, ..Tally::default() });
         homes.into_iter().map(|members| self.tally(members)).filter(is_open).chain(donors).collect()
     }

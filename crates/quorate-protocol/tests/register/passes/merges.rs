@@ -4,7 +4,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::{HashedBatch, Held};
 use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::ledger::Ledger;
-use quorate_protocol::formats::pass::{Body, Request};
+use quorate_protocol::formats::pass::{Body, Request, Stance};
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::incarnation::Condition::{self, Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
@@ -496,6 +496,47 @@ fn a_salvage_forgets_a_key_that_two_members_have_dropped() {
         assert!(votes_in_the_end(&mut bench));
         assert!(bench.top().0.is_absent());
     }
+}
+
+#[test]
+fn a_salvage_counts_a_survivor_whose_horizon_nobody_can_check() {
+    let mut bench = merging(Lost, [Lost, Lost, Voting]);
+    bench.peer(3).hold(&put(10), Final);
+    bench.show_horizon([3], ballot(15), SECOND);
+    bench.peer(3).evidence = Default::default();
+    assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+    assert!(votes_in_the_end(&mut bench));
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+#[test]
+fn an_heir_takes_from_a_lone_holder_only_what_a_writer_has_signed() {
+    let forged = HashedBatch::sign(&cluster(), &server(3), vec![write(key(1), 12, &[], b"v")]);
+    for (held, is_taken) in [(put(10), true), (forged.into(), false)] {
+        let mut bench = Bench::with(4, quick());
+        bench.seal([3], 20);
+        bench.peers.insert(0, Bench::new().peers.remove(&1).unwrap());
+        bench.reconnect(0);
+        bench.each([0, 1, 2], |peer| (peer.epoch, peer.stance) = (2, Stance::vacant()));
+        bench.peer(3).hold(&held, Final);
+        bench.member.passes.set_overridden(true);
+        bench.member.passes.set_informed(true);
+        enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+        assert!(bench.member.passes.apply_override(&Remedy::Salvage));
+        bench.run_for(5 * SECOND);
+        assert_eq!(bench.top().0 == rank(&held), is_taken);
+    }
+}
+
+#[test]
+fn a_restore_does_not_hide_that_keys_were_dropped_before_their_slots_moved() {
+    let idle = Ledger { watermark: ballot(20), ..Ledger::new(Voting) };
+    let mut busy = Ledger { ripe: ballot(15), ..idle.clone() };
+    (busy.horizon.ballot, busy.horizon.clock) = (ballot(15), SECOND);
+    let half = |parity| SlotSet::from_fn(|slot| slot % 2 == parity);
+    let mut joined = Ledger::of_parts(&[(half(0), &busy), (half(1), &idle)]);
+    joined.restore(Era(2), ballot(20));
+    assert_eq!((joined.ripe, joined.horizon.clock), (ballot(15), SECOND));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::listing::Listing;
 use super::pipeline::{Asked, Pipeline};
 use crate::crypto::Digest;
 use crate::formats::batch::MAX_ITEMS;
-use crate::formats::pass::{MAX_NAMESPACES, Page, Receipt, Report, Request};
+use crate::formats::pass::{MAX_REPORTS, Page, Receipt, Report, Request};
 use crate::formats::votes::Bitmap;
 use crate::record::Namespace;
 use crate::replica::acceptor::CheckedBatch;
@@ -94,7 +94,7 @@ impl Peer {
             list = listing.take_request();
             (entries, self.listed_at.0) = (listing.page_size as u32, cx.now);
         }
-        let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_NAMESPACES).collect();
+        let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_REPORTS).collect();
         (Asked::Page { has_entries }, Request::Pull { again, list, entries })
     }
 

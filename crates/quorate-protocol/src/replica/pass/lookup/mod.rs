@@ -422,7 +422,8 @@ impl Lookup {
             ..stance
         };
         let peers = self.heard.iter().filter(|it| {
-            pass.can_count(&it.stance) && pass.has_horizons(it.head_starts.of(key.id))
+            pass.can_count(cx.view, &it.stance)
+                && pass.has_horizons(cx.view, it.head_starts.of(key.id))
         });
         let peers = peers.map(|it| {
             (it.member, of_key(it.stance, &it.head_starts), it.is_fenced, it.tops[index])
@@ -474,7 +475,7 @@ impl Lookup {
     }
 
     fn chosen(&self, cx: Context, pass: &Pass, index: usize, own: Own) -> Option<Fingerprint> {
-        let heard = self.heard.iter().filter(|it| pass.can_count(&it.stance));
+        let heard = self.heard.iter().filter(|it| pass.can_count(cx.view, &it.stance));
         heard.clone().find(|it| it.tops[index].1 == State::Accepted)?;
         let known = cx.view.numbers_of_group(pass.books().accepted_in());
         let mine = cx.view.me().map(|me| (me, (own.top.rank, own.top.state), known.as_deref()));
@@ -631,11 +632,14 @@ impl Evidence {
         let Rank { ballot, fingerprint } = write.rank();
         // A lone survivor may lie, so its word replaces nothing that another member holds.
         let is_rival = |it: &Answer| !it.top.is_absent() && it.top.fingerprint != fingerprint;
+        // An heir can't see what its own group holds.
+        let is_heir = cx.view.has_switched() && cx.view.is_overridden;
         cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
             || cx.view.allowances.is_salvage
                 && is_salvaged(&self.tally, &self.lost, write.rank())
                 && !self.tally.answers().iter().any(is_rival)
+                && !is_heir
     }
 
     fn has_decided(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {

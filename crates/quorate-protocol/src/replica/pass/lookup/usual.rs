@@ -37,7 +37,7 @@ impl Lookup {
             view.me().map(|me| (None, me, pass.stance(view), &pass.books().durable().head_starts));
         let counts = |it: &Stance| {
             it.condition == Condition::Voting
-                && pass.can_count(it)
+                && pass.can_count(cx.view, it)
                 && pass.floor() <= it.bounds.minimum
         };
         let mut all = Vec::from_iter(peers.chain(own).filter(|it| counts(&it.2)));

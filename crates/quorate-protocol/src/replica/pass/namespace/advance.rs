@@ -89,7 +89,7 @@ impl Pass {
             }
             if view.me() != Some(member) {
                 return self
-                    .listed_horizon(member)
+                    .listed_horizon(view, member)
                     .filter(counts)
                     .and(session.cover(member, ceiling));
             }
@@ -253,7 +253,7 @@ impl Pass {
     fn must_compare(&self, cx: Context, goal: Ballot) -> bool {
         let Some(checked) = self.checked(cx.view) else { return !self.comparison.is_scanning() };
         let has_missed_drops =
-            (0..cx.view.size()).any(|it| self.listed_horizon(it) > Some(checked));
+            (0..cx.view.size()).any(|it| self.listed_horizon(cx.view, it) > Some(checked));
         let is_overdue = self.is_thorough(cx.view)
             && (self.books.latest().watermark >= checked && goal > checked)
             && self.comparison.ended_at() + cx.view.settings.comparison_pause <= cx.now;
@@ -379,7 +379,7 @@ impl Pass {
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
         let is_estranged =
-            |at: &usize| self.session(*at).listed().is_some_and(|it| !self.can_count(it));
+            |at: &usize| self.session(*at).listed().is_some_and(|it| !self.can_count(view, it));
         let needs_writer =
             needs_writer || faults.include_honest((0..view.size()).filter(is_estranged));
         // A copy that lacks a key would stop the switch, and with it every namespace.

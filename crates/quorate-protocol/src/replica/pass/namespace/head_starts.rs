@@ -24,12 +24,13 @@ impl Pass {
         source.has_had_head_start |= !source.head_starts.is_empty();
     }
 
-    /// Whether the replica has the horizons of these.
+    /// Whether the replica has the horizons of these, or needs none.
     pub(in crate::replica::pass) fn has_horizons<'a>(
         &self,
+        view: &View,
         mut shown: impl Iterator<Item = &'a HeadStart>,
     ) -> bool {
-        shown.all(|it| self.books.latest().has_horizon_of(it))
+        view.allowances.is_salvage || shown.all(|it| self.books.latest().has_horizon_of(it))
     }
 
     /// The watermark that vouches for a key.
@@ -39,16 +40,16 @@ impl Pass {
     }
 
     /// If a member's last listing can count, the highest horizon that any of its slots may have had by then.
-    pub(super) fn listed_horizon(&self, member: usize) -> Option<Ballot> {
+    pub(super) fn listed_horizon(&self, view: &View, member: usize) -> Option<Ballot> {
         let source = &self.sources[member];
-        let listed = source.session.listed().filter(|it| self.can_count(it))?;
+        let listed = source.session.listed().filter(|it| self.can_count(view, it))?;
         if !source.has_had_head_start {
             return Some(listed.bounds.horizon.ballot);
         }
         // No slot's horizon falls, so its present ones will do.
-        let stance = source.session.stance().filter(|it| self.can_count(it))?;
+        let stance = source.session.stance().filter(|it| self.can_count(view, it))?;
         let horizons = source.head_starts.iter().map(|it| it.horizon.ballot);
-        self.has_horizons(source.head_starts.iter())
+        self.has_horizons(view, source.head_starts.iter())
             .then(|| horizons.fold(stance.bounds.horizon.ballot, Ballot::max))
     }
 

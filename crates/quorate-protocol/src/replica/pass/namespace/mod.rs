@@ -194,17 +194,20 @@ impl Pass {
 
     /// Whether a member that says this of itself can count. One that has dropped keys does only once the
     /// replica has its horizon, or the replica would show them as absent under none.
-    pub(super) fn can_count(&self, stance: &Stance) -> bool {
-        self.shares_history(stance)
-            && stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
-            && self.books.explains_drops(stance.bounds.ripe_horizon())
+    /// A salvage ignores horizons, and may have only one member that shows any.
+    pub(super) fn can_count(&self, view: &View, stance: &Stance) -> bool {
+        let has_horizon = stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
+            && self.books.explains_drops(stance.bounds.ripe_horizon());
+        self.shares_history(stance) && (has_horizon || view.allowances.is_salvage)
     }
 
     /// Whether no restore lies between the member and the replica. One that the member's horizon has passed
     /// is over, and slots that have moved since may carry another group's.
     fn shares_history(&self, stance: &Stance) -> bool {
         let own = self.books.latest().restored;
-        stance.restored == own || stance.bounds.horizon.ballot >= stance.restored.max(own)
+        stance.restored == own
+            || stance.bounds.horizon.ballot >= stance.restored.max(own)
+            || *stance == Stance::vacant()
     }
 
     /// Whether its watermark vouches for no key, so that it lists and compares them all.
