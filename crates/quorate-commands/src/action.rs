@@ -172,6 +172,7 @@ impl Action {
                 let holds = cell.is_present() && is_allowed;
                 let reply = answer.reply(holds, cell)?;
                 cell.is_written |= has_passed && is_allowed || *expiry == Expiry::Never;
+                cell.was_deleted |= has_passed && is_allowed;
                 if holds {
                     expiry.apply(cell);
                 }

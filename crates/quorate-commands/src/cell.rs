@@ -25,6 +25,8 @@ pub struct Cell {
     /// held already, such as a delete of an absent key. Otherwise an earlier write of unknown outcome
     /// could undo it later. Errors, failed conditions and pops of nothing don't count.
     pub is_written: bool,
+    /// Whether a command has deleted the key whatever it held, as a deadline in the past or a rename does.
+    pub was_deleted: bool,
     /// Whether a command has failed for a limit that Redis lacks, such as that on a value's length. A
     /// transaction or script in which that happens should apply nothing.
     pub has_overflowed: bool,
@@ -85,6 +87,7 @@ impl Cell {
             held,
             deadline,
             is_written: false,
+            was_deleted: false,
             has_overflowed: false,
             has_met_damage: false,
             is_mistaken: false.into(),
@@ -268,6 +271,7 @@ impl Cell {
 
     pub(crate) fn delete(&mut self) {
         (self.held, self.deadline, self.is_written) = (None, None, true);
+        self.was_deleted = true;
     }
 }
 

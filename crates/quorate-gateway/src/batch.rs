@@ -137,6 +137,8 @@ impl Batch {
                 replies.push(Ok(reply));
                 if std::mem::take(&mut cell.is_written) || *action == Action::Settle {
                     is_written = true;
+                    let was_deleted = std::mem::take(&mut cell.was_deleted);
+                    let reach = reach.or(was_deleted.then_some(Reach::GivenUp));
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
                 }
                 if is_enough {

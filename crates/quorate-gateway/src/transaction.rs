@@ -305,7 +305,7 @@ impl Transaction {
                 written[place] |= is_written;
             }
             for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
-                if key.may_replace && cell.is_written {
+                if key.may_replace && cell.is_written || cell.was_deleted {
                     self.leave_cutoff(annotation);
                 }
             }

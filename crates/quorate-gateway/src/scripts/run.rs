@@ -92,7 +92,10 @@ impl Scope {
                 Ran::Done(
                     reply,
                     written
-                        .map(|(place, cell)| (place, (cell.into_value(), is_replaced(place))))
+                        .map(|(place, cell)| {
+                            let is_replaced = is_replaced(place) || cell.was_deleted;
+                            (place, (cell.into_value(), is_replaced))
+                        })
                         .collect(),
                 )
             }
