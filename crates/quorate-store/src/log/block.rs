@@ -29,7 +29,7 @@ use crate::name::Name;
 /// Only a block of one record is longer. Reading a record with its proof copies this much.
 const MAX_SHARED: usize = 4096;
 /// A part's checksum and its [`Header`].
-const PREFIX: usize = 8;
+pub const PREFIX: usize = 8;
 /// A value's id, and its ballot up to the step.
 const FIXED: usize = 36;
 /// The most that the rest of its header takes: a step, an origin, a discard time, a trail and flags.
@@ -110,6 +110,14 @@ pub fn void(bytes: &mut [u8]) {
     let Header { length, index, .. } = Header::of(bytes).expect("a part starts with its prefix");
     bytes[..PREFIX + length].fill(0);
     seal(&mut bytes[..PREFIX + length], index, Header::VOID);
+}
+
+/// A placed part that holds `contents`, and which readers of records pass over as they do a void value.
+pub fn aside(contents: &[u8], seed: u64) -> Vec<u8> {
+    let mut part = [&[0; PREFIX], contents].concat();
+    seal(&mut part, 0, Header::VOID);
+    place(&mut part, seed);
+    part
 }
 
 /// The header and contents of the part that `bytes` start with, unless it is damaged.
@@ -386,6 +394,49 @@ impl<'a> Reader<'a> {
             at += PREFIX + header.length;
         }
         Some(sums)
+    }
+
+    /// Like [`Reader::all`], but it passes over one bad part, and gives no proofs. It guesses what that part
+    /// was, so the caller must check what it gives.
+    pub fn all_but_one(self, mut visit: impl FnMut(RecordRef<'a>, u32)) -> Option<()> {
+        let (mut at, mut values, mut has_guessed) = (0, Vec::new(), false);
+        while at < self.bytes.len() {
+            let (end, is_proofs) = match self.part(at) {
+                Some((header, contents)) => {
+                    values.extend(decode_value(header, contents).map(|value| (value, at)));
+                    (at + PREFIX + header.length, header.index == Header::PROOFS)
+                }
+                None if std::mem::replace(&mut has_guessed, true) => return None,
+                None => self.guess_part(at)?,
+            };
+            if is_proofs {
+                let namespace = Namespace(*self.bytes.get(at + PREFIX + 2..)?.first_chunk()?);
+                for ((id, header, ciphertext), at) in values.drain(..) {
+                    let record = RecordRef {
+                        key: Key { namespace, id },
+                        header: Cow::Owned(header),
+                        fingerprint: Fingerprint::ABSENT,
+                        ciphertext,
+                        signer: &[0; 32],
+                        signature: &[0; 64],
+                        sides: 0,
+                        siblings: Default::default(),
+                    };
+                    visit(record, self.base + at as u32);
+                }
+            }
+            at = end;
+        }
+        Some(())
+    }
+
+    /// Where the bad part at `at` ends, and whether it ends a block. One bit of its header may be wrong.
+    fn guess_part(&self, at: usize) -> Option<(usize, bool)> {
+        let prefix = u64::from_le_bytes(*self.bytes[at..].first_chunk()?);
+        [0].into_iter().chain((32..64).map(|bit| 1 << bit)).find_map(|flip: u64| {
+            let end = at + PREFIX + Header::of(&(prefix ^ flip).to_le_bytes())?.length;
+            Some((end, end == self.bytes.len() || self.part(end)?.0.index == 0))
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Frames: each is one commit, written and synced as a unit.
 //!
-//! A frame is a [`Header`], its [`Meta`], and then blocks. It is synced before the next is begun,
+//! A frame is a [`Header`], its [`Meta`], blocks, and their [`parity`]. It is synced before the next is begun,
 //! so only the last can be torn, and a bad one with any header after it is damage.
 
 use std::borrow::Cow;
@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::crypto::{Digest, HashDomain};
+use quorate_protocol::record::Height;
 use quorate_protocol::storage::{Position, RecordRef};
 
 use super::block::{self, Encoder, Reader};
@@ -16,8 +17,8 @@ use super::marks;
 use super::retention::{Change, Retention};
 use super::segment::{Segment, if_sound};
 use super::state::NoteChange;
-use super::summary::{Entry, Summary, Totals};
-use super::{append, checksum, log1};
+use super::summary::{Entry, Summary, Totals, height};
+use super::{append, checksum, log1, parity};
 use crate::name::Name;
 
 /// The encoded size of a [`Header`] and its checksum.
@@ -76,6 +77,8 @@ pub struct Seal {
 pub struct Frame {
     pub bytes: Vec<u8>,
     pub summary: Summary,
+    /// One for each of the summary's entries.
+    heights: Vec<Height>,
     meta_end: usize,
     encoder: Encoder,
 }
@@ -87,6 +90,7 @@ impl Frame {
         self.encoder.parts.clear();
         self.bytes.clear();
         self.summary.entries.clear();
+        self.heights.clear();
         self.summary.totals = Totals::default();
         append(&mut self.bytes, &([0_u8; HEADER], 0_u32, meta));
         self.end_meta(self.bytes.len());
@@ -115,6 +119,7 @@ impl Frame {
     pub fn push(&mut self, record: &RecordRef) {
         let at = self.encoder.push(&mut self.bytes, record);
         self.summary.push(record, at);
+        self.heights.push(height(record.header.ballot));
     }
 
     /// Takes back those records, in the order pushed, for which `keep` is false.
@@ -125,10 +130,12 @@ impl Frame {
                 block::void(&mut self.bytes[entries[n].offset as usize..]);
             } else if kept < n {
                 entries[kept] = entries[n];
+                self.heights[kept] = self.heights[n];
             }
             kept += usize::from(keep);
         }
         entries.truncate(kept);
+        self.heights.truncate(kept);
     }
 
     /// Finishes it as the frame at `offset`, whose first record has `position`.
@@ -141,6 +148,13 @@ impl Frame {
                 &mut self.bytes[at as usize..],
                 name.seed(offset + u64::from(at)),
             ));
+        }
+        if !self.summary.entries.is_empty() {
+            let seed = name.seed(offset + self.bytes.len() as u64);
+            let rows = self.summary.entries.iter().copied().zip(self.heights.iter().copied());
+            let parity = parity::encode(&self.bytes[HEADER..self.meta_end], rows, seed);
+            sums.extend_from_slice(&parity[..4]);
+            self.bytes.extend(parity);
         }
         let (seed, body_length) = (name.seed(offset), (self.bytes.len() - HEADER) as u32);
         let body_sum = body_sum(seed, &self.bytes[HEADER..self.meta_end], &sums);
@@ -173,16 +187,23 @@ pub struct Scan {
     pub last: Range<usize>,
     /// Whether a frame before the last was bad, or the first was.
     pub damaged: bool,
+    /// Whether it has taken a frame that has a bad part, so that some of its records may be unreadable.
+    pub has_bad_part: bool,
 }
 
-/// Reads every whole frame in a segment's bytes.
-pub fn scan(name: Name, bytes: &[u8]) -> Scan {
+/// Reads every whole frame in a segment's bytes, of which the first `synced` are known not to be torn.
+pub fn scan(name: Name, bytes: &[u8], synced: u64) -> Scan {
     let mut scan = Scan::default();
     let mut from = 0;
     while let Some((start, header)) = next_header(name, bytes, from) {
         scan.damaged |= start != scan.last.end;
         from = start + HEADER + header.body_length as usize;
-        let Some((meta, found)) = decode(name, bytes, start, &header) else { continue };
+        let decoded = decode(name, bytes, start, &header).or_else(|| {
+            let was_synced = from as u64 <= synced || next_header(name, bytes, from).is_some();
+            let decoded = was_synced.then(|| decode_by_parity(name, bytes, start, &header))?;
+            decoded.inspect(|_| scan.has_bad_part = true)
+        });
+        let Some((meta, found)) = decoded else { continue };
         // The records of a lost frame keep their positions.
         let hole = Entry::hole(scan.last.end as u32);
         scan.summary.entries.resize((header.position - name.first) as usize, hole);
@@ -238,12 +259,53 @@ fn decode(
     let meta = meta.or_else(|| {
         let bytes = &body[..body.len() - blocks.len()];
         (body_sum(seed, bytes, &sums) == header.body_sum).then_some(())?;
-        let mut rest = &bytes[4..];
-        let mut meta = Meta::deserialize(&mut rest).ok()?;
-        if !rest.is_empty() {
-            meta.marks = borsh::from_slice(rest).ok()?;
-        }
-        Some(meta)
+        decode_meta(bytes)
     })?;
     Some((meta, summary))
+}
+
+/// `bytes` start with its length.
+fn decode_meta(bytes: &[u8]) -> Option<Meta<'static>> {
+    let mut rest = &bytes[4..];
+    let mut meta = Meta::deserialize(&mut rest).ok()?;
+    if !rest.is_empty() {
+        meta.marks = borsh::from_slice(rest).ok()?;
+    }
+    Some(meta)
+}
+
+/// Decodes a frame that has one bad part. Its summary lists the unreadable records too, as a sealed segment's does.
+fn decode_by_parity(
+    name: Name,
+    bytes: &[u8],
+    start: usize,
+    header: &Header,
+) -> Option<(Meta<'static>, Summary)> {
+    let end = start + HEADER + header.body_length as usize;
+    let (body, stored) = bytes.get(start + HEADER..end)?.split_last_chunk()?;
+    let (meta, blocks) =
+        body.split_at_checked(4 + u32::from_le_bytes(*body.first_chunk()?) as usize)?;
+    let reader = || Reader::new(name, (start + HEADER + meta.len()) as u32, blocks);
+    let (mut summary, mut rows) = (Summary::default(), Vec::new());
+    reader().all_but_one(|record, offset| {
+        let record = hashed(record);
+        rows.push((summary.totals.count(&record, offset), height(record.header.ballot)));
+    })?;
+    let seed = name.seed((end - parity::LENGTH) as u64);
+    // If the parity is itself the bad part, the header's checksum still vouches for the rest.
+    let is_rest_sound = reader().all(|_, _| {}).is_some_and(|mut sums| {
+        sums.extend_from_slice(&parity::encode(meta, rows.iter().copied(), seed)[..4]);
+        body_sum(name.seed(start as u64), meta, &sums) == header.body_sum
+    });
+    if !is_rest_sound {
+        if let Some((entry, height)) = parity::missing(stored, &rows) {
+            summary.totals.include(&entry, height);
+            rows.insert(rows.partition_point(|(it, _)| it.offset < entry.offset), (entry, height));
+        }
+        (parity::encode(meta, rows.iter().copied(), seed) == stored).then_some(())?;
+    }
+    summary.entries.extend(rows.iter().map(|(entry, _)| entry));
+    summary.totals.checksums = header.body_sum.into();
+    summary.totals.blocks = (blocks.len() + parity::LENGTH) as u64;
+    Some((decode_meta(meta)?, summary))
 }

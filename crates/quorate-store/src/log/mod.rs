@@ -14,6 +14,7 @@ mod live;
 mod log1;
 mod marks;
 mod namespaces;
+mod parity;
 mod presence;
 mod reclaim;
 mod recovery;

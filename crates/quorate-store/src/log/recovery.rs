@@ -24,7 +24,7 @@ use super::namespaces::{Delta, Namespaces};
 use super::retention::Rules;
 use super::segment::{self, Segment, if_sound};
 use super::state::{Segments, State};
-use super::summary::{Entry, Summary, Trailer};
+use super::summary::{Entry, Summary};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, SPARE};
 
@@ -176,9 +176,14 @@ fn lose(directory: &Directory, segment: &Segment, what: &str) -> io::Result<()> 
 
 /// Reads a segment's frames.
 fn scan(segment: &Segment) -> io::Result<(Scan, Vec<u8>)> {
+    scan_synced(segment, 0)
+}
+
+/// The same, if its first `synced` bytes are known to have reached the disk.
+fn scan_synced(segment: &Segment, synced: u64) -> io::Result<(Scan, Vec<u8>)> {
     let length = segment.file.metadata()?.len();
     let bytes = segment.read(0..length, Vec::new()).map_err(io::Error::other)?;
-    Ok((frame::scan(segment.name, &bytes), bytes))
+    Ok((frame::scan(segment.name, &bytes, synced), bytes))
 }
 
 fn log1_server(scan: &Scan) -> Option<PublicKey> {
@@ -200,7 +205,8 @@ fn read_newest(
 ) -> io::Result<(Ledger, Vec<Name>)> {
     let (mut ledger, mut retired) = (Ledger::default(), Vec::new());
     let Some((newest, older)) = order.split_last() else { return Ok((ledger, retired)) };
-    let (found, bytes) = scan(newest)?;
+    let mark = directory.mark()?.filter(|(number, _)| *number == newest.name.number);
+    let (mut found, bytes) = scan_synced(newest, mark.map_or(0, |(_, length)| length))?;
     let has_checkpoint = found.metas.first().is_some_and(|(_, meta)| meta.checkpoint.is_some());
     if !has_checkpoint && let Some(previous) = older.last() {
         ledger.replay(&scan(previous)?.0.metas);
@@ -247,6 +253,10 @@ fn read_newest(
         lose(directory, newest, "an older segment is missing")?;
     }
 
+    if directory.is_flagged() {
+        drop_bad_parts(directory, newest, &mut found)?;
+    }
+
     // After a failed sync the kernel may hold the last frame as clean though the disk lacks it, and
     // another sync would do nothing. Writing it again makes sure.
     newest.file.write_all_at(&bytes[found.last.clone()], found.last.start as u64)?;
@@ -283,7 +293,7 @@ fn read_sealed(
             let (found, _) = scan(segment)?;
             log1::check_lineage(&mut state.notes.lock(), segment, &found);
         }
-        if !suspect || !drop_damaged(segment, &trailer, &mut entries)? {
+        if !suspect || !drop_damaged(segment, trailer.length, &mut entries)? {
             segment.adopt(trailer);
             sound = Some(entries);
         } else {
@@ -313,6 +323,9 @@ fn read_sealed(
         if found.damaged {
             lose(directory, segment, "some commits are unreadable")?;
         }
+        if suspect {
+            drop_bad_parts(directory, segment, &mut found)?;
+        }
         segment.extend(&found.summary, found.last.end as u64);
     }
     if !is_usable {
@@ -328,12 +341,22 @@ fn read_sealed(
     Ok(sound)
 }
 
+/// Drops the unreadable records that a scan has listed.
+fn drop_bad_parts(directory: &Directory, segment: &Segment, found: &mut Scan) -> io::Result<()> {
+    if found.has_bad_part
+        && drop_damaged(segment, found.last.end as u64, &mut found.summary.entries)?
+    {
+        lose(directory, segment, "some records are unreadable")?;
+    }
+    Ok(())
+}
+
 /// Turns the entries of damaged blocks into holes, and says whether there were any.
-fn drop_damaged(segment: &Segment, trailer: &Trailer, entries: &mut [Entry]) -> io::Result<bool> {
+fn drop_damaged(segment: &Segment, length: u64, entries: &mut [Entry]) -> io::Result<bool> {
     let present = entries.iter().copied().enumerate().filter(|(_, entry)| !entry.is_hole);
     let (mut is_damaged, mut buffer) = (false, Vec::new());
     for run in segment::runs(&Vec::from_iter(present)) {
-        let mut reader = if_sound(segment.read_run(run, trailer.length, &mut buffer))?;
+        let mut reader = if_sound(segment.read_run(run, length, &mut buffer))?;
         for (ordinal, Entry { key, offset, .. }) in run {
             if reader.as_mut().and_then(|reader| reader.record(key, *offset)).is_none() {
                 (entries[*ordinal], is_damaged) = (Entry::hole(*offset), true);

@@ -20,6 +20,8 @@ pub const CHUNK: usize = 256;
 const ENTRY: usize = 56;
 /// What each entry takes besides, in a segment that has a [`Form::Write`].
 const OUTLINE: usize = 12;
+/// The length of an entry that has an outline.
+pub const WIDE_ENTRY: usize = ENTRY + OUTLINE;
 /// An outline drops this many low bits of a counter, which is about a second.
 const TICK_BITS: u32 = 20;
 /// An entry's last word holds its size, then this flag, and then its generation.
@@ -99,7 +101,7 @@ impl Entry {
         &self.key
     }
 
-    fn encode(&self, out: &mut Vec<u8>, form: Form) {
+    pub fn encode(&self, out: &mut Vec<u8>, form: Form) {
         let hole = u32::from(self.is_hole) * HOLE;
         let word = self.generation << GENERATION_SHIFT | hole | self.size.bits();
         append(out, &(self.key, self.fingerprint, self.offset, word));
@@ -111,7 +113,7 @@ impl Entry {
     }
 
     /// Written out by hand because start-up decodes one for every record.
-    fn decode<const WIDTH: usize>(bytes: &[u8; WIDTH]) -> Self {
+    pub fn decode<const WIDTH: usize>(bytes: &[u8; WIDTH]) -> Self {
         fn at<const N: usize>(bytes: &[u8], start: usize) -> [u8; N] {
             *bytes[start..].first_chunk().expect("fields lie within an entry")
         }
@@ -245,11 +247,18 @@ impl Totals {
     pub fn count(&mut self, record: &RecordRef, offset: u32) -> Entry {
         let (&RecordRef { key, fingerprint, .. }, size) =
             (record, Size::of(record.ciphertext.len()));
-        let Height { generation, counter } = height(record.header.ballot);
-        let (namespace, outline) = (key.namespace, Outline::of(&record.header));
-        // A write outlives its era, so no rule for generations may drop it.
-        let oldest_generation = if outline.is_some() { u32::MAX } else { generation };
-        self.form = self.form.max(record.header.ballot.form);
+        let (height, outline) = (height(record.header.ballot), Outline::of(&record.header));
+        let generation = oldest_generation(height, outline).min(MAX_GENERATION);
+        let entry = Entry { key, fingerprint, offset, generation, size, is_hole: false, outline };
+        self.include(&entry, height);
+        entry
+    }
+
+    /// Counts the record that has this entry and height.
+    pub fn include(&mut self, entry: &Entry, height: Height) {
+        let (Height { generation, counter }, namespace) = (height, entry.key.namespace);
+        let oldest_generation = oldest_generation(height, entry.outline);
+        self.form = self.form.max(entry.outline.map_or(Form::Record, |_| Form::Write));
         self.cover(Bound {
             namespace,
             oldest_generation,
@@ -259,10 +268,13 @@ impl Totals {
             regions: [0; 2],
             due: None,
         });
-        self.sizes += size.bytes();
-        let generation = oldest_generation.min(MAX_GENERATION);
-        Entry { key, fingerprint, offset, generation, size, is_hole: false, outline }
+        self.sizes += entry.size.bytes();
     }
+}
+
+/// A write outlives its era, so no rule for generations may drop it.
+fn oldest_generation(Height { generation, .. }: Height, outline: Option<Outline>) -> u32 {
+    if outline.is_some() { u32::MAX } else { generation }
 }
 
 #[derive(Default)]

@@ -110,6 +110,50 @@ fn damage_among_the_latest_commits_is_not_read_as_the_end() {
     }
 }
 
+/// A cleanly closed store of one segment, with a commit of each of these numbers of records.
+fn unsealed(commits: &[usize], length: usize) -> (Image, Model) {
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (mut store, mut model) = (open(dir.path()), Model::default());
+    for (start, &count) in (0..).step_by(10).zip(commits) {
+        model.commit(&mut store, &puts(&mut author, (start..).take(count), length));
+    }
+    drop(store);
+    (Image::of(dir.path()), model)
+}
+
+#[test]
+fn a_flipped_bit_in_a_record_of_the_newest_segment_costs_only_its_block() {
+    let (image, model) = unsealed(&[3, 1, 3], 40);
+    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let check = |at, most| {
+        let dir = flipped(&image, name, at);
+        assert!(!open(dir.path()).damaged, "byte {at} cost the whole store");
+        assert_eq!(listing(&open(dir.path()).reader), model.fingerprints());
+        assert!(check_honest(dir.path(), &model).unwrap_or(0) <= most, "byte {at}");
+    };
+    for (key, record) in &model.records {
+        let id = memchr::memmem::find(bytes, &key.id.0).unwrap();
+        let end = id + memchr::memmem::find(&bytes[id..], record.ciphertext()).unwrap() + 40;
+        (id..end).step_by(5).for_each(|at| check(at, 1));
+        (id - 8..id).chain(end..end + 10).for_each(|at| check(at, 3));
+    }
+    // These are the last proofs, and what follows them.
+    let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+    (end - 150..=end).for_each(|at| check(at, 3));
+}
+
+#[test]
+fn two_bad_records_of_one_commit_are_not_taken_for_one() {
+    let (mut image, _) = unsealed(&[3, 1], 40);
+    let name = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap().0.clone();
+    let bytes = image.0.get_mut(&name).unwrap();
+    for number in [0, 2] {
+        let id = memchr::memmem::find(bytes, &crate::author::key(number).id.0).unwrap();
+        bytes[id] ^= 1;
+    }
+    assert!(open(image.restore().path()).damaged);
+}
+
 #[test]
 fn the_scrub_finds_a_bad_summary_and_the_next_open_honours_it() {
     let (image, model) = filled();

@@ -1,0 +1,29 @@
+# Two flipped bits in newest segments stopped a group
+
+**Found by** an independent tester, a model.
+
+**How it showed.** One bit flipped in a value on each of two servers, under different keys, and the servers restarted. Both counted as lost disks, and the group waited for a salvage, though each key had three good copies.
+
+**The cause.** The newest segment has no summary, so a record's key and fingerprint came only from its own bytes. Once those failed their checksum, the record could have been any key's. The start dropped its frame and raised the damage flag.
+
+**The fix** is `log/parity.rs`. Each frame with records ends in the exclusive or of their summary entries, and a checksum of those entries and the frame's notes.
+A start rebuilds the entry of one bad record from the others, and checks the result. The record is then unreadable, as in a sealed segment, and the replica fetches it by its fingerprint.
+
+Only a frame that is known to have been synced is treated so: another follows it, or a clean stop's mark covers it. A torn commit is still dropped whole, or a power cut would hide good records behind ones that never had a vote.
+The parity is encoded as a void value, which every reader of this format passes over. So the format keeps its name, and nothing is migrated.
+
+| Option | Why not |
+|---|---|
+| Believe the bad record's id | If the id has the bad bit, the true key reads as absent or old |
+| Correct one bit by the checksum | Other damage to a value of 1 MB passes for one bit once in 500 times, and the store checks no signatures |
+| Repeat every entry in its frame | It would also survive a bad sector among small records, but adds 80 B to each record |
+
+**A wrong guess.** To survive a bad parity, the first draft recomputed it and compared only its checksum, through the header's. With one record, the parity is an entry followed by that entry's CRC, and the CRC of such bytes is a constant.
+So a flipped namespace was believed, which `damage_among_the_latest_commits_is_not_read_as_the_end` caught. That comparison now counts only if every other part is sound.
+
+**The tests** are `a_flipped_bit_in_a_record_of_the_newest_segment_costs_only_its_block`, which failed before, and `two_bad_records_of_one_commit_are_not_taken_for_one`.
+`an_earlier_copy_of_any_segment_counts_as_damage` needs segments to end at certain commits, so its values are 15 B shorter, which keeps its frames' length. A sealed segment whose summary is bad goes through the same scan.
+
+**The cost** is 92 B for each commit, and a checksum of 80 B for each record. Its time was not measured.
+
+**What is left.** A disk still counts as lost if the damage is in a frame's header or notes, which may have been about any key, in several parts of one frame, as a zeroed sector among small records is, or in a frame that 0.4.0 wrote.
