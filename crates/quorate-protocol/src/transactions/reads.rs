@@ -30,17 +30,30 @@ pub struct Reader {
     copies: Copies,
     is_nested: bool,
     is_reread: bool,
+    /// Present if it [assumes](Self::assuming) premises.
+    assumed: Option<Vec<Premise>>,
 }
 
 impl Reader {
     /// For a caller's get or a validation. It must be made before the key's read is sent.
     pub fn new(copies: &Copies) -> Self {
-        Self { copies: copies.clone(), is_nested: false, is_reread: false }
+        Self { copies: copies.clone(), is_nested: false, is_reread: false, assumed: None }
     }
 
     /// For a get that checks another intent's premise. It checks no premises itself, so checks end.
     pub fn nested(copies: &Copies) -> Self {
         Self { is_nested: true, ..Self::new(copies) }
+    }
+
+    /// For a get that takes an open intent's premises on trust. Its result counts only once later gets have
+    /// confirmed [those](Self::into_assumed), and whatever they assumed in turn.
+    pub fn assuming(copies: &Copies) -> Self {
+        Self { assumed: Some(Vec::new()), ..Self::nested(copies) }
+    }
+
+    /// The premises that it has taken on trust.
+    pub fn into_assumed(self) -> Vec<Premise> {
+        self.assumed.unwrap_or_default()
     }
 
     /// The key's write is an intent.
@@ -74,6 +87,10 @@ impl Reader {
             self.is_reread = true;
             return ReadStep::Reread;
         };
+        if let Some(assumed) = self.assumed.as_mut().filter(|_| state == State::Open) {
+            assumed.extend(&intent.premises.unlocked);
+            return Self::read(intent, State::Open, is_in_time(intent, times));
+        }
         let premises_hold = are_unchanged(&intent.premises.unlocked, unlocked);
         Self::read(intent, state, premises_hold && is_in_time(intent, times))
     }

@@ -190,6 +190,48 @@ fn known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_c
     world.wait(reader.snapshot(world.deadline(), names("a"))).expect("the reader waited");
 }
 
+/// Leaves a crashed transaction for each pair of keys, which has locked the first and read the second.
+fn crashed_in_a_row(pairs: &[&str]) -> World {
+    let (mut world, writer) = pair();
+    world.wait(world.set(&writer, "c d", (1, None))).unwrap();
+    world.pass(SECOND);
+    world.hold(|_, ask| ask == Ask::Lock);
+    for pair in pairs {
+        let (writer, mut keys) = (world.client(true, PATIENCE), declare(pair));
+        keys[1].may_write = false;
+        drop(writer.transact_declared(world.deadline(), keys, |all| all[0] = None));
+    }
+    world.pass(20 * MILLISECOND);
+    world.hold(|_, ask| ask != Ask::Lock);
+    world.pass(20 * MILLISECOND);
+    world.crash();
+    assert!(pairs.iter().all(|pair| world.is_locked(&pair[..1])));
+    world
+}
+
+#[test]
+fn no_reader_waits_for_crashed_transactions_that_read_each_others_keys() {
+    for pairs in [&["a b", "b c"][..], &["a b", "b c", "c d"], &["a b", "b a"]] {
+        let mut world = crashed_in_a_row(pairs);
+        let reader = world.client(false, PATIENCE);
+        for keys in ["a", "a b c"] {
+            let found = world.wait(reader.snapshot(world.deadline(), names(keys)));
+            assert!(found.unwrap().iter().all(|it| it.content == Some(Content::string(vec![1]))));
+        }
+    }
+}
+
+/// Both may have validated before the put. If they then commit, `a` was deleted before it.
+#[test]
+fn no_reader_passes_a_transaction_that_must_precede_an_overtaken_one() {
+    for (pairs, last) in [(&["a b", "b c"][..], "c"), (&["a b", "b c", "c d"], "d")] {
+        let mut world = crashed_in_a_row(pairs);
+        world.put(last, vec![2]);
+        let reader = world.client(false, PATIENCE);
+        assert!(world.wait(reader.snapshot(world.deadline(), names("a"))).is_err());
+    }
+}
+
 /// Runs a transaction whose rounds take `round` on a key that a near writer wants whenever it is locked.
 fn run_beside_a_near_writer(round: Micros) {
     let mut world = World::new();

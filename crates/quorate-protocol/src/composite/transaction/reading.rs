@@ -3,6 +3,7 @@
 //! A writer that finds a value expired deletes it before it answers, so that no clock can bring it back.
 //! A reader can't, and calls it expired only once every right clock has passed the deadline.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -17,7 +18,7 @@ use super::waiting::Wait;
 use super::{status, upgrade};
 use crate::client::Cause;
 use crate::client::{Decision, Growth, Operation, Success, Times};
-use crate::composite::executor::Handle;
+use crate::composite::executor::{Handle, all};
 use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::formats::ballot::Ballot;
@@ -27,7 +28,7 @@ use crate::transactions::plaintext::Plaintext;
 use crate::transactions::reads::{ReadStep, Reader};
 use crate::transactions::seen::{Seen, Source};
 use crate::transactions::status::{AttemptId, Copies, State};
-use crate::transactions::version::{Body, Intent, Version};
+use crate::transactions::version::{Body, Intent, Premise, Version};
 
 /// How long a call waits before it looks again at a deadline that is in doubt.
 const CATCH_UP: Micros = 20 * MILLISECOND;
@@ -115,6 +116,8 @@ enum Role {
     Validation,
     /// It checks a premise of another key's intent.
     Nested,
+    /// It is one step of [`follow_premises`].
+    Assuming,
 }
 
 /// What a get can say without waiting.
@@ -135,17 +138,34 @@ enum Glance {
     Unsettled,
 }
 
-/// One look at a key. `earlier` is an earlier time from before it.
+impl Glance {
+    /// What it found, if it need not wait, for a caller that only compares versions.
+    fn without_value(self) -> Option<Seen> {
+        match self {
+            Glance::Found(_, seen) | Glance::Due { seen, has_expired: true, .. } => {
+                let version = Version { annotation: Bytes::new(), ..seen.version.kept(false) };
+                Some(Seen { version, ..seen })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// One look at a key. `earlier` is an earlier time from before it. It also gives the premises that it assumed.
 async fn glance(
     handle: &Handle,
     (key, role): (Id, Role),
     mut first: Option<Success>,
     earlier: Micros,
-) -> Result<Glance, Error> {
+) -> Result<(Glance, Vec<Premise>), Error> {
     let (copies, mut forgotten) =
         handle.with(|it| (it.statuses.copies.clone(), it.copies_forgotten));
     let copies = if first.is_some() { Copies::default() } else { copies };
-    let new_reader = if role == Role::Nested { Reader::nested } else { Reader::new };
+    let new_reader = match role {
+        Role::Caller | Role::Validation => Reader::new,
+        Role::Nested => Reader::nested,
+        Role::Assuming => Reader::assuming,
+    };
     let mut reader = new_reader(&copies);
     drop(copies);
     let mut unlisted = None;
@@ -175,7 +195,7 @@ async fn glance(
                         (intent.old.clone(), None)
                     }
                     (ReadStep::Found(version), times) => (version.clone(), times),
-                    (ReadStep::Wait, _) => return Ok(Glance::Locked(intent.id)),
+                    (ReadStep::Wait, _) => return Ok((Glance::Locked(intent.id), Vec::new())),
                     (ReadStep::Lost, _) => return Err(Cause::BadStatus.into()),
                     _ => continue,
                 }
@@ -183,7 +203,7 @@ async fn glance(
             Body::OldIntent(id, old) if unlisted == Some(id) => (old, None),
             Body::OldIntent(id, old) => {
                 let Some(status) = Box::pin(upgrade::look_up(handle, id)).await? else {
-                    return Ok(Glance::Unsettled);
+                    return Ok((Glance::Unsettled, Vec::new()));
                 };
                 unlisted = Some(id);
                 let Some(version) = status.version_under(key, id, &old) else { continue };
@@ -197,11 +217,43 @@ async fn glance(
         let is_live = version.is_live(Times { earlier, ..times });
         let is_due = version.content.is_some() && is_live != Some(true);
         let seen = Seen { key, version, is_live: is_live == Some(true), watermark, source };
-        return Ok(match is_due {
+        let found = match is_due {
             true => Glance::Due { name, seen, origin, times, has_expired: is_live.is_some() },
             false => Glance::Found(name, seen),
-        });
+        };
+        return Ok((found, reader.into_assumed()));
     }
+}
+
+/// A look at a key that follows premises from one open attempt to the next, and reads each key once. If all
+/// hold, nothing forces any of those attempts to precede the get. It gives nothing if one does not.
+///
+/// Attempts that form a circle can't all commit, since a validation never follows premises this far.
+async fn follow_premises(
+    handle: &Handle,
+    key: Id,
+    earlier: Micros,
+) -> Result<Option<Glance>, Error> {
+    let (found, mut assumed) = glance(handle, (key, Role::Assuming), None, earlier).await?;
+    let mut visited = BTreeMap::new();
+    while !assumed.is_empty() {
+        let premises = std::mem::take(&mut assumed);
+        let keys = premises.iter().map(|premise| premise.key);
+        let keys = BTreeSet::from_iter(keys.filter(|key| !visited.contains_key(key)));
+        let visit = async |key| {
+            let (found, further) = glance(handle, (key, Role::Assuming), None, 0).await?;
+            Ok::<_, Error>((found.without_value(), further))
+        };
+        for (seen, further) in all(keys.into_iter().map(visit)).await? {
+            let Some(seen) = seen else { return Ok(None) };
+            visited.insert(seen.key, seen);
+            assumed.extend(further);
+        }
+        if !premises.iter().all(|premise| premise.is_confirmed_by(&visited[&premise.key])) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(found))
 }
 
 /// Reads an intent. If it is open, this also gives the times that judged its deadlines. The old version is
@@ -262,15 +314,8 @@ fn check_premises(
     .boxed_local()
 }
 
-/// It gives no value, since its callers only compare versions.
 async fn without_waiting(handle: &Handle, get: (Id, Role)) -> Result<Option<Seen>, Error> {
-    Ok(match glance(handle, get, None, 0).await? {
-        Glance::Found(_, seen) | Glance::Due { seen, has_expired: true, .. } => {
-            let version = Version { annotation: Bytes::new(), ..seen.version.kept(false) };
-            Some(Seen { version, ..seen })
-        }
-        _ => None,
-    })
+    Ok(glance(handle, get, None, 0).await?.0.without_value())
 }
 
 /// An attempt's second get of a key. It gives nothing where a caller's get would wait.
@@ -295,7 +340,13 @@ async fn finish(
 ) -> Result<(Name, Seen), Error> {
     let (mut earlier, mut wait) = (0, None::<Wait>);
     loop {
-        match glance(handle, (key, Role::Caller), first.take(), earlier).await? {
+        let (mut found, _) = glance(handle, (key, Role::Caller), first.take(), earlier).await?;
+        if matches!(found, Glance::Locked(_))
+            && wait.as_mut().is_some_and(|wait| wait.should_follow_premises(handle))
+        {
+            found = Box::pin(follow_premises(handle, key, earlier)).await?.unwrap_or(found);
+        }
+        match found {
             Glance::Found(name, seen) => return Ok((name, seen)),
             Glance::Due { name, seen, has_expired: true, .. } if !handle.may_write() => {
                 return Ok((name, seen));

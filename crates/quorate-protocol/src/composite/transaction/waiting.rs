@@ -70,11 +70,25 @@ impl Waits {
 pub(super) struct Wait {
     pub(super) id: AttemptId,
     began: Micros,
+    /// How long it had lasted when the call last followed premises.
+    followed_after: Micros,
 }
 
 impl Wait {
     pub(super) fn new(handle: &Handle, id: AttemptId) -> Self {
-        Self { id, began: handle.now().steady }
+        Self { id, began: handle.now().steady, followed_after: 0 }
+    }
+
+    /// Whether a reader, which can't abort the attempt, should now look for a way past it. That takes many
+    /// reads, so it leaves a live attempt time to end, and then tries whenever its wait has doubled.
+    pub(super) fn should_follow_premises(&mut self, handle: &Handle) -> bool {
+        let (waited, least) =
+            (handle.now().steady - self.began, handle.with(|it| it.pace.least_patience));
+        let is_due = !handle.may_write() && waited >= (least / 4).max(2 * self.followed_after);
+        if is_due {
+            self.followed_after = waited;
+        }
+        is_due
     }
 
     /// Pauses before the next look. A writer aborts the attempt once that seems abandoned.
