@@ -351,3 +351,16 @@ fn a_watch_fetches_the_writers_votes_and_headers_outlive_their_tops() {
     assert_eq!(rig.notices(), [Notice::Certified(1, certified)]);
     assert_eq!(rig.acceptor.headers(&at(5).rank().fingerprint, ballot(5)), [at(5).link().clone()]);
 }
+
+/// A new map makes a call prepare again, and its release of the first promise may be lost.
+#[test]
+fn a_writer_does_not_wait_out_a_long_turn_of_its_own() {
+    for (session, waits) in [(5, false), (6, true)] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.prepare_key(ID, 5, 5 * SECOND, false), Promised);
+        let again = Prepare { ballot: ballot(6), turn: 0, is_urgent: false };
+        assert_eq!(rig.acceptor.prepare(0, session, ID, again).0, Queued);
+        let later = rig.acceptor.prepare(300 * MILLISECOND, session, ID, again).0;
+        assert_eq!(later, if waits { Queued } else { Promised });
+    }
+}

@@ -22,6 +22,8 @@ const FEW: usize = 64;
 const FOR_A_CROWD: Micros = SECOND;
 /// Of a longer turn, rivals wait only for this much. Its writer may be dead, or its write refused.
 const LONGEST_WAIT: Micros = 2 * SECOND;
+/// What is left of a turn once its own session prepares a higher ballot. A write that it sent first is being checked.
+const ABANDONED: Micros = SECOND / 4;
 
 /// A prepare.
 #[derive(Clone, Copy, Debug)]
@@ -192,6 +194,12 @@ impl Queue {
             // The writer will count this answer, so a hand-back that is still on its way must not apply.
             (turn.waiter.session, turn.recall) = (waiter.session, None);
             return Verdict::Promised;
+        }
+        let is_own = |it: &&mut Turn| it.waiter.session == waiter.session && it.ballot < ballot;
+        if let Some(Turn { waiter, ends, .. }) = self.turn.as_mut().filter(is_own) {
+            let excess = waiter.length.saturating_sub(LONGEST_WAIT);
+            (*ends, waiter.length) =
+                ((*ends - excess).min(scene.now + ABANDONED), waiter.length - excess);
         }
         let is_first = self.waiters.is_empty() && self.deferred.is_none();
         if is_first && self.may_begin(ballot, scene) {
