@@ -69,7 +69,7 @@ The code is `cut/` in `quorate-client`, and `replica/session/holds.rs`. A member
 
 A backup works in rounds. A round reads each member's feed, with fingerprints, from where the last round stopped. A list counts only
 once a request of that round has reached the feed's end, and only in the member's latest incarnation. An id's copy is *confirmed* if 2f+1 lists
-showed one record, or none, before the copy's get, and 2f+1 show the same now. The round gets every other id again. These gets take any current write, even an undecided one, so they need no writer.
+showed one record, or none, before the copy's get, and 2f+1 show the same now. The round gets every other id again. These gets take any current write, even an undecided one, so they need no writer. [Those are followed](bugs/copy-holds-a-refused-write.md) once the hold ends.
 If none finds a newer write than was copied, every copy was current when the round began. A round covers all groups, and begins after the last one's gets have ended.
 
 Intents are resolved by the copied status records, so a transaction that was open at that instant is absent. But one that has validated its keys precedes

@@ -21,12 +21,13 @@ One that has only had its sessions ended, as by 0.3.0, is still listed as a memb
 ## The same kind elsewhere
 
 - `Rotator::finish` took its key from the latest charter. A command that paused after `begin`, while another copy finished that rotation and made its own, reported the other's as its success. The tester saw this by reading. It now fails as overtaken.
-- `rotate --disks-restored` with a damaged rotation record printed "rotated to generation 1" and exited with 0, having repeated no revocation. It now refuses, unless `--keep` is given.
+- `rotate --disks-restored` with a damaged or missing rotation record printed "rotated to generation 1" and exited with 0, having repeated no revocation. It now refuses, unless `--keep` is given.
 
-## A suspect that is no bug
+## A repeated command locked out a new credential
 
-The tester killed `rotate --keep A`, ran `share B` and repeated the first command, which rotated twice and locked B out. That repeats every time, and is what `--keep` means.
-An owner who has shared the key with B by mistake gives the very same commands, and keeping B would then be this bug again. `share` undoes a lockout, and nothing undoes a leak.
-The command now names those who will lose access before it begins, and the manual says to resume without `--keep`.
+Two testers killed `rotate --keep A`, ran `share B` and repeated the first command, which rotated twice and locked B out with no word.
+An owner who has shared the key with B by mistake gives the very same commands, so keeping B and exiting with 0 would be the first bug again.
+A first fix only named B before it went on, which nobody reads in a script. Now the command finishes the rotation, names B and exits with 2. A further run locks B out.
+It does not stop if a revoked credential has the key, since the second rotation is then urgent.
 
 **The tests** are in `crates/quorate/tests/commands/rotation/interrupted.rs`, and `a_damaged_rotation_record_does_not_pass_for_mending_a_restore`.

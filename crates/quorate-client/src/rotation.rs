@@ -18,6 +18,7 @@
 //! Keep the last [certificate](Rotator::certificate), and open the next `Rotator` with it. Servers whose
 //! disks are restored from an earlier time have forgotten it.
 
+mod erased;
 mod job;
 mod register;
 mod revocations;
@@ -29,14 +30,15 @@ use std::time::{Duration, Instant};
 use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::PublicKey;
 pub use quorate_protocol::formats::ballot::Era;
+use quorate_protocol::formats::era::EraReport;
 pub use quorate_protocol::formats::era::{Charter, CharterError, EraCertificate, Holdup};
-use quorate_protocol::formats::era::{EraReport, Keyring};
 use quorate_protocol::map::{GroupId, Map, SLOTS};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::eras::{Eras, is_complete};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Now;
 
+use self::erased::Seen;
 pub use self::job::Bookmark;
 use self::register::Register;
 use crate::admin::{Admin, Surveys};
@@ -83,8 +85,7 @@ pub struct Rotator {
     admin: Admin,
     register: Register,
     eras: Eras,
-    /// The data keys of every charter that it has seen, which may be one that a restore had erased.
-    data_keys: BTreeSet<Era>,
+    seen: Seen,
     /// Whether its charter is one that the cluster has had, and not just the one that it was opened with.
     has_delivered: bool,
 }
@@ -104,7 +105,7 @@ impl Rotator {
             register: Register::open(owner, map.clone(), options.clone())?,
             client: Client::new(map, &owner.own_access(), options)?,
             eras: Eras::new(owner.namespace()),
-            data_keys: BTreeSet::new(),
+            seen: Seen::default(),
             has_delivered: false,
         };
         let is_own = known.is_none_or(|known| rotator.learn(known.clone()));
@@ -129,9 +130,10 @@ impl Rotator {
             self.learn(self.owner.sign(plan)?);
         }
         self.deliver()?;
+        self.repeat_erased()?;
         // A charter that a restore had erased may have come back, and outranked a later one, or lost to it.
         let mut whole = self.charter().clone();
-        self.data_keys.iter().for_each(|key| whole.retire(*key));
+        self.seen.data_keys.iter().for_each(|key| whole.retire(*key));
         for member in agreed.iter().flat_map(|it| register::outranked_members(it, self.charter())) {
             whole = whole.clone().add_member(member, Default::default()).unwrap_or(whole);
         }
@@ -180,11 +182,7 @@ impl Rotator {
         let Some(verified) = own.and_then(|it| it.verify(&self.owner.cluster)) else {
             return false;
         };
-        if let Some(Charter { keyring: Keyring { current, previous, .. }, retired, .. }) =
-            verified.charter()
-        {
-            self.data_keys.extend(retired.into_keys().chain([current, previous]));
-        }
+        verified.charter().inspect(|charter| self.seen.add(charter));
         self.eras.learn(verified);
         true
     }

@@ -71,7 +71,14 @@ impl Key {
         let (origin, watermark, times) = (self.origin, Ballot::ZERO, Some(times));
         let missing_under = self.plaintext.is_none().then(Default::default);
         let rank = Rank { ballot: origin, ..Rank::ABSENT };
-        let source = Some(Source { rank, origin, watermark, missing_under });
+        let source = Some(Source {
+            rank,
+            origin,
+            watermark,
+            missing_under,
+            ancestors: [Rank::ABSENT.fingerprint; _],
+            is_decided: true,
+        });
         let success = Success {
             found: self.plaintext.clone().map(Vec::from),
             source,

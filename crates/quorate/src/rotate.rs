@@ -52,15 +52,12 @@ pub(crate) fn last_charter(owner: &Path) -> Option<Charter> {
 }
 
 fn recorded_charter(path: &Path) -> Option<Charter> {
-    read_record(path).ok()??.charter()
+    read_record(path).ok()?.charter()
 }
 
-fn read_record(path: &Path) -> Result<Option<EraCertificate>, quorate_files::Error> {
+fn read_record(path: &Path) -> Result<EraCertificate, quorate_files::Error> {
     let old = read_public(path, OLD_RECORD_FILE).map(|OldRecord(it)| EraCertificate::Decree(it));
-    match old.or_else(|_| read_public(path, RECORD_FILE)) {
-        Err(error) if error.is_not_found() => Ok(None),
-        read => read.map(Some),
-    }
+    old.or_else(|_| read_public(path, RECORD_FILE))
 }
 
 /// A rotator whose charters go to the rotation record.
@@ -73,10 +70,12 @@ impl Session {
     fn open(owner: &Owner, target: &Target, global: &Global) -> anyhow::Result<Self> {
         let path = record_path(&target.owner);
         // The cluster has the charter too, and a thief must be shut out whatever has become of this file.
-        let recorded = read_record(&path).unwrap_or_else(|error| {
-            note(format_args!("{error}. The cluster's record is used"));
-            None
+        let recorded = read_record(&path).inspect_err(|error| {
+            if !error.is_not_found() {
+                note(format_args!("{error}. The cluster's record is used"));
+            }
         });
+        let recorded = recorded.ok();
         let options = Options { timeout: TIMEOUT, ..Options::default() };
         let rotator = Rotator::open(owner, target.map(global)?, options, recorded.as_ref())
             .with_context(|| format!("opening the namespace with {}", path.display()))?;
@@ -92,7 +91,8 @@ impl Session {
         // Another command may have recorded a later one meanwhile.
         let is_news = recorded_charter(&self.path)
             .is_none_or(|it| it.edition() < self.rotator.charter().edition());
-        if let Some(latest) = self.rotator.certificate().filter(|_| is_news)
+        if let Some(latest) =
+            self.rotator.certificate().filter(|_| is_news && self.rotator.is_charter_whole())
             && let Err(error) = quorate_files::write_public(&self.path, RECORD_FILE, latest)
         {
             // The owner's file may be on a medium that can't be written, and a thief must still be shut out.
@@ -175,11 +175,8 @@ pub(crate) fn rotate(
     if is_rotating && wanted != members && recorded < last.keyring.current {
         return Err(RotationError::Overtaken).context(format!(
             "a rotation to generation {generation} is under way, and keeps other credentials; run \
-             this again to finish that one and then make yours"
+             this again to finish that one"
         ));
-    }
-    if !left_out.is_empty() {
-        note(format_args!("these have the data key, and will lose access: {}", left_out.join(" ")));
     }
     if is_rotating {
         note(format_args!("resuming the rotation to generation {generation}"));
@@ -191,6 +188,13 @@ pub(crate) fn rotate(
     // A rotation that a restore has brought back may have been shared or followed since.
     let is_as_asked = keep.is_empty() || (is_rotating && wanted == members && !is_restored);
     let is_leaked = is_rotating && !revoked.is_empty();
+    // The command may be a mere repeat, from before those were given the key.
+    ensure!(
+        !is_rotating || left_out.is_empty() || is_leaked || is_restored,
+        "the rotation to generation {generation} is finished, but --keep leaves out {}, which that \
+         rotation or `share` has let in. To lock them out, run this again",
+        left_out.join(", ")
+    );
     if is_leaked {
         note(format_args!("a revoked credential has generation {generation}, so another follows"));
     }

@@ -15,6 +15,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
 use super::spool::Spool;
 use super::table::{Review, Writer};
+use super::undecided::Undecided;
 use super::views::{Copy, Row};
 use super::{Patience, failed, share_before};
 use crate::Client;
@@ -44,6 +45,7 @@ struct Batch {
 pub(super) struct Gets {
     pub(super) spool: Spool,
     pub(super) decisions: Decisions,
+    pub(super) undecided: Undecided,
     /// Why the last unreadable record was so.
     pub(super) unreadable: Reason,
     lanes: Lanes,
@@ -60,6 +62,7 @@ impl Gets {
         Self {
             spool,
             decisions: Decisions::default(),
+            undecided: Undecided::default(),
             unreadable: Reason::Malformed,
             lanes: Lanes::to_one_group(client, 1),
             room: client.room().count(0),
@@ -78,6 +81,11 @@ impl Gets {
         }
     }
 
+    /// How many gets may be in flight.
+    pub(super) fn at_once(&self) -> usize {
+        (self.window.bytes() / self.largest.max(1)).clamp(1, self.window.size().min(self.room))
+    }
+
     /// Gets each id of `review`, and says whether any was not what its copy is. If a get finds the
     /// write that one before the round found, nothing newer was saved when the round began.
     pub(super) fn run(
@@ -90,8 +98,7 @@ impl Gets {
         let (mut begun, mut written, mut in_flight, mut count) = (0, 0, 0, 0);
         let mut has_changed = false;
         loop {
-            let window = self.window.size().min(self.room);
-            let window = (self.window.bytes() / self.largest.max(1)).clamp(1, window);
+            let window = self.at_once();
             while in_flight + window.min(RUN) <= window && ended.len() < AHEAD {
                 let rows = std::iter::from_fn(|| review.next().transpose()).take(window.min(RUN));
                 let rows = rows.collect::<io::Result<Vec<_>>>().map_err(failed)?;
@@ -129,7 +136,11 @@ impl Gets {
                     read => {
                         let found = read.as_ref().ok().and_then(|read| read.found.as_ref());
                         self.window.ended(began, now, found.map_or(0, Vec::len));
-                        has_changed |= self.keep(&mut batch.rows[place].1, read).map_err(failed)?;
+                        let (id, row) = &mut batch.rows[place];
+                        if let Ok(Success { source: Some(source), .. }) = &read {
+                            self.undecided.note(*id, source);
+                        }
+                        has_changed |= self.keep(row, read).map_err(failed)?;
                         in_flight -= 1;
                     }
                 }
@@ -174,6 +185,15 @@ impl Gets {
         {
             return Ok(false);
         }
+        self.replace(row, read)
+    }
+
+    /// The same, even if the result is older than the copy.
+    pub(super) fn replace(
+        &mut self,
+        row: &mut Row,
+        read: Result<Success, Reason>,
+    ) -> io::Result<bool> {
         let noted = read.and_then(|read| {
             let Some((plaintext, source)) = read.found.zip(read.source) else { return Ok(None) };
             let copied = (plaintext.into(), source.origin);
@@ -210,7 +230,11 @@ fn a_copy_stays_only_beside_an_older_write_or_an_absence_that_no_drop_explains()
     let rank = |counter| Rank { ballot: Ballot::at(Era::FIRST, counter), ..Rank::ABSENT };
     let stays = |found, missing_under| {
         let (origin, watermark) = Default::default();
-        is_older(&Source { rank: found, origin, watermark, missing_under }, rank(5))
+        let (ancestors, is_decided) = ([Rank::ABSENT.fingerprint; _], true);
+        is_older(
+            &Source { rank: found, origin, watermark, missing_under, ancestors, is_decided },
+            rank(5),
+        )
     };
     let absent =
         |counter, clock| stays(Rank::ABSENT, Some(Horizon { ballot: rank(counter).ballot, clock }));

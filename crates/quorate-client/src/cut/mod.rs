@@ -14,6 +14,7 @@ mod lists;
 mod rounds;
 mod spool;
 mod table;
+mod undecided;
 mod views;
 
 use std::io;
@@ -48,7 +49,9 @@ pub enum Unavailable {
     LargeGroups,
     #[error("the namespace changes faster than it can be read; slow its writers down")]
     Busy,
-    #[error("transactions end before their decisions can be read; run it nearer to the servers")]
+    #[error(
+        "writes or transactions end before their decisions can be read; run it nearer to the servers"
+    )]
     Undecided,
 }
 

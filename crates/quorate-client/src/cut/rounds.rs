@@ -17,6 +17,7 @@ use super::feeds::Feeds;
 use super::gets::Gets;
 use super::spool::Spool;
 use super::table::{AllLists, Table};
+use super::undecided::Fate;
 use super::views::{Copy, Mentions};
 use super::{Patience, Settings, TICK, Unavailable};
 use crate::Client;
@@ -168,8 +169,7 @@ impl<'a> Rounds<'a> {
                     continue;
                 }
                 Ok(false) => {
-                    self.groups.values().for_each(Feeds::release);
-                    if self.place_open_transactions()? {
+                    if self.follow_undecided_writes()? && self.place_open_transactions()? {
                         break;
                     }
                     why = Unavailable::Undecided;
@@ -206,6 +206,23 @@ impl<'a> Rounds<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Ends the hold. Says whether the copy's undecided writes may stay.
+    fn follow_undecided_writes(&mut self) -> io::Result<bool> {
+        let (at_once, release) =
+            (self.gets.at_once(), || self.groups.values().for_each(Feeds::release));
+        let fate = self.gets.undecided.follow(self.client, &self.table, at_once, release)?;
+        let Fate::Doubtful(mut older) = fate else { return Ok(true) };
+        older.sort_unstable_by_key(|(id, _)| *id);
+        let mut corrected = self.table.writer(&self.map)?;
+        for (id, read) in older {
+            let mut row = self.table.lookup()(id)?;
+            self.gets.replace(&mut row, Ok(read))?;
+            corrected.push(id, &row)?;
+        }
+        self.table.add([corrected])?;
+        Ok(false)
     }
 
     /// Adds the open transactions that must precede the copy's writes. Says whether it knows of all.

@@ -235,9 +235,8 @@ impl Table {
     }
 
     /// Adds runs that share no id.
-    pub(super) fn add(&mut self, writers: [Writer; 2]) -> io::Result<()> {
-        let [first, second] = writers.map(Writer::finish);
-        let mut runs = [first?, second?];
+    pub(super) fn add(&mut self, writers: impl IntoIterator<Item = Writer>) -> io::Result<()> {
+        let mut runs = writers.into_iter().map(Writer::finish).collect::<io::Result<Vec<_>>>()?;
         runs.sort_by_key(|run| std::cmp::Reverse(run.length));
         self.runs.extend(runs.into_iter().filter(|run| run.length > 0));
         Ok(())

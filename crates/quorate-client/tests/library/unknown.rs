@@ -198,3 +198,37 @@ fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
     let hasty = reader.with_timeout(Duration::from_millis(200));
     assert!(hasty.get("k").wait().is_err(), "the put is still undecided");
 }
+
+/// Takes a reader's copy while a put of "new" is undecided. Once the copy has read that put, its only holder
+/// stops, and `meanwhile` runs.
+fn copy_around_a_lost_put(meanwhile: impl Fn(&TestCluster)) -> Vec<Vec<u8>> {
+    let mut cluster = TestCluster::start(1);
+    cluster.client().put("k", "old").wait().unwrap();
+    begin_outage(&mut cluster);
+    assert!(fail(&cluster.client(), |client| client.put("k", "new")).is_outcome_unknown());
+    run_without(&mut cluster, 1);
+
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    let mut rounds = 0;
+    let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {
+        rounds += 1;
+        // The second round has changed nothing.
+        if rounds == 2 {
+            run_without(&mut cluster, 0);
+            meanwhile(&cluster);
+        }
+    });
+    Vec::from_iter(cut.unwrap().unwrap().map(|entry| entry.unwrap().value))
+}
+
+#[test]
+fn a_copy_gives_up_an_undecided_write_that_loses_to_another() {
+    let append = |cluster: &TestCluster| drop(cluster.client().update("k", append).wait().unwrap());
+    assert_eq!(copy_around_a_lost_put(append), [b"old+"]);
+}
+
+#[test]
+fn a_copy_gives_up_an_undecided_write_that_a_quorum_lacks() {
+    let get = |cluster: &TestCluster| drop(cluster.client().get("k").wait().unwrap());
+    assert_eq!(copy_around_a_lost_put(get), [b"old"]);
+}

@@ -8,6 +8,8 @@ use crate::certificate::Certificate;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::Horizon;
 use crate::formats::write::Flags;
+use crate::formats::write::LONGEST_TRAIL;
+use crate::record::Fingerprint;
 use crate::register::{Goal, Parent, Purpose};
 use crate::rules::clock::Times;
 use crate::time::{MILLISECOND, Micros, Now};
@@ -227,6 +229,10 @@ pub struct Source {
     pub watermark: Ballot,
     /// Present if the key is absent. Any write that it had was dropped under this horizon.
     pub missing_under: Option<Horizon>,
+    /// Its write's trail, filled up with [`Fingerprint::ABSENT`].
+    pub ancestors: [Fingerprint; LONGEST_TRAIL],
+    /// Only a peek can end with a write that is not.
+    pub is_decided: bool,
 }
 
 /// How an operation succeeded.

@@ -241,6 +241,17 @@ impl Spawner {
         })
     }
 
+    /// The same, but each write is decided too. A reader may have to wait for a writer.
+    pub fn read_decided_records(
+        &self,
+        deadline: Micros,
+        ids: Vec<Id>,
+    ) -> Spawned<Vec<Result<Success, Error>>> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            Ok(join_all(ids.into_iter().map(|id| handle.start(id, Operation::Get))).await)
+        })
+    }
+
     /// Waits for each attempt's decision, and calls it open if it has none by half of the time. It fails if
     /// one has left no trace.
     pub fn follow(

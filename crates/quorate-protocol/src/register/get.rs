@@ -49,6 +49,7 @@ pub struct Get {
     /// The write whose value it has asked for.
     fetching: Option<Fingerprint>,
     takes_undecided: bool,
+    has_taken_undecided: bool,
     needs_value: bool,
 }
 
@@ -66,6 +67,7 @@ impl Get {
             answered: BTreeSet::new(),
             fetching: None,
             takes_undecided: false,
+            has_taken_undecided: false,
             needs_value: true,
         }
     }
@@ -85,6 +87,11 @@ impl Get {
     /// Whether 2f+1 members have answered, and it has found no candidate to end with.
     pub fn is_undecided(&self) -> bool {
         self.fetching.is_none() && self.tally.has_quorum(|_| true)
+    }
+
+    /// Once it has ended, whether that was with a candidate that is not decided.
+    pub fn has_taken_undecided(&self) -> bool {
+        self.has_taken_undecided
     }
 
     /// The members that have answered, and never with this top.
@@ -120,6 +127,7 @@ impl Get {
     /// Takes the next steps, if what it has heard allows any.
     pub fn act(&mut self, cx: &mut impl Context, out: &mut Vec<GetStep>) {
         let decided = self.known.decided(cx, &self.tally, |_| true);
+        self.has_taken_undecided = decided.is_none();
         let undecided = || self.known.highest(cx, &self.tally, |_| self.takes_undecided);
         let Some(found) = decided.or_else(undecided) else {
             if self.rounds < EAGER_ROUNDS && cx.faults().is_quorum(self.answered.iter().copied()) {

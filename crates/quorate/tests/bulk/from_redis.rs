@@ -152,3 +152,13 @@ fn a_part_of_a_cluster_is_refused_and_no_error_shows_a_password() {
         fails(output, "can't read from Redis");
     }
 }
+
+#[test]
+fn it_counts_no_lifetime_from_a_wrong_clock() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    source.run("SET session v EX 500");
+    let slow = format!("REDISCLI_AUTH={PASSWORD} faketime -m --exclude-monotonic -f -600");
+    let script = format!(r#"{slow} "$0" import --from '{}'"#, source.url);
+    fails(pipes::shell(&cluster, &script), "clock");
+}

@@ -279,6 +279,8 @@ impl Registers {
             Operation::Get | Operation::Peek => {
                 let top = self.top(running.id);
                 success.source = Some(Source {
+                    ancestors: [Rank::ABSENT.fingerprint; _],
+                    is_decided: true,
                     rank: Rank { ballot: top.ballot, ..Rank::ABSENT },
                     origin: top.origin,
                     watermark: self.watermark,

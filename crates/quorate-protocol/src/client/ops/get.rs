@@ -11,7 +11,7 @@ use crate::client::{Cause, Cipher, Progress, Source, Success, Times};
 use crate::formats::ballot::Rank;
 use crate::formats::bounds::Bounds;
 use crate::formats::messages::{self, Ask, Tell};
-use crate::record::Id;
+use crate::record::{Fingerprint, Id};
 use crate::register::{self, GetStep, Read};
 use crate::time::{MILLISECOND, Micros, Now};
 
@@ -168,7 +168,11 @@ impl Get {
         let length = read.write.as_ref().map_or(0, |write| write.ciphertext().len());
         self.has_raced = self.get.rounds() > 1 && length <= contended::LONGEST_VALUE;
         let times = cx.read_times(round.group, self.began);
-        cx.end_read(&self.readers, self.id, (&read, None), times);
+        let mut result = cx.success_of(&read, None, times);
+        if let Ok(Success { source: Some(source), .. }) = &mut result {
+            source.is_decided = !self.get.has_taken_undecided();
+        }
+        cx.give_result(&self.readers, self.id, &read, result);
     }
 }
 
@@ -189,7 +193,10 @@ impl<C: Cipher> Context<C> {
         };
         let rank = decider.or(write.as_ref().map(|write| write.rank())).unwrap_or(Rank::ABSENT);
         let origin = write.as_ref().map(|write| write.header().origin()).unwrap_or_default();
-        let source = Some(Source { rank, origin, watermark: *watermark, missing_under });
+        let trail = write.as_ref().map_or(&[][..], |write| &write.header().trail);
+        let ancestors = std::array::from_fn(|at| *trail.get(at).unwrap_or(&Fingerprint::ABSENT));
+        let (watermark, is_decided) = (*watermark, true);
+        let source = Some(Source { rank, origin, watermark, missing_under, ancestors, is_decided });
         Ok(Success { found, source, times, ..Success::default() })
     }
 
@@ -202,10 +209,20 @@ impl<C: Cipher> Context<C> {
         (read, decider): (&Read, Option<Rank>),
         times: Option<Times>,
     ) {
+        let result = self.success_of(read, decider, times);
+        self.give_result(readers, id, read, result);
+    }
+
+    fn give_result(
+        &mut self,
+        readers: &[JobId],
+        id: Id,
+        read: &Read,
+        result: Result<Success, Cause>,
+    ) {
         let length = read.write.as_ref().map_or(0, |write| write.ciphertext().len());
         let (served, others) = readers.split_at(readers.len().min(COPY_BYTES / length.max(1)));
         others.iter().for_each(|&job| self.repeat_get(job, id));
-        let result = self.success_of(read, decider, times);
         for (result, &job) in std::iter::repeat_n(result, served.len()).zip(served) {
             match result {
                 Ok(success) => self.jobs.succeed(job, success),

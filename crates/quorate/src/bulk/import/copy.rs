@@ -52,7 +52,7 @@ fn put_all(
                 match page.pop() {
                     Some(Ok(entry)) => return Ok(Some((entry, 0))),
                     Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,
-                    None => match source.next().context(READ_FAILED)? {
+                    None => match source.next(client).context(READ_FAILED)? {
                         Some(next) => (seen, page) = (seen + next.len(), next),
                         None => return Ok(None),
                     },

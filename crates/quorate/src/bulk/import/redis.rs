@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_client::collections::Data;
-use quorate_client::{Content, Entry, MAX_NAME, Reason};
+use quorate_client::{Client, Content, Entry, MAX_NAME, Reason};
 use quorate_commands::Unstorable;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use redis::{Cmd, Connection, IntoConnectionInfo, ProtocolVersion, Value, cmd, pipe};
@@ -92,7 +92,7 @@ impl Source {
     }
 
     /// The next keys, or `None` at the end. A key may come twice.
-    pub(super) fn next(&mut self) -> Result<Option<Vec<Found>>> {
+    pub(super) fn next(&mut self, client: &Client) -> Result<Option<Vec<Found>>> {
         while self.listed.is_empty() {
             let Some(cursor) = self.cursor else { return Ok(None) };
             self.list(cursor)?;
@@ -117,9 +117,19 @@ impl Source {
         if wanted.is_empty() {
             return Ok(Some(found));
         }
-        let replies: Vec<(String, Value, i64)> = reads.query(&mut self.connection)?;
+        let replies: Vec<(String, Value, i64)> = match reads.query(&mut self.connection) {
+            Err(error) if error.to_string().contains("OOM") => {
+                bail!(
+                    "it is full, and then refuses to read a value with its deadline; raise its maxmemory"
+                )
+            }
+            replies => replies?,
+        };
         ensure!(replies.len() == wanted.len(), "a reply is missing");
-        let origin = if self.tells_deadlines { 0 } else { Now::read().wall };
+        // This fails on a clock that is far from the replicas', even if the source shares it.
+        let has_deadline = replies.iter().any(|(.., millis)| *millis >= 0);
+        let now = if has_deadline { client.times(&wanted[0].name).wait()?.later } else { 0 };
+        let origin = if self.tells_deadlines { 0 } else { now };
         for (key, (kind, value, millis)) in wanted.into_iter().zip(replies) {
             let deadline = Micros::try_from(millis).ok().map(|it| it.saturating_mul(MILLISECOND));
             let content = match &*kind {

@@ -36,7 +36,7 @@ fn revoking_a_credential_that_lacks_the_new_key_costs_no_second_rotation() {
 }
 
 #[test]
-fn a_credential_that_was_shared_meanwhile_stays_unless_keep_leaves_it_out() {
+fn a_credential_that_was_shared_meanwhile_outlasts_a_repeated_command() {
     let dev = Dev::start("--gateways 0");
     let [(web, _), (late, client)] = ["web", "late"].map(|name| issue(&dev, name, "writer"));
     let resume = |options| {
@@ -48,8 +48,10 @@ fn a_credential_that_was_shared_meanwhile_stays_unless_keep_leaves_it_out() {
     client.put("key", "value").wait().unwrap();
 
     let (begun, ran) = resume(" --keep web");
-    assert!(ran.stderr.contains(&format!("will lose access: {late}")), "{}", ran.stderr);
-    follows(&dev, ran, begun);
+    ran.fails(2, &format!("--keep leaves out {late}"));
+    assert!(generation(&dev) == begun && !latest(&dev).keyring.is_rotating);
+    client.put("key", "value").wait().unwrap();
+    follows(&dev, dev.run(&format!("namespace rotate {OWNER} --keep web")), begun);
     assert_eq!(client.get("key").wait(), Err(left_behind(&dev)));
 }
 

@@ -149,5 +149,7 @@ fn a_damaged_rotation_record_does_not_pass_for_mending_a_restore() {
     flip(&dev, RECORD, 60, 1);
     let line = format!("namespace rotate {OWNER} --disks-restored");
     dev.run(&line).fails(2, "repeat the revocations");
+    fs::remove_file(dev.path(RECORD)).unwrap();
+    dev.run(&line).fails(2, "repeat the revocations");
     dev.run(&format!("{line} --keep kept")).ok();
 }

@@ -304,6 +304,33 @@ fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
 }
 
 #[test]
+fn another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation() {
+    for rotates in [false, true] {
+        let mut dev = Dev::start("--gateways 0");
+        ["kept", "thief", "left-out", "leaver"]
+            .iter()
+            .for_each(|it| drop(issue(&dev, it, "writer")));
+        fs::copy(dev.path("cluster/client/dev.owner"), dev.path("second.owner")).unwrap();
+        dev.run("--config kept.toml put key saved").ok();
+        with_each_disk(&mut dev, copy);
+        dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+        if rotates {
+            dev.run(&format!("namespace rotate {OWNER} {KEEP} leaver")).ok();
+        }
+        restore_all(&mut dev);
+        dev.run("namespace revoke leaver --owner second.owner").ok();
+        dev.run(&format!("namespace rotate {OWNER} --disks-restored")).ok();
+
+        for (name, is_out) in [("thief", true), ("leaver", true), ("left-out", rotates)] {
+            let ran = dev.run(&format!("--config {name}.toml put other value"));
+            assert_eq!(ran.code, if is_out { 2 } else { 0 }, "{name}: {}", ran.stderr);
+        }
+        dev.run("--config thief.toml get key").fails(2, "revoked");
+        assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+    }
+}
+
+#[test]
 fn a_restore_needs_consent_while_a_member_is_silent() {
     let dev = Dev::start("--gateways 0");
     dev.run("put key value").ok();
