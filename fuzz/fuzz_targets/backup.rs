@@ -2,7 +2,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/quorate/src/bulk/lines.rs"]
+#[path = "../../crates/quorate/src/bulk/lines/mod.rs"]
 mod lines;
 #[allow(dead_code)]
 #[path = "../../crates/quorate/src/bulk/manifest.rs"]
@@ -14,6 +14,7 @@ use manifest::Manifest;
 use quorate_client::Entry;
 use quorate_client::collections::Data;
 use quorate_client::keys::{Owner, Role};
+use quorate_client::spooled::Whole;
 use quorate_fuzz::Edit;
 use quorate_fuzz::keys::{KEYS, MAP, WRITER};
 
@@ -35,10 +36,10 @@ fn export() -> Vec<u8> {
     let line = |(earlier, data): (u64, Data)| {
         let (name, content) = (vec![0x7e + earlier as u8], data.encode().unwrap());
         let deadline = earlier.checked_sub(2);
-        lines::export_entry(
-            earlier,
-            Entry { name, kind: content.kind, value: content.bytes, deadline },
-        )
+        let entry = Entry { name, kind: content.kind, value: content.bytes, deadline };
+        let mut line = Vec::new();
+        lines::export_entry(earlier, &Whole::InMemory(entry), &mut line).unwrap();
+        line
     };
     (0..).zip(values).flat_map(line).chain(lines::export_end(5).bytes()).collect()
 }
@@ -49,9 +50,11 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
 
     let (mut decoder, mut input, mut line) = (lines::Decoder::default(), &files[0][..], Vec::new());
     while lines::read(&mut input, &mut line).unwrap() {
-        if let Ok(Some(entry)) = decoder.decode(&line) {
-            let again = lines::encode(entry.clone());
-            assert_eq!(decoder.decode(&again).unwrap(), Some(entry));
+        if let Ok(Some(entry)) = decoder.decode(&line, lines::Rest::after(&line, &mut input)) {
+            let mut again = Vec::new();
+            lines::write(&entry, &mut again).unwrap();
+            let again = decoder.decode(&again, std::io::empty()).unwrap().unwrap();
+            assert_eq!(again.into_entry(), entry.into_entry());
         }
     }
     if let Ok((manifest, Some(_))) = Manifest::parse(&files[1]) {

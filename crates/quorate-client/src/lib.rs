@@ -48,6 +48,8 @@ pub mod collections;
 pub mod cut;
 pub mod keys;
 pub mod rotation;
+#[doc(hidden)]
+pub mod spooled;
 
 mod certificate_log;
 mod client;
@@ -70,6 +72,7 @@ mod room;
 mod scan;
 mod seal;
 mod share;
+mod spool;
 mod transaction;
 mod version;
 

@@ -11,6 +11,8 @@ mod incremental;
 mod kinds;
 #[path = "bulk/live_keys.rs"]
 mod live_keys;
+#[path = "bulk/long_lists.rs"]
+mod long_lists;
 #[path = "bulk/pipes.rs"]
 mod pipes;
 #[path = "bulk/resuming.rs"]

@@ -1,37 +1,32 @@
-//! The thread of a stream of changes. It gets the keys that the groups' trackers name.
+//! The thread of a stream of changes. It gives every key once, and then what the groups' trackers name.
 
 use std::time::Duration;
 
 use futures_channel::mpsc::Sender;
-use futures_util::future::{LocalBoxFuture, poll_fn};
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::StreamExt;
+use futures_util::future::poll_fn;
 use pollster::block_on;
 use quorate_net::Endpoint;
-use quorate_protocol::changes::{REVIEW_INTERVAL, Reading};
+use quorate_protocol::changes::REVIEW_INTERVAL;
 use quorate_protocol::client;
-use quorate_protocol::composite::{Answer, Runtime};
-use quorate_protocol::envelope::Space;
+use quorate_protocol::composite::Runtime;
 use quorate_protocol::listing::Ending;
 use quorate_protocol::map::{Map, SLOTS, SlotSet};
-use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
+use super::gets::{BATCH, Gets};
 use super::group::Group;
-use super::{ChangesError, Cursor, Event, Item};
+use super::{ChangesError, Cursor, Event, Item, Spooled};
 use crate::client::Direct;
 use crate::driver::client_event;
 use crate::lister::first_id;
-use crate::{Client, Entry, Error, ErrorKind, Reason};
+use crate::spooled::{Head, Whole};
+use crate::{Client, Error, ErrorKind, Reason};
 
 const TICK: Duration = Duration::from_millis(5);
-/// The most gets that end together, and that are under way. They share the bytes.
-const BATCH: usize = 1024;
-const MOST_GETS: usize = 8192;
-const MOST_BYTES: usize = 16 << 20;
 
 type Outlet = Sender<Vec<Item>>;
-type Got = Result<(Reading, Option<Event>), Error>;
 
 pub(super) fn run(client: &Client, cursor: Option<Cursor>, mut outlet: Outlet) {
     let cursor = begin(client, cursor, &mut outlet);
@@ -73,17 +68,46 @@ fn begin(
         Some(it) => it,
         None => follow(client, guess_cursor(client)?, outlet, Goal::Cursor)?,
     };
-    send(outlet, vec![Ok(Event::Cursor(cursor.clone()))])?;
-    let mut entries = client.scan().ready_chunks(BATCH / 16);
-    while let Some(chunk) = block_on(entries.next()) {
-        let item = |entry: Result<Entry, Error>| match entry {
-            Ok(entry) => Ok(Ok(Event::Written(entry))),
-            Err(error) if error.is_retryable() => delay(error),
-            Err(error) => Err(ChangesError::Failed(error)),
-        };
-        send(outlet, chunk.into_iter().map(item).collect::<Result<_, _>>()?)?;
+    send(outlet, vec![Ok(Spooled::Other(Event::Cursor(cursor.clone())))])?;
+    let mut entries = client.scan().heads_only().ready_chunks(BATCH / 16);
+    while let Some(entries) = block_on(entries.next()) {
+        let (mut chunk, mut heads) = (Vec::new(), Vec::new());
+        for entry in entries {
+            match entry.map(Whole::of) {
+                Ok(Ok(whole)) => chunk.push(Ok(Spooled::Written(whole))),
+                Ok(Err(head)) => heads.push(head),
+                Err(error) => chunk.push(delay_scan(error)?),
+            }
+        }
+        send(outlet, chunk)?;
+        give_lists(client, heads, outlet)?;
     }
     Ok(Cursor { has_scanned: true, ..cursor })
+}
+
+/// A scan can't get past a key, so it fails unless that may be read the next time.
+fn delay_scan(error: Error) -> Result<Item, ChangesError> {
+    if error.is_retryable() { delay(error) } else { Err(ChangesError::Failed(error)) }
+}
+
+fn give_lists(
+    client: &Client,
+    mut left: Vec<Head>,
+    outlet: &mut Outlet,
+) -> Result<(), ChangesError> {
+    while let heads = std::mem::take(&mut left)
+        && !heads.is_empty()
+    {
+        for (head, read) in heads.iter().zip(client.read_lists(&heads)) {
+            left.extend(read.is_err().then(|| head.clone()));
+            match read {
+                Ok(None) => {}
+                Ok(Some(whole)) => send(outlet, vec![Ok(Spooled::Written(whole))])?,
+                Err(error) => send(outlet, vec![delay_scan(error)?])?,
+            }
+        }
+    }
+    Ok(())
 }
 
 fn id_in(slots: &SlotSet) -> Option<Id> {
@@ -124,28 +148,14 @@ fn follow(
     goal: Goal,
 ) -> Result<Cursor, ChangesError> {
     let mut map = client.map();
-    let (unsent, given_cursor, has_caught_up, gets, in_flight) = Default::default();
-    let largest = MAX_VALUE;
-    let mut follower = Follower {
-        client,
-        outlet,
-        goal,
-        cursor,
-        unsent,
-        given_cursor,
-        has_caught_up,
-        gets,
-        in_flight,
-        largest,
-    };
+    let (unsent, given_cursor, has_caught_up) = Default::default();
+    let mut follower =
+        Follower { client, outlet, goal, cursor, unsent, given_cursor, has_caught_up };
     while let Some(newer) = follower.follow_map(&map)? {
-        (map, follower.gets, follower.in_flight) = (newer, FuturesUnordered::new(), 0);
+        map = newer;
     }
     Ok(follower.cursor)
 }
-
-/// The results of some gets, and the place of their group.
-type Batch = (usize, Vec<(Id, Got)>);
 
 struct Follower<'a> {
     client: &'a Client,
@@ -156,10 +166,6 @@ struct Follower<'a> {
     unsent: Vec<Item>,
     given_cursor: Option<Cursor>,
     has_caught_up: bool,
-    gets: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
-    in_flight: usize,
-    /// The length of the longest value lately.
-    largest: usize,
 }
 
 impl Follower<'_> {
@@ -168,6 +174,8 @@ impl Follower<'_> {
         let mut next_review = Now::read().steady;
         let group = |id: &_| Group::new(next_review, self.client, (map, *id), &self.cursor.ballots);
         let mut groups = Vec::from_iter(map.layout.groups.keys().filter_map(group));
+        let of_group = |_| Gets::new(next_review, self.client, groups.len());
+        let mut gets = Vec::from_iter(groups.iter().map(of_group));
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         groups.iter().flat_map(Group::members).for_each(|it| endpoint.connect(it, &map.nodes[&it]));
         while !self.outlet.is_closed() {
@@ -195,9 +203,14 @@ impl Follower<'_> {
                     _ => {}
                 }
             }
-            self.end_gets(&mut groups)?;
+            for (group, gets) in groups.iter_mut().zip(&mut gets) {
+                self.end_gets(now, group, gets)?;
+            }
             self.pass_on();
-            self.begin_gets(now, &mut groups);
+            for (group, gets) in groups.iter_mut().zip(&mut gets).filter(|_| self.unsent.is_empty())
+            {
+                gets.begin(now, &mut group.tracker);
+            }
             endpoint.flush();
             endpoint.poll(Some(TICK), |event| {
                 use client::Event::{Connected, Disconnected, Reply};
@@ -229,11 +242,11 @@ impl Follower<'_> {
         if (catches_up || self.unsent.len() < BATCH)
             && self.given_cursor.as_ref() != Some(&self.cursor)
         {
-            self.unsent
-                .push(Ok(Event::Cursor(self.given_cursor.insert(self.cursor.clone()).clone())));
+            let cursor = self.given_cursor.insert(self.cursor.clone()).clone();
+            self.unsent.push(Ok(Spooled::Other(Event::Cursor(cursor))));
         }
         self.has_caught_up |= catches_up;
-        self.unsent.extend(catches_up.then_some(Ok(Event::CaughtUp)));
+        self.unsent.extend(catches_up.then_some(Ok(Spooled::Other(Event::CaughtUp))));
         Ok(())
     }
 
@@ -246,88 +259,26 @@ impl Follower<'_> {
         }
     }
 
-    /// The groups take turns. A first try has little time, since its batch ends together.
-    fn begin_gets(&mut self, now: Micros, groups: &mut [Group]) {
-        let window =
-            (MOST_BYTES / self.largest.max(1)).min(self.client.room().count(0)).clamp(1, MOST_GETS);
-        let (share, timeout) = ((window / 4).clamp(1, BATCH), self.client.timeout_micros());
-        let first = rand::random_range(0..groups.len());
-        for place in
-            (0..groups.len()).cycle().skip(first).take(groups.len() * window.div_ceil(share))
-        {
-            if self.in_flight + share > window || !self.unsent.is_empty() {
-                return;
-            }
-            let due = std::iter::from_fn(|| groups[place].tracker.next_get()).take(share);
-            let (again, new): (Vec<_>, Vec<_>) = due.partition(|(_, is_again)| *is_again);
-            for (ids, time) in [(new, timeout / 8), (again, timeout)] {
-                if !ids.is_empty() {
-                    self.in_flight += ids.len();
-                    let gets =
-                        get_all(self.client, ids.into_iter().map(|it| it.0).collect(), now + time);
-                    self.gets.push(gets.map(move |all| (place, all)).boxed_local());
+    fn end_gets(
+        &mut self,
+        now: Micros,
+        Group { tracker, .. }: &mut Group,
+        gets: &mut Gets,
+    ) -> Result<(), ChangesError> {
+        let mut failure = None;
+        for (id, got) in gets.end(now) {
+            match got {
+                Ok((reading, change)) => {
+                    let is_change = tracker.got(id, Some(reading));
+                    self.unsent.extend(change.filter(|_| is_change).map(Ok));
+                }
+                Err(error) => {
+                    failure = tracker.has_tried(&id).then_some(error).or(failure);
+                    tracker.got(id, None);
                 }
             }
         }
-    }
-
-    fn end_gets(&mut self, groups: &mut [Group]) -> Result<(), ChangesError> {
-        while let Some(Some((place, all))) = self.gets.next().now_or_never() {
-            (self.in_flight, self.largest) = (self.in_flight - all.len(), self.largest / 2);
-            let (tracker, mut failure) = (&mut groups[place].tracker, None);
-            for (id, got) in all {
-                match got {
-                    Ok((reading, event)) => {
-                        if let Some(Event::Written(entry)) = &event {
-                            self.largest = self.largest.max(entry.value.len());
-                        }
-                        let is_change = tracker.got(id, Some(reading));
-                        self.unsent.extend(event.filter(|_| is_change).map(Ok));
-                    }
-                    Err(error) => {
-                        failure = tracker.has_tried(&id).then_some(error).or(failure);
-                        tracker.got(id, None);
-                    }
-                }
-            }
-            self.unsent.extend(failure.map(delay).transpose()?);
-        }
+        self.unsent.extend(failure.map(delay).transpose()?);
         Ok(())
     }
-}
-
-fn get_all(
-    client: &Client,
-    ids: Vec<Id>,
-    deadline: Micros,
-) -> impl Future<Output = Vec<(Id, Got)>> {
-    let reads = client.spawner().read_changes(deadline, ids.clone());
-    async move {
-        let reads = reads.await.unwrap_or_else(|error| vec![Err(error); ids.len()]);
-        let mut all = Vec::with_capacity(ids.len());
-        for (id, read) in ids.into_iter().zip(reads) {
-            all.push((
-                id,
-                match read {
-                    Ok((reading, answer)) => {
-                        event_of(client, id, answer).await.map(|it| (reading, it))
-                    }
-                    Err(error) => Err(error),
-                },
-            ));
-        }
-        all
-    }
-}
-
-/// A hidden key has none.
-async fn event_of(client: &Client, id: Id, answer: Answer) -> Result<Option<Event>, Error> {
-    let Some((Space::User, name)) = answer.name.clone() else { return Ok(None) };
-    if client.lists().record(&name).is_some() {
-        return Ok(None);
-    }
-    let (head, whole) = client.complete(&name, answer).await?;
-    let answer = Answer { content: whole.or(head.content), ..head };
-    let entry = Entry::of(&Direct(client), id, answer)?;
-    Ok(Some(entry.map_or_else(|| Event::Deleted(name.into_vec()), Event::Written)))
 }

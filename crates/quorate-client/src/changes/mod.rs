@@ -1,8 +1,10 @@
 //! Follows the changes of a namespace. See [`Client::changes`].
 
 mod follower;
+mod gets;
 mod group;
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -13,6 +15,7 @@ use quorate_protocol::crypto::Cluster;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::map::SlotSet;
 
+use crate::spooled::Whole;
 use crate::{Client, Entry, Error, Namespace};
 
 /// What a stream of changes gives.
@@ -69,7 +72,14 @@ impl From<std::io::Error> for ChangesError {
     }
 }
 
-type Item = Result<Event, ChangesError>;
+/// An event, or a write whose value may be in a temporary file.
+#[doc(hidden)]
+pub enum Spooled {
+    Written(Whole),
+    Other(Event),
+}
+
+type Item = Result<Spooled, ChangesError>;
 
 /// The stream of [`Client::changes`]. It has a thread and sessions of its own, which end when it is dropped.
 #[must_use = "only the stream gives the changes"]
@@ -107,7 +117,32 @@ impl Client {
 impl Changes {
     /// Blocks this thread for the next event.
     pub fn wait_next(&mut self) -> Option<Result<Event, ChangesError>> {
-        self.chunk.next().or_else(|| pollster::block_on(self.next()))
+        self.wait_next_spooled().map(|item| self.in_memory(item))
+    }
+
+    /// The same, for a consumer that takes a list a portion at a time.
+    #[doc(hidden)]
+    pub fn wait_next_spooled(&mut self) -> Option<Result<Spooled, ChangesError>> {
+        self.chunk.next().or_else(|| pollster::block_on(poll_fn(|context| self.poll_item(context))))
+    }
+
+    fn poll_item(&mut self, context: &mut Context<'_>) -> Poll<Option<Item>> {
+        while !self.has_more() {
+            let Some(chunk) = ready!(self.chunks.poll_next_unpin(context)) else { break };
+            self.chunk = chunk.into_iter();
+        }
+        Poll::Ready(self.chunk.next())
+    }
+
+    fn in_memory(&mut self, item: Item) -> Result<Event, ChangesError> {
+        match item? {
+            Spooled::Other(event) => Ok(event),
+            Spooled::Written(whole) => whole.into_entry().map(Event::Written).map_err(|error| {
+                // No later cursor may be given.
+                (self.chunks, self.chunk) = (mpsc::channel(0).1, Default::default());
+                ChangesError::Failed(error)
+            }),
+        }
     }
 
     /// Whether the next event has come already. A consumer that buffers its output should flush it if not.
@@ -119,11 +154,7 @@ impl Changes {
 impl Stream for Changes {
     type Item = Result<Event, ChangesError>;
 
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Item>> {
-        while !self.has_more() {
-            let Some(chunk) = ready!(self.chunks.poll_next_unpin(context)) else { break };
-            self.chunk = chunk.into_iter();
-        }
-        Poll::Ready(self.chunk.next())
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.poll_item(context).map(|item| item.map(|item| self.in_memory(item)))
     }
 }

@@ -13,7 +13,6 @@ use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 
-use super::spool::Spool;
 use super::table::{Review, Writer};
 use super::undecided::Undecided;
 use super::views::{Copy, Row};
@@ -21,6 +20,7 @@ use super::{Patience, failed, share_before};
 use crate::Client;
 use crate::error::{Error, Reason};
 use crate::lanes::{Lanes, RUN};
+use crate::spool::Spool;
 
 /// How long its reads may wait in queues, at first and at most.
 const DELAY: Micros = 3 * MILLISECOND;

@@ -2,16 +2,18 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 
-use quorate_commands::{List, PageId, Pages};
+use quorate_commands::{List, PageId};
 use quorate_protocol::composite::Entry;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Id;
 
-use super::spool::{Place, Spool};
 use super::{Settings, failed};
-use crate::lists::{LARGEST, Record, join};
+use crate::lists::Record;
 use crate::roll::{Facts, Merge, Roll};
+use crate::spool::{Place, Spool};
+use crate::spooled::{Elements, Head, MOST_IN_MEMORY, Whole, join_spooled};
 use crate::{Content, Error};
 
 /// Where a page is in the spool, or with no page a head.
@@ -24,7 +26,7 @@ impl Facts for Kept {
 }
 
 pub(super) struct LongLists {
-    spool: Spool,
+    spool: Arc<Spool>,
     /// Sorts by slot, with the heads after the pages. It is taken once all have come.
     roll: Option<Roll<Kept>>,
     count: u64,
@@ -36,7 +38,7 @@ pub(super) struct LongLists {
 impl LongLists {
     pub(super) fn new(settings: &Settings) -> io::Result<Self> {
         Ok(Self {
-            spool: Spool::new(&settings.temp_dir)?,
+            spool: Spool::new(&settings.temp_dir)?.into(),
             roll: Some(Roll::new(settings.max_ids, settings.temp_dir.clone())),
             count: 0,
             sorted: None,
@@ -60,28 +62,29 @@ impl LongLists {
         self.count += 1;
         let order =
             u128::from(slot) << 65 | u128::from(page.is_none()) << 64 | u128::from(self.count);
-        let kept = (Id(order.to_be_bytes()), Some((page, self.spool.push(bytes)?)));
+        let kept = (Id(order.to_be_bytes()), Some((page, self.unshared_spool().push(bytes)?)));
         self.roll.as_mut().expect("no list has been asked for").add([kept]).map(|()| None)
     }
 
     /// The next list, once every entry has been sifted.
-    pub(super) fn next(&mut self) -> Result<Option<Entry>, Error> {
+    pub(super) fn next(&mut self) -> Result<Option<Whole>, Error> {
         let Some((name, head)) = self.next_head().map_err(failed)? else { return Ok(None) };
-        let pages = Pages::new(LARGEST);
-        loop {
-            if let Some(Content { kind, deadline, bytes }) = join(&head, &pages)? {
-                return Ok(Some(Entry { name, kind, value: bytes, deadline }));
-            }
-            for (page, _) in pages.wanted() {
-                let stored = self.pages.get(&page).map(|place| self.spool.read(*place));
-                pages.supply(page, stored.transpose().map_err(failed)?.map(Into::into));
-            }
-        }
+        let (deadline, Head { name, content, bytes }) = (head.deadline, Head::new(name, head));
+        Ok(Some(if bytes <= MOST_IN_MEMORY {
+            Whole::in_memory(name, join_spooled(&content, &self.spool, &self.pages)?)
+        } else {
+            let elements = Elements::of_pages(content, self.spool.clone(), self.pages.clone());
+            Whole::spooled(name, deadline, elements)
+        }))
+    }
+
+    fn unshared_spool(&mut self) -> &mut Spool {
+        Arc::get_mut(&mut self.spool).expect("no list has been asked for")
     }
 
     fn next_head(&mut self) -> io::Result<Option<(Vec<u8>, Content)>> {
         if let Some(roll) = self.roll.take() {
-            self.spool.flush()?;
+            self.unshared_spool().flush()?;
             self.sorted = Some(roll.finish()?);
         }
         for kept in self.sorted.iter_mut().flatten() {

@@ -12,7 +12,6 @@ mod feeds;
 mod gets;
 mod lists;
 mod rounds;
-mod spool;
 mod table;
 mod undecided;
 mod views;
@@ -33,6 +32,7 @@ use crate::Client;
 use crate::client::Direct;
 use crate::error::Error;
 use crate::roll::Merge;
+use crate::spooled::Whole;
 
 const TICK: Duration = Duration::from_millis(1);
 
@@ -137,7 +137,7 @@ impl Cut {
         share_before(self.last)
     }
 
-    fn next_entry(&mut self) -> Result<Option<Entry>, Error> {
+    fn next_entry(&mut self) -> Result<Option<Whole>, Error> {
         while let Some((id, row)) = self.rows.next().transpose().map_err(failed)? {
             self.last = id;
             let stored = match row.copy {
@@ -156,7 +156,7 @@ impl Cut {
                 _ => {
                     let record = self.client.lists().record(&entry.name);
                     if let Some(entry) = self.lists.sift(entry, record).map_err(failed)? {
-                        return Ok(Some(entry));
+                        return Ok(Some(Whole::InMemory(entry)));
                     }
                 }
             }
@@ -166,7 +166,7 @@ impl Cut {
 }
 
 impl Iterator for Cut {
-    type Item = Result<Entry, Error>;
+    type Item = Result<Whole, Error>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.next_entry().transpose()

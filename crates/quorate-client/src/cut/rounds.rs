@@ -15,7 +15,6 @@ use quorate_protocol::transactions::status::State;
 
 use super::feeds::Feeds;
 use super::gets::Gets;
-use super::spool::Spool;
 use super::table::{AllLists, Table};
 use super::undecided::Fate;
 use super::views::{Copy, Mentions};
@@ -24,6 +23,7 @@ use crate::Client;
 use crate::error::{Error, Reason};
 use crate::roll::{Roll, Sorted};
 use crate::scan::SLACK;
+use crate::spool::Spool;
 
 /// With more rows at risk than this, a round waits for lists beyond the first 2f+1.
 const FEW_AT_RISK: u64 = 256;

@@ -13,9 +13,9 @@ use quorate_protocol::listing::Witnesses;
 use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::record::Id;
 
-use super::spool::{Place, Spool};
 use super::views::{Age, Lists, Mentions, Row};
 use crate::roll::{Merge, Sorted};
+use crate::spool::{Place, Spool};
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// Each run has over this many times the rows of the next.

@@ -8,8 +8,8 @@ use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Fingerprint;
 use smallvec::{SmallVec, smallvec};
 
-use super::spool::Place;
 use crate::roll::Facts;
+use crate::spool::Place;
 
 /// How many lists had begun at some moment, over all groups and maps.
 pub(super) type Age = u32;

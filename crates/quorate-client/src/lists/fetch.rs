@@ -28,7 +28,11 @@ pub(super) async fn fetch(
     // A page is saved with the first head that uses it, and freed after the last. So it is lost only if a get
     // misses it between two that find such a head.
     for _ in 0..2 {
-        let absent = get_pages(&client, wanted, pages).await?;
+        let absent = get_pages(&client, wanted, |page, stored| {
+            pages.supply(page, Some(stored.into()));
+            Ok(())
+        })
+        .await?;
         if absent.is_empty() {
             return Ok(is_current);
         }
@@ -45,11 +49,11 @@ pub(super) async fn fetch(
     Ok(is_current)
 }
 
-/// Supplies those that it finds, and returns the others.
-async fn get_pages(
+/// Gives `take` those that it finds, and returns the others.
+pub(crate) async fn get_pages(
     client: &impl Fn() -> Client,
     wanted: Wanted,
-    pages: &Pages,
+    mut take: impl FnMut(PageId, Vec<u8>) -> Result<(), Error>,
 ) -> Result<Wanted, Error> {
     let largest = wanted.iter().map(|(_, bytes)| *bytes).max().unwrap_or(1);
     let gets = stream::iter(wanted).map(|wanted| {
@@ -61,7 +65,7 @@ async fn get_pages(
     let mut absent = Vec::new();
     while let Some((wanted, found)) = gets.try_next().await? {
         match found {
-            Some(content) => pages.supply(wanted.0, Some(content.bytes.into())),
+            Some(content) => take(wanted.0, content.bytes)?,
             None => absent.push(wanted),
         }
     }

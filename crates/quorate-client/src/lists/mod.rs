@@ -27,8 +27,9 @@ use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Kind, Space};
 use quorate_protocol::record::Id;
 
+pub(crate) use self::fetch::get_pages;
 pub use self::pager::Pager;
-pub(crate) use self::whole::{LARGEST, LARGEST_PUT, join};
+pub(crate) use self::whole::{LARGEST, LARGEST_PUT, Replacement, join};
 use crate::seal::Namer;
 use crate::{Client, Error, Reason};
 

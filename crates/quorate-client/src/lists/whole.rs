@@ -1,14 +1,16 @@
 //! Reads and writes all of a list, in the stored form of a short one.
 
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use quorate_commands::{List, Pages};
 use quorate_protocol::composite::{Answer, Call, Runtime};
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{Micros, SECOND};
 
-use super::Record;
 use super::fetch::fetch;
+use super::{Record, lock};
 use crate::client::Direct;
 use crate::collections::reason_of;
 use crate::{Client, Content, Declared, Error, Kind, MAX_VALUE, Pager, Reason, Running, Version};
@@ -19,6 +21,56 @@ pub(crate) const LARGEST_PUT: usize = 64 << 10;
 pub(crate) const LARGEST: usize = u32::MAX as usize;
 /// More pages than this are fetched for one list at a time.
 const FEW_PAGES: usize = 16;
+
+/// A list's elements, as many at a time as a transaction takes.
+type Portions<'a> = Box<dyn Iterator<Item = Result<Vec<Bytes>, Error>> + Send + 'a>;
+
+/// What a key is to be given.
+pub(crate) enum Replacement<'a> {
+    Record(Content),
+    /// With its deadline.
+    List(Portions<'a>, Option<Micros>),
+}
+
+impl Replacement<'_> {
+    pub(crate) fn of(content: Content) -> Result<Self, Error> {
+        let fits = content.bytes.len() <= MAX_VALUE && List::slot_of(&content).is_none();
+        if content.kind != Kind::List || fits {
+            return Ok(Self::Record(content));
+        }
+        let list = List::open(content.bytes.into()).filter(|list| list.slot().is_none());
+        let (list, mut given) = (list.ok_or(Error::NotApplied(Reason::Malformed))?, 0);
+        let portions = std::iter::from_fn(move || {
+            let portion = list.portion(given, MAX_VALUE);
+            given += portion.len();
+            (!portion.is_empty()).then_some(Ok(portion))
+        });
+        Ok(Self::List(Box::new(portions), content.deadline))
+    }
+}
+
+/// Either a call's result, or that it goes on if the key still has this version.
+type Judgement = ControlFlow<bool, Option<Version>>;
+
+/// Writes until that succeeds or `judge` ends the call. A version also changes by an expiry, a drop or a write
+/// of the same value, so only a new reading shows whether the key must be left alone.
+async fn write_while_allowed<J, W>(
+    mut required: Option<Version>,
+    judge: impl Fn() -> J,
+    write: impl Fn(Option<Version>) -> W,
+) -> Result<bool, Error>
+where
+    J: Future<Output = Result<Judgement, Error>>,
+    W: Future<Output = Result<bool, Error>>,
+{
+    while !write(required).await? {
+        match judge().await? {
+            ControlFlow::Continue(version) => required = version,
+            ControlFlow::Break(result) => return Ok(result),
+        }
+    }
+    Ok(true)
+}
 
 fn writable(name: &[u8]) -> Declared {
     Declared { name: name.into(), may_write: true, required: None }
@@ -81,57 +133,84 @@ impl Client {
         &self,
         name: Vec<u8>,
         content: Content,
-        may_replace: Option<impl FnOnce(Option<&Content>) -> bool + Send + 'static>,
+        may_replace: Option<impl Fn(Option<&Content>) -> bool + Send + 'static>,
     ) -> Running<bool> {
         let client = self.clone();
         Running::new(self.spawner().spawn(async move {
-            let mut key = writable(&name);
-            if let Some(may_replace) = may_replace {
-                let (held, version) = client.get_whole(&name).await?;
-                let allows = catch_unwind(AssertUnwindSafe(|| may_replace(held.as_ref())));
-                let allows = allows.map_err(|_| Error::NotApplied(Reason::Panicked))?;
-                if held.as_ref() == Some(&content) || !allows {
-                    return Ok(held.as_ref() == Some(&content));
-                }
-                key.required = Some(version);
-            }
-            if content.kind != Kind::List {
-                return client.put_if_version(&name, key.required, content).await;
-            } else if content.bytes.len() <= MAX_VALUE && List::slot_of(&content).is_none() {
-                let set = move |own: &mut [_]| own[0] = Some(content.clone());
-                return Ok(client.transact_declared(vec![key], set).await?.is_some());
-            }
-            let (draft, deadline) =
-                (client.lists().name(Record::Draft(rand::random())), content.deadline);
-            let publish = async {
-                let drafted = client.write_draft(&draft, content.bytes.into()).await;
-                drafted.map_err(Error::into_not_applied)?;
-                let take = move |own: &mut [Option<Content>]| {
-                    own[1].take().map(|it| own[0] = Some(Content { deadline, ..it }))
+            let may_replace = may_replace.map(Mutex::new);
+            let judge = || async {
+                let Some(may_replace) = &may_replace else {
+                    return Ok(ControlFlow::Continue(None));
                 };
-                let taken = client.transact_declared(vec![key, writable(&draft)], take).await?;
-                taken.map_or(Ok(false), |it| it.value.map(|()| true).ok_or_else(expired))
+                let (held, version) = client.get_whole(&name).await?;
+                let allows = catch_unwind(AssertUnwindSafe(|| lock(may_replace)(held.as_ref())));
+                let allows = allows.map_err(|_| Error::NotApplied(Reason::Panicked))?;
+                Ok(match held.as_ref() == Some(&content) {
+                    false if allows => ControlFlow::Continue(Some(version)),
+                    is_equal => ControlFlow::Break(is_equal),
+                })
             };
-            let published = publish.await;
-            if published != Ok(true) {
-                drop(client.delete(&draft));
-            }
-            published
+            client.replace_if(&name, Replacement::of(content.clone())?, judge).await
         }))
     }
 
+    /// Gives the key `new` at one instant, if `judge` lets it.
+    pub(crate) async fn replace_if<J: Future<Output = Result<Judgement, Error>>>(
+        &self,
+        name: &[u8],
+        new: Replacement<'_>,
+        judge: impl Fn() -> J,
+    ) -> Result<bool, Error> {
+        let required = match judge().await? {
+            ControlFlow::Continue(version) => version,
+            ControlFlow::Break(result) => return Ok(result),
+        };
+        let (portions, deadline) = match new {
+            Replacement::List(portions, deadline) => (portions, deadline),
+            Replacement::Record(content) => {
+                let put = |required| self.put_record(name, required, content.clone());
+                return write_while_allowed(required, judge, put).await;
+            }
+        };
+        let draft = &self.lists().name(Record::Draft(rand::random()));
+        let publish = |required| async move {
+            let take = move |own: &mut [Option<Content>]| {
+                own[1].take().map(|it| own[0] = Some(Content { deadline, ..it }))
+            };
+            let keys = vec![Declared { required, ..writable(name) }, writable(draft)];
+            let taken = self.transact_declared(keys, take).await?;
+            taken.map_or(Ok(false), |it| it.value.map(|()| true).ok_or_else(expired))
+        };
+        let published = match self.write_draft(draft, portions).await {
+            Ok(()) => write_while_allowed(required, judge, publish).await,
+            Err(error) => Err(error.into_not_applied()),
+        };
+        if published != Ok(true) {
+            drop(self.delete(draft));
+        }
+        published
+    }
+
+    async fn put_record(
+        &self,
+        name: &[u8],
+        required: Option<Version>,
+        content: Content,
+    ) -> Result<bool, Error> {
+        if content.kind != Kind::List {
+            return self.put_if_version(name, required, content).await;
+        }
+        let set = move |own: &mut [_]| own[0] = Some(content.clone());
+        let key = Declared { required, ..writable(name) };
+        Ok(self.transact_declared(vec![key], set).await?.is_some())
+    }
+
     /// Writes a list to a new key, a transaction at a time. Each of those gives it a lifetime.
-    async fn write_draft(&self, draft: &[u8], whole: Bytes) -> Result<(), Error> {
-        let list = List::open(whole).filter(|list| list.slot().is_none());
-        let list = list.ok_or(Error::NotApplied(Reason::Malformed))?;
-        let mut written = 0;
-        while let portion = list.portion(written, MAX_VALUE)
-            && !portion.is_empty()
-        {
+    async fn write_draft(&self, draft: &[u8], portions: Portions<'_>) -> Result<(), Error> {
+        for (number, portion) in portions.enumerate() {
             let lifetime = 30 * SECOND + 4 * self.timeout_micros();
             let deadline = Some(self.times(draft).await?.later + lifetime);
-            let is_first = written == 0;
-            written += portion.len();
+            let (is_first, portion) = (number == 0, portion?);
             let append = move |own: &mut [Option<Content>]| {
                 let mut list = match &own[0] {
                     Some(content) => List::open(content.bytes.clone().into())?,

@@ -31,7 +31,7 @@ fn put(client: &Client, model: &mut Contents, numbers: impl Iterator<Item = usiz
 }
 
 fn contents(cut: Cut) -> Contents {
-    cut.map(Result::unwrap).map(|entry| (entry.name, entry.value)).collect()
+    cut.map(|it| it.unwrap().into_entry().unwrap()).map(|entry| (entry.name, entry.value)).collect()
 }
 
 /// Takes a copy, and runs `meanwhile` with a count once the first gets of a round have ended. Also

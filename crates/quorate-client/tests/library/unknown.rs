@@ -193,7 +193,8 @@ fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
 
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
     let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
-    let values = Vec::from_iter(cut.unwrap().unwrap().map(|entry| entry.unwrap().value));
+    let values =
+        Vec::from_iter(cut.unwrap().unwrap().map(|it| it.unwrap().into_entry().unwrap().value));
     assert_eq!(values, [b"new"]);
     let hasty = reader.with_timeout(Duration::from_millis(200));
     assert!(hasty.get("k").wait().is_err(), "the put is still undecided");
@@ -218,7 +219,7 @@ fn copy_around_a_lost_put(meanwhile: impl Fn(&TestCluster)) -> Vec<Vec<u8>> {
             meanwhile(&cluster);
         }
     });
-    Vec::from_iter(cut.unwrap().unwrap().map(|entry| entry.unwrap().value))
+    Vec::from_iter(cut.unwrap().unwrap().map(|it| it.unwrap().into_entry().unwrap().value))
 }
 
 #[test]

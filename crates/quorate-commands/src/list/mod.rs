@@ -80,7 +80,7 @@ impl List {
     }
 
     /// About the size of the elements that are in pages.
-    pub(crate) fn paged_bytes(&self) -> usize {
+    pub fn paged_bytes(&self) -> usize {
         self.runs().map(Run::bytes).fold(0, usize::saturating_add)
     }
 
@@ -299,6 +299,15 @@ impl List {
             let window = if is_last { left - moved..left } else { 0..moved };
             self.load(&[window], pages).expect("that page has just been read");
         }
+    }
+
+    /// Removes its first elements, up to about `bytes` of pages, and gives them as a list that shares those pages.
+    pub fn split_front(&mut self, bytes: usize) -> Option<Self> {
+        let end = Piece::up_to(bytes, self.pieces(0..self.len())).last()?.positions().end;
+        let mut front = self.clone();
+        front.remove(end..self.len());
+        self.remove(0..end);
+        Some(front)
     }
 
     /// About `bytes` of the elements from `start` on, of a list that has no run.

@@ -65,6 +65,11 @@ impl Window {
         self.bytes = MIN_BYTES;
     }
 
+    /// Notes that a get has run out of time, perhaps since too many bytes were in flight.
+    pub fn timed_out(&mut self) {
+        self.bytes = (self.bytes / 2).max(MIN_BYTES);
+    }
+
     /// Notes that an operation has succeeded, and has moved a value of this many bytes.
     pub fn ended(&mut self, began: Micros, now: Micros, bytes: usize) {
         self.fastest = self.fastest.min(now - began);

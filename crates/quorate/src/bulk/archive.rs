@@ -1,11 +1,11 @@
 //! Opens a finished backup, and decides whether to trust its signer.
 
-use std::io::Read;
+use std::io::{self, BufRead, Cursor, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use quorate_client::Entry;
 use quorate_client::keys::{Access, is_possible_key};
+use quorate_client::spooled::Whole;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use super::backup::read_key_line;
 use super::directory::{INDEX, PARTS};
 use super::folder::Folder;
 use super::index::Current;
-use super::lines::Decoder;
+use super::lines::{self, Decoder, Rest};
 use super::manifest::{MANIFEST, Manifest};
 use super::{Progress, own_access};
 use crate::cli::Global;
@@ -102,26 +102,89 @@ fn public_key(name: &str) -> Result<PublicKey> {
     Ok(key)
 }
 
+/// A backup's plaintext. It opens each part only once the last has been read.
+struct Parts<'a> {
+    archive: &'a Archive,
+    /// How many parts it has opened, and how many lines have ended in the last.
+    opened: usize,
+    lines: usize,
+    part: Cursor<Vec<u8>>,
+}
+
+impl Parts<'_> {
+    fn is_between_parts(&self) -> bool {
+        self.part.position() == self.part.get_ref().len() as u64
+    }
+
+    /// Opens the next part, if there is one.
+    fn open_next(&mut self) -> Result<bool> {
+        let Archive { folder, identity, manifest, .. } = self.archive;
+        if self.opened == manifest.parts.len() {
+            return Ok(false);
+        }
+        let path = folder.path.join(PARTS.name(self.opened));
+        self.part = Cursor::default();
+        let encrypted = PARTS.read(folder, &manifest.parts, self.opened)?;
+        let part = decrypt(identity, &encrypted).with_context(|| format!("{path:?}"))?;
+        (self.opened, self.lines, self.part) = (self.opened + 1, 0, Cursor::new(part));
+        Ok(true)
+    }
+
+    /// The entries whose lines begin in the next part.
+    fn next_entries(&mut self) -> Result<Option<Vec<Whole>>> {
+        if self.is_between_parts() && !self.open_next()? {
+            return Ok(None);
+        }
+        let (Archive { folder, current, .. }, part) = (self.archive, self.opened - 1);
+        let (mut decoder, mut start, mut entries) = (Decoder::default(), Vec::new(), Vec::new());
+        while self.opened == part + 1 && !self.is_between_parts() {
+            let line = self.lines;
+            let place = || format!("{}:{}", folder.path.join(PARTS.name(part)).display(), line + 1);
+            lines::read(self, &mut start)?;
+            let mut rest = Rest::after(&start, &mut *self);
+            if current.as_ref().is_none_or(|current| current.contains(part, line)) {
+                entries.extend(decoder.decode(&start, rest).with_context(place)?);
+            } else {
+                io::copy(&mut rest, &mut io::sink())?;
+            }
+            self.lines += 1;
+        }
+        Ok(Some(entries))
+    }
+}
+
+impl BufRead for Parts<'_> {
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        if self.is_between_parts() {
+            self.open_next().map_err(|error| io::Error::other(format!("{error:#}")))?;
+        }
+        self.part.fill_buf()
+    }
+
+    fn consume(&mut self, count: usize) {
+        self.part.consume(count);
+    }
+}
+
+impl Read for Parts<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.fill_buf()?;
+        self.part.read(buffer)
+    }
+}
+
 impl Archive {
-    pub(super) fn part(&self, index: usize) -> Result<Vec<Entry>> {
-        let path = self.folder.path.join(PARTS.name(index));
-        let encrypted = PARTS.read(&self.folder, &self.manifest.parts, index)?;
-        let part = decrypt(&self.identity, &encrypted).with_context(|| format!("{path:?}"))?;
-        let mut decoder = Decoder::default();
-        let decode = |(number, line)| {
-            decoder.decode(line).with_context(|| format!("{}:{number}", path.display())).transpose()
-        };
-        let counts = |&(number, _): &(usize, _)| {
-            self.current.as_ref().is_none_or(|current| current.contains(index, number - 1))
-        };
-        (1..).zip(part.split(|&byte| byte == b'\n')).filter(counts).filter_map(decode).collect()
+    /// Its entries, a part at a time.
+    pub(super) fn parts(&self) -> impl Iterator<Item = Result<Vec<Whole>>> {
+        let mut parts = Parts { archive: self, opened: 0, lines: 0, part: Cursor::default() };
+        std::iter::from_fn(move || parts.next_entries().transpose())
     }
 
     /// Reads all of it, and passes each entry to `visit`.
-    pub(super) fn check(&self, mut visit: impl FnMut(Entry)) -> Result<()> {
+    pub(super) fn check(&self, mut visit: impl FnMut(Whole)) -> Result<()> {
         let (progress, mut keys) = (Progress::new(), 0);
-        for index in 0..self.manifest.parts.len() {
-            for entry in self.part(index)? {
+        for part in self.parts() {
+            for entry in part? {
                 visit(entry);
                 progress.update(keys, || keys as f64 / self.manifest.keys as f64);
                 keys += 1;

@@ -14,18 +14,15 @@ use quorate_client::Client;
 use quorate_client::keys::Access;
 use zeroize::Zeroizing;
 
+use super::Progress;
 use super::checkpoint::{Checkpoint, now};
+use super::chunks::{Chunk, Chunker};
 use super::directory::{BAD_BASE, Base, INDEX, Inventory, PARTS, READABLE};
 use super::folder::Folder;
-use super::index::{Indexer, Place};
-use super::lines::MAX_LINE;
+use super::index::Indexer;
 use super::manifest::{MANIFEST, Manifest};
-use super::source::Reading;
-use super::{Progress, lines};
+use super::source::{Reading, Source};
 use crate::output::{count, note};
-
-/// A part ends once it or its file of the index is this long.
-const PART_BYTES: usize = 32 << 20;
 
 fn date(seconds: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
@@ -78,14 +75,6 @@ pub(crate) struct Backup {
     reading: Reading,
 }
 
-/// A part, and its file of the index.
-struct Chunk {
-    part: Vec<u8>,
-    /// How many lines the part has.
-    lines: u32,
-    index: Vec<u8>,
-}
-
 impl Backup {
     pub(super) fn run(self, client: &Client, access: &Access, json: bool) -> Result<()> {
         let key = read_key_line(&self.recipient)?;
@@ -100,53 +89,29 @@ impl Backup {
         let mut inventory = Inventory::begin(directory, &mut checkpoint, key, base.as_ref())?;
 
         let mut source = self.reading.snapshot(client, &directory.lasting_path())?;
-        let (mut ended, progress) = (None, Progress::new());
-        let mut next_part = u32::try_from(inventory.parts.len())?;
+        let first_part = u32::try_from(inventory.parts.len())?;
         let mut save = |chunk: Chunk| {
-            if chunk.lines > 0 {
+            if !chunk.part.is_empty() {
                 PARTS.push(directory, &mut inventory.parts, &encrypt(&recipient, &chunk.part)?)?;
             }
             if !chunk.index.is_empty() {
                 INDEX.push(directory, &mut inventory.index, &chunk.index)?;
             }
-            inventory.stored += u64::from(chunk.lines);
             anyhow::Ok(())
         };
         // Each part is encrypted and written while the next is read.
-        std::thread::scope(|scope| {
+        let stored = std::thread::scope(|scope| {
             let (writer, chunks) = sync_channel(0);
             let written = scope.spawn(|| chunks.into_iter().try_for_each(&mut save));
-            while ended.is_none() {
-                let (mut part, mut index) = (Vec::with_capacity(PART_BYTES + MAX_LINE), Vec::new());
-                let mut free = Place { part: next_part, line: 0 };
-                while ended.is_none() && part.len().max(index.len()) < PART_BYTES {
-                    match source.next() {
-                        Ok(Some(entry)) => {
-                            let line = lines::encode(entry);
-                            if indexer.add(&line, free, &mut index) {
-                                part.extend(line);
-                                free.line += 1;
-                            }
-                            progress.update(source.keys(), || source.progress());
-                        }
-                        other => ended = Some(other),
-                    }
-                }
-                next_part += u32::from(free.line > 0);
-                let chunk = Chunk { part, lines: free.line, index };
-                if writer.send(chunk).is_err() {
-                    break;
-                }
-            }
-            drop(writer);
-            written.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            let stored = copy(&mut source, Chunker::new(indexer, first_part, writer));
+            written.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            stored.context("the backup is incomplete; run the command again")
         })?;
-        drop(progress);
-        ended.transpose().context("the backup is incomplete; run the command again")?;
 
         (inventory.keys, inventory.skipped) = (source.keys(), source.skipped());
+        inventory.stored = stored;
         inventory.publish(directory, access)?;
-        let Inventory { keys, began, stored, parts, index, .. } = inventory;
+        let Inventory { keys, began, parts, index, .. } = inventory;
         let index = base.is_some().then_some(index);
         let period = Some((date(began), date(now())));
         let manifest = Manifest { keys, parts, index, period }.sign(access)?;
@@ -166,6 +131,16 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+/// Returns how many keys it has stored.
+fn copy(source: &mut Source, mut chunker: Chunker) -> Result<u64> {
+    let progress = Progress::new();
+    while let Some(entry) = source.next()? {
+        chunker.add(&entry)?;
+        progress.update(source.keys(), || source.progress());
+    }
+    chunker.finish()
 }
 
 fn encrypt(recipient: &dyn age::Recipient, plaintext: &[u8]) -> Result<Vec<u8>> {

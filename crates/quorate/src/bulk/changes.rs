@@ -1,11 +1,11 @@
 //! `quorate changes`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use quorate_client::changes::{self, ChangesError, Event};
+use quorate_client::changes::{self, ChangesError, Event, Spooled};
 use quorate_client::{Client, Reason};
-use quorate_commands::is_sound;
 
 use super::lines;
 use super::output::Output;
@@ -39,19 +39,18 @@ impl Changes {
     }
 
     fn print(&self, changes: &mut changes::Changes, output: &Output) -> Result<()> {
-        while let Some(event) = changes.wait_next() {
+        while let Some(event) = changes.wait_next_spooled() {
             match event {
-                Ok(Event::Written(entry)) => {
-                    ensure!(is_sound(entry.kind, &entry.value), Reason::Malformed);
-                    output.write(&lines::encode(entry))?;
+                Ok(Spooled::Written(entry)) => lines::write(&entry.check()?, &mut *output.lock())?,
+                Ok(Spooled::Other(Event::Deleted(name))) => {
+                    output.lock().write_all(&lines::encode_deletion(&name))?;
                 }
-                Ok(Event::Deleted(name)) => output.write(&lines::encode_deletion(&name))?,
-                Ok(Event::Cursor(cursor)) => {
+                Ok(Spooled::Other(Event::Cursor(cursor))) => {
                     output.sync()?;
                     quorate_files::write_unshared(&self.cursor, CURSOR_FILE, &cursor)?;
                 }
-                Ok(Event::CaughtUp) if self.until_now => return Ok(()),
-                Ok(Event::CaughtUp) => {}
+                Ok(Spooled::Other(Event::CaughtUp)) if self.until_now => return Ok(()),
+                Ok(Spooled::Other(_)) => {}
                 Err(ChangesError::Delayed(error)) if !self.until_now => {
                     eprintln!("Trying again: {error}")
                 }

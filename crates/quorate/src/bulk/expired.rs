@@ -1,6 +1,6 @@
 //! Counts the entries that had expired when a job put them, since their keys then read as absent.
 
-use quorate_client::Entry;
+use quorate_client::spooled::Whole;
 use quorate_protocol::time::Now;
 use serde_json::Value;
 
@@ -10,8 +10,8 @@ use crate::output::{count, note};
 pub(super) struct Expired(usize);
 
 impl Expired {
-    pub(super) fn count(&mut self, entry: &Entry) {
-        self.0 += usize::from(entry.deadline.is_some_and(|at| at <= Now::read().wall));
+    pub(super) fn count(&mut self, entry: &Whole) {
+        self.0 += usize::from(entry.deadline().is_some_and(|at| at <= Now::read().wall));
     }
 
     /// Says how many there were, if any, and adds that to the job's summary.

@@ -46,7 +46,7 @@ impl Export {
         let copy = || {
             let mut source = self.reading.snapshot(&open()?, &std::env::temp_dir())?;
             while let Some(entry) = source.next()? {
-                output.write_all(&lines::export_entry(written, entry))?;
+                lines::export_entry(written, &entry, &mut output)?;
                 written += 1;
             }
             anyhow::Ok(source)
@@ -84,11 +84,12 @@ impl Export {
         let (mut source, progress) = (self.reading.snapshot(client, &directory)?, Progress::new());
         while let Some(entry) = source.next().context(incomplete)? {
             let earlier = source.keys() - 1;
-            partial.write(&lines::export_entry(earlier, entry)).with_context(unwritable)?;
+            lines::export_entry(earlier, &entry, partial.output()).with_context(unwritable)?;
             progress.update(earlier, || source.progress());
         }
         drop(progress);
-        partial.write(lines::export_end(source.keys()).as_bytes()).with_context(unwritable)?;
+        let end = lines::export_end(source.keys());
+        partial.output().write_all(end.as_bytes()).with_context(unwritable)?;
         partial.finish(file).with_context(|| format!("can't create {file:?}"))?;
         checkpoint.remove()?;
         source.report(json.then(Default::default), "Exported", file)

@@ -109,17 +109,18 @@ impl Job<'_> {
             let saved = self.input.lines;
             let (batch, goes_on) = Batch::read(&mut self.input, u64::MAX);
             let held = read_all(self.client, &batch.entries)?;
-            let steps = Vec::from_iter(batch.entries.iter().zip(&held).map(|(entry, &held)| {
-                match self.changes.contains(self.client, &entry.name) {
-                    true => Step::Leave,
+            let steps = batch.entries.iter().zip(&held).map(|(entry, &held)| {
+                match self.changes.contains(self.client, entry.name()) {
+                    true => Ok(Step::Leave),
                     false => self.writer.step(entry, held),
                 }
-            }));
+            });
+            let steps = steps.collect::<Result<Vec<_>>>()?;
             self.writer.check(&batch, &steps)?;
             self.save(saved, held.iter().map(|held| held.version()).collect())?;
             self.writer.put(batch, steps)?;
             self.save(self.input.lines, Vec::new())?;
-            progress.show(self.writer.imported as u64, self.input.bytes as f64 / length);
+            progress.show(self.writer.imported as u64, self.input.bytes() as f64 / length);
             if !matches!(goes_on, Ok(true)) {
                 break goes_on;
             }

@@ -3,6 +3,8 @@
 //! An incremental backup stores a line only if its base's index lacks the digest. Its own index says
 //! which lines of all the parts count, so it needs no record of what was deleted or replaced.
 
+use std::io::{self, Write};
+
 use anyhow::{Context, Result};
 use hmac::{Hmac, KeyInit, Mac};
 use quorate_client::keys::Access;
@@ -11,7 +13,7 @@ use sha2::Sha256;
 const DIGEST: usize = 16;
 const ENTRY: usize = DIGEST + 8;
 
-/// A line of a part. Both are counted from 0.
+/// Where a line begins. Both are counted from 0, and the rest of an earlier part's line counts as one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Place {
     pub(super) part: u32,
@@ -48,13 +50,32 @@ impl Indexer {
         Ok(Self { hasher: keyed(&key.into_bytes()), base: entries })
     }
 
+    /// Takes a line that is written to it.
+    pub(super) fn hasher(&self) -> Hasher {
+        Hasher(self.hasher.clone())
+    }
+
     /// Appends the entry of `line` to `index`. Returns whether the line must be stored, at `free`.
-    pub(super) fn add(&self, line: &[u8], free: Place, index: &mut Vec<u8>) -> bool {
-        let digest = &self.hasher.clone().chain_update(line).finalize().into_bytes()[..DIGEST];
+    pub(super) fn add(&self, line: Hasher, free: Place, index: &mut Vec<u8>) -> bool {
+        let digest = &line.0.finalize().into_bytes()[..DIGEST];
         let known = self.base.binary_search_by(|entry| entry[..DIGEST].cmp(digest)).ok();
         let Place { part, line } = known.map_or(free, |at| Place::of(&self.base[at]));
         [digest, &part.to_le_bytes(), &line.to_le_bytes()].iter().for_each(|f| index.extend(*f));
         known.is_none()
+    }
+}
+
+/// Makes the digest of one line.
+pub(super) struct Hasher(Hmac<Sha256>);
+
+impl Write for Hasher {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

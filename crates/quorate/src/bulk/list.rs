@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
-use quorate_client::{Client, Entry};
+use quorate_client::Client;
 
 use super::lines;
 use super::source::Reading;
@@ -34,11 +34,12 @@ impl List {
         let mut source = self.reading.scan(client, &std::env::temp_dir())?;
         let prefix = self.prefix.unwrap_or_default();
         let mut output = BufWriter::new(io::stdout().lock());
-        while let Some(Entry { name, .. }) = source.next()? {
+        while let Some(entry) = source.next()? {
+            let name = entry.name();
             match name.starts_with(prefix.as_encoded_bytes()) {
                 false => {}
                 true if json => output.write_all(&lines::encode_name(name))?,
-                true => writeln!(output, "{}", names::show(&name))?,
+                true => writeln!(output, "{}", names::show(name))?,
             }
         }
         Ok(output.flush()?)

@@ -5,6 +5,7 @@ mod backup;
 mod changes;
 mod check;
 mod checkpoint;
+mod chunks;
 mod digest;
 mod directory;
 mod expired;

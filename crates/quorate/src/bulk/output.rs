@@ -47,7 +47,8 @@ impl Output {
         Ok(output)
     }
 
-    fn lock(&self) -> MutexGuard<'_, BufWriter<File>> {
+    /// No signal ends the process while this is held, unless that takes long.
+    pub(super) fn lock(&self) -> MutexGuard<'_, BufWriter<File>> {
         self.writer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -59,10 +60,6 @@ impl Output {
         let mut writer = self.lock();
         _ = writer.flush();
         die(signal)
-    }
-
-    pub(super) fn write(&self, line: &[u8]) -> io::Result<()> {
-        self.lock().write_all(line)
     }
 
     pub(super) fn flush(&self) -> io::Result<()> {

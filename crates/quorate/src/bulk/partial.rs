@@ -1,7 +1,7 @@
 //! The file that an export writes, until it is whole.
 
 use std::fs::{File, Metadata, TryLockError};
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -52,8 +52,8 @@ impl Partial {
         both.is_some_and(|(named, open)| is_same_file(&named, &open))
     }
 
-    pub(super) fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.output.write_all(bytes)
+    pub(super) fn output(&mut self) -> &mut impl Write {
+        &mut self.output
     }
 
     /// Makes it durable under its final name, which must be free.

@@ -7,11 +7,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quorate_client::spooled::Whole;
 use quorate_client::{Client, Entry, Loader};
 use quorate_protocol::record::Id;
 use serde_json::json;
 
 use super::archive::{Archive, Opening};
+use super::digest::put_if_holds;
 use super::expired::Expired;
 use super::source::Reading;
 use super::{Progress, WRITE_FAILED, digest};
@@ -20,6 +22,9 @@ use crate::output::{count, note};
 
 /// How long it waits for the pages of deleted lists to be freed.
 const LONGEST_SWEEP: Duration = Duration::from_secs(60);
+
+/// The most heads of long lists that it keeps.
+const HEADS: usize = 64;
 
 const FOREIGN: &str = "the namespace holds keys or values that are not this backup's. Use a new \
     one, or pass --overwrite to be left with the backup's keys alone, or --merge to keep the other \
@@ -47,7 +52,7 @@ impl Restore {
         let (present, mut has_unreadable) = (self.present(&backup, client)?, false);
         if self.overwrite {
             let mut kept = Vec::new();
-            backup.check(|entry| kept.push(client.id(&entry.name)))?;
+            backup.check(|entry| kept.push(client.id(entry.name())))?;
             kept.sort_unstable();
             // Deleting comes first, since the other keys may be what has filled the quota.
             let deleted;
@@ -59,20 +64,25 @@ impl Restore {
         }
 
         let (progress, mut expired, mut keys) = (Progress::new(), Expired::default(), 0);
-        for index in 0..backup.manifest.parts.len() {
-            for entry in backup.part(index)? {
+        for part in backup.parts() {
+            let mut is_refused = false;
+            for entry in part? {
                 expired.count(&entry);
-                match &present {
-                    None => loader.put(entry),
-                    Some(present) if present.find(client, &entry).is_some() => Ok(()),
-                    Some(_) => loader.put_if(entry, |held| held.is_none()),
+                match (&present, entry) {
+                    (None, Whole::InMemory(entry)) => loader.put(entry),
+                    (None, list) => client.put_spooled(&list),
+                    (Some(present), entry) if present.find(client, &entry)?.is_some() => Ok(()),
+                    (_, Whole::InMemory(entry)) => loader.put_if(entry, |held| held.is_none()),
+                    (_, list) => {
+                        put_if_holds(client, &list, None).map(|is_put| is_refused |= !is_put)
+                    }
                 }
                 .context(WRITE_FAILED)?;
                 progress.update(keys, || keys as f64 / backup.manifest.keys as f64);
                 keys += 1;
             }
             loader.drain().context(WRITE_FAILED)?;
-            ensure!(loader.take_refused().is_empty(), FOREIGN);
+            ensure!(!is_refused && loader.take_refused().is_empty(), FOREIGN);
         }
         drop(progress);
         backup.ensure_count(keys)?;
@@ -119,29 +129,42 @@ impl Present {
     /// Fails unless all that the namespace holds is in the backup too, so that nothing is lost or
     /// mixed in.
     fn within(backup: &Archive, client: &Client) -> Result<Self> {
-        let (mut scan, mut present) = (client.scan(), Self::default());
-        while let Some(entry) = scan.wait_next().transpose()? {
-            present.0.push(Self::fingerprint(client, &entry));
+        let (mut scan, mut present) = (client.scan().heads_only(), Self::default());
+        let mut entries = std::iter::from_fn(|| scan.wait_next()).fuse().peekable();
+        while entries.peek().is_some() {
+            let mut heads = Vec::new();
+            for entry in entries.by_ref().take(HEADS) {
+                match Whole::of(entry?) {
+                    Ok(entry) => present.0.push(Self::fingerprint(client, &entry)?),
+                    Err(head) => heads.push(head),
+                }
+            }
+            for list in client.read_lists(&heads).filter_map(Result::transpose) {
+                present.0.push(Self::fingerprint(client, &list?)?);
+            }
             ensure!(present.0.len() as u64 <= backup.manifest.keys, FOREIGN);
         }
         present.0.sort_unstable();
         let mut is_foreign = vec![true; present.0.len()];
-        let mut parts = 0..backup.manifest.parts.len();
+        let mut parts = backup.parts();
         while is_foreign.contains(&true) {
-            let part = backup.part(parts.next().context(FOREIGN)?)?;
-            for place in part.iter().filter_map(|entry| present.find(client, entry)) {
-                is_foreign[place] = false;
+            for entry in parts.next().context(FOREIGN)?? {
+                if let Some(place) = present.find(client, &entry)? {
+                    is_foreign[place] = false;
+                }
             }
         }
         Ok(present)
     }
 
-    fn fingerprint(client: &Client, entry: &Entry) -> Id {
-        client.id(digest::of_entry(entry))
+    fn fingerprint(client: &Client, entry: &Whole) -> Result<Id> {
+        Ok(client.id(digest::of_entry(entry)?))
     }
 
-    fn find(&self, client: &Client, entry: &Entry) -> Option<usize> {
-        let any = Some(&self.0).filter(|all| !all.is_empty())?;
-        any.binary_search(&Self::fingerprint(client, entry)).ok()
+    fn find(&self, client: &Client, entry: &Whole) -> Result<Option<usize>> {
+        if self.0.is_empty() {
+            return Ok(None);
+        }
+        Ok(self.0.binary_search(&Self::fingerprint(client, entry)?).ok())
     }
 }

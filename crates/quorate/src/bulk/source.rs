@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use quorate_client::cut::{Cut, Settings};
-use quorate_client::{Client, Entry, Error, Reason, Scan};
-use quorate_commands::is_sound;
+use quorate_client::spooled::Whole;
+use quorate_client::{Client, Error, Scan};
 use serde_json::Value;
 
 use super::Progress;
@@ -65,7 +65,7 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn next(&mut self) -> Result<Option<Entry>> {
+    pub(super) fn next(&mut self) -> Result<Option<Whole>> {
         let entry = self.read().map_err(|error| {
             let is_unreadable = error.reason().is_unreadable_record();
             let error = anyhow::Error::from(error);
@@ -79,18 +79,13 @@ impl Source {
         Ok(entry)
     }
 
-    fn read(&mut self) -> Result<Option<Entry>, Error> {
-        // A collection that is damaged could not be imported again.
-        let check = |entry: Entry| match is_sound(entry.kind, &entry.value) {
-            true => Ok(entry),
-            false => Err(Error::NotApplied(Reason::Malformed)),
-        };
+    fn read(&mut self) -> Result<Option<Whole>, Error> {
         loop {
             let next = match &mut self.reader {
-                Reader::Scan(scan) => scan.wait_next(),
+                Reader::Scan(scan) => scan.wait_next().map(|entry| entry.map(Whole::InMemory)),
                 Reader::Cut(cut) => cut.next(),
             };
-            match (next.map(|entry| entry.and_then(check)).transpose(), &mut self.skipped) {
+            match (next.map(|entry| entry.and_then(Whole::check)).transpose(), &mut self.skipped) {
                 (Err(error), Some(count)) if error.reason().is_unreadable_record() => *count += 1,
                 (entry, _) => return entry,
             }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use quorate_client::Entry;
+use quorate_client::spooled::Whole;
 
 use super::input::Input;
 
@@ -13,7 +13,7 @@ const BYTES: usize = 32 << 20;
 
 /// Consecutive lines, without those that a later one of the batch replaces.
 pub(super) struct Batch {
-    pub(super) entries: Vec<Entry>,
+    pub(super) entries: Vec<Whole>,
     /// The number of each entry's line.
     pub(super) numbers: Vec<u64>,
     /// How many entries there were, counting the replaced ones.
@@ -29,13 +29,13 @@ impl Batch {
 
     /// The same, from a function that gives each entry with its number.
     pub(super) fn collect(
-        mut next: impl FnMut() -> Result<Option<(Entry, u64)>>,
+        mut next: impl FnMut() -> Result<Option<(Whole, u64)>>,
     ) -> (Self, Result<bool>) {
         let (mut lines, mut bytes) = (Vec::new(), 0);
         let goes_on = loop {
             match next() {
                 Ok(Some((entry, number))) => {
-                    bytes += entry.name.len() + entry.value.len();
+                    bytes += entry.weight();
                     lines.push((entry, number));
                 }
                 ended => break ended.map(|_| false),
@@ -46,7 +46,7 @@ impl Batch {
         };
         let (count, mut later) = (lines.len(), HashSet::new());
         lines.reverse();
-        lines.retain(|(entry, _)| later.insert(entry.name.clone()));
+        lines.retain(|(entry, _)| later.insert(entry.name().to_vec()));
         let (entries, numbers) = lines.into_iter().rev().unzip();
         (Self { entries, numbers, count }, goes_on)
     }

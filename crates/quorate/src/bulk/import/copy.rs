@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use quorate_client::Client;
+use quorate_client::spooled::Whole;
 use serde_json::json;
 
 use super::batch::Batch;
@@ -50,7 +51,7 @@ fn put_all(
         let (batch, goes_on) = Batch::collect(|| {
             loop {
                 match page.pop() {
-                    Some(Ok(entry)) => return Ok(Some((entry, 0))),
+                    Some(Ok(entry)) => return Ok(Some((Whole::InMemory(entry), 0))),
                     Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,
                     None => match source.next(client).context(READ_FAILED)? {
                         Some(next) => (seen, page) = (seen + next.len(), next),
@@ -61,7 +62,7 @@ fn put_all(
         });
         let held = read_all(client, &batch.entries)?;
         let steps = batch.entries.iter().zip(held).map(|(entry, held)| writer.step(entry, held));
-        let steps = Vec::from_iter(steps);
+        let steps = steps.collect::<Result<Vec<_>>>()?;
         writer.check(&batch, &steps)?;
         writer.put(batch, steps)?;
         progress.show(writer.imported as u64, seen as f64 / source.size as f64);

@@ -1,23 +1,24 @@
 //! Reads the lines of an import.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_client::{Client, Entry};
+use quorate_client::Client;
+use quorate_client::spooled::Whole;
 use quorate_protocol::record::Id;
 use sha2::{Digest, Sha256};
 
 use crate::bulk::checkpoint::fingerprint;
-use crate::bulk::lines::{self, Decoder};
+use crate::bulk::lines::{self, Decoder, Rest};
 
 /// September 2001. A time of our day in seconds or milliseconds is less, and no export has one that is.
 const EARLIEST_DEADLINE: u64 = 10u64.pow(15);
 
-fn check_deadline(entry: Option<Entry>) -> Result<Option<Entry>> {
-    let deadline = entry.as_ref().and_then(|entry| entry.deadline);
+fn check_deadline(entry: Option<Whole>) -> Result<Option<Whole>> {
+    let deadline = entry.as_ref().and_then(|entry| entry.deadline());
     ensure!(
         deadline.is_none_or(|deadline| deadline >= EARLIEST_DEADLINE),
         "`expires_at_us` counts microseconds since 1970, and this one is before 2002. Convert \
@@ -38,10 +39,29 @@ pub(super) struct Input {
     reader: Box<dyn BufRead>,
     decoder: Decoder,
     line: Vec<u8>,
-    /// These three cover the lines that have been decoded.
+    /// These two cover the lines that have been decoded.
     pub(super) lines: u64,
-    pub(super) bytes: u64,
-    hash: Sha256,
+    tally: Tally,
+}
+
+/// The length and the hash of some bytes.
+#[derive(Clone, Default)]
+struct Tally(u64, Sha256);
+
+impl Tally {
+    fn add(&mut self, bytes: &[u8]) {
+        self.0 += bytes.len() as u64;
+        self.1.update(bytes);
+    }
+}
+
+/// Adds what is read to a tally.
+struct Tallied<'a, R>(R, &'a mut Tally);
+
+impl<R: Read> Read for Tallied<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|count| self.1.add(&buffer[..*count]))
+    }
 }
 
 impl Input {
@@ -52,8 +72,8 @@ impl Input {
             let file = File::open(path).with_context(|| format!("can't read {path:?}"))?;
             Box::new(BufReader::with_capacity(64 << 10, file))
         };
-        let (path, decoder, hash) = (path.into(), Decoder::default(), Sha256::new());
-        Ok(Self { path, reader, decoder, line: Vec::new(), lines: 0, bytes: 0, hash })
+        let (path, decoder, tally) = (path.into(), Decoder::default(), Tally::default());
+        Ok(Self { path, reader, decoder, line: Vec::new(), lines: 0, tally })
     }
 
     fn read(&mut self) -> Result<bool> {
@@ -66,18 +86,28 @@ impl Input {
         format!("{}:{}", self.path.display(), self.lines + 1)
     }
 
-    fn count(&mut self) {
-        self.lines += 1;
-        self.bytes += self.line.len() as u64;
-        self.hash.update(&self.line);
+    /// The length of the lines that have been decoded.
+    pub(super) fn bytes(&self) -> u64 {
+        self.tally.0
+    }
+
+    /// Has `take` read the line whose start was just read, and counts that line if it succeeds.
+    fn count<T>(
+        &mut self,
+        take: impl FnOnce(&mut Decoder, &[u8], &mut dyn Read) -> Result<T>,
+    ) -> Result<T> {
+        let mut tally = self.tally.clone();
+        tally.add(&self.line);
+        let mut rest = Tallied(Rest::after(&self.line, &mut self.reader), &mut tally);
+        let taken = take(&mut self.decoder, &self.line, &mut rest).with_context(|| self.place())?;
+        (self.lines, self.tally) = (self.lines + 1, tally);
+        Ok(taken)
     }
 
     /// The next entry that is not after line `last`. A line with a mistake is not counted.
-    pub(super) fn next(&mut self, last: u64) -> Result<Option<Entry>> {
+    pub(super) fn next(&mut self, last: u64) -> Result<Option<Whole>> {
         while self.lines < last && self.read()? {
-            let entry = self.decoder.decode(&self.line).and_then(check_deadline);
-            let entry = entry.with_context(|| self.place())?;
-            self.count();
+            let entry = self.count(|it, start, rest| check_deadline(it.decode(start, rest)?))?;
             if entry.is_some() {
                 return Ok(entry);
             }
@@ -93,7 +123,8 @@ impl Input {
     /// Refuses a failed export before any of it is imported. It leaves other mistakes for later.
     pub(super) fn ensure_whole(mut self) -> Result<()> {
         while self.read()? && !lines::is_too_long(&self.line) {
-            self.decoder.skim(&self.line).with_context(|| self.place())?;
+            let rest = Rest::after(&self.line, &mut self.reader);
+            self.decoder.skim(&self.line, rest).with_context(|| self.place())?;
             self.lines += 1;
         }
         if self.line.is_empty() { self.finish() } else { Ok(()) }
@@ -101,12 +132,12 @@ impl Input {
 
     pub(super) fn starts_with(mut self, client: &Client, prefix: &Prefix) -> Result<bool> {
         while self.lines < prefix.lines && self.read()? {
-            self.count();
+            self.count(|_, _, rest| Ok(io::copy(rest, &mut io::sink())?))?;
         }
         Ok(self.prefix(client) == *prefix)
     }
 
     pub(super) fn prefix(&self, client: &Client) -> Prefix {
-        Prefix { lines: self.lines, fingerprint: fingerprint(client, &self.hash) }
+        Prefix { lines: self.lines, fingerprint: fingerprint(client, &self.tally.1) }
     }
 }

@@ -1,9 +1,8 @@
 //! Reads the keys of many entries, within the limits of the client and the replicas.
 
-use std::iter;
-
 use anyhow::{Context, Result};
-use quorate_client::{Client, Content, Entry, Error, Running, Version};
+use quorate_client::spooled::Whole;
+use quorate_client::{Client, Error, Version};
 use quorate_protocol::composite::MAX_BYTES;
 
 use crate::bulk::digest::{self, Digest};
@@ -18,53 +17,72 @@ const READ_FAILED: &str = "can't read what the namespace holds; run the command 
 #[derive(Clone, Copy)]
 pub(super) enum Held {
     Absent(Version),
-    Value(Version, Digest),
+    Value { version: Version, digest: Digest, is_spooled: bool },
     Unreadable,
 }
 
 impl Held {
     pub(super) fn version(self) -> Option<Version> {
         match self {
-            Self::Absent(version) | Self::Value(version, _) => Some(version),
+            Self::Absent(version) | Self::Value { version, .. } => Some(version),
             Self::Unreadable => None,
         }
     }
 
     pub(super) fn digest(self) -> Option<Digest> {
-        if let Self::Value(_, digest) = self { Some(digest) } else { None }
+        if let Self::Value { digest, .. } = self { Some(digest) } else { None }
     }
 
-    fn of(name: &[u8], read: Result<(Option<Content>, Version), Error>) -> Result<Self> {
-        let (content, version) = match read {
+    fn of(read: Result<(Option<Whole>, Version), Error>) -> Result<Self> {
+        let (entry, version) = match read {
             Err(error) if error.reason().is_unreadable_record() => return Ok(Self::Unreadable),
             read => read.context(READ_FAILED)?,
         };
-        let Some(content) = content else { return Ok(Self::Absent(version)) };
-        Ok(Self::Value(version, digest::of(name, content.borrowed())))
+        let Some(entry) = entry else { return Ok(Self::Absent(version)) };
+        let is_spooled = matches!(entry, Whole::Spooled(_));
+        Ok(Self::Value { version, digest: digest::of_entry(&entry)?, is_spooled })
     }
 }
 
 /// What each entry's key holds now.
-pub(super) fn read_all(client: &Client, mut entries: &[Entry]) -> Result<Vec<Held>> {
-    let mut size = FIRST_ROUND;
-    let rounds = iter::from_fn(move || {
-        let round = entries.split_off(..size.min(entries.len())).filter(|r| !r.is_empty())?;
-        let reads = Vec::from_iter(round.iter().map(|entry| client.get_whole(&entry.name)));
-        let reads = Vec::from_iter(reads.into_iter().map(Running::wait));
+pub(super) fn read_all(client: &Client, mut entries: &[Whole]) -> Result<Vec<Held>> {
+    let (mut size, mut all) = (FIRST_ROUND, Vec::with_capacity(entries.len()));
+    let get = |entry: &Whole| client.get_versioned_content(entry.name());
+    while let Some(round @ [_, ..]) = entries.split_off(..size.min(entries.len())) {
+        let reads = Vec::from_iter(round.iter().map(get));
+        let reads = Vec::from_iter(reads.into_iter().map(|read| read.wait()));
         let values = reads.iter().flatten().filter_map(|(content, _)| content.as_ref());
         let largest = values.map(|content| content.bytes.len()).max().unwrap_or(0);
         let served = reads.iter().filter(|read| !is_refused(read)).count();
         size = if served < size { served } else { 2 * size };
         size = size.min(MAX_BYTES / largest.max(1)).clamp(1, MAX_ROUND);
-        Some(round.iter().zip(reads))
-    });
-    let describe = |(Entry { name, .. }, read): (&Entry, _)| {
-        // The round may have been too large. Nothing else is in flight now.
-        Held::of(name, if is_refused(&read) { client.get_whole(name).wait() } else { read })
-    };
-    rounds.flatten().map(describe).collect()
+
+        let (mut heads, mut places) = (Vec::new(), Vec::new());
+        for (entry, read) in round.iter().zip(reads) {
+            // The round may have been too large. Nothing else is in flight now.
+            let read = if is_refused(&read) { get(entry).wait() } else { read };
+            let read = read.map(|(content, version)| {
+                let held = content.map(|it| Whole::of_content(entry.name().into(), it));
+                let for_later = |head| {
+                    heads.push(head);
+                    places.push((all.len(), version));
+                    None
+                };
+                (held.transpose().unwrap_or_else(for_later), version)
+            });
+            all.push(Held::of(read)?);
+        }
+        for (index, mut read) in client.read_lists(&heads).enumerate() {
+            if is_refused(&read) {
+                read = client.read_lists(&heads[index..=index]).next().expect("there is one");
+            }
+            let (place, version) = places[index];
+            all[place] = Held::of(read.map(|list| (list, version)))?;
+        }
+    }
+    Ok(all)
 }
 
-fn is_refused(read: &Result<(Option<Content>, Version), Error>) -> bool {
+fn is_refused<T>(read: &Result<T, Error>) -> bool {
     read.as_ref().is_err_and(Error::is_retryable)
 }

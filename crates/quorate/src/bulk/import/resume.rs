@@ -9,7 +9,8 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::rotation::Era;
-use quorate_client::{Client, Entry, Version};
+use quorate_client::spooled::Whole;
+use quorate_client::{Client, Version};
 use quorate_protocol::client::CLOCK_TOLERANCE;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;
@@ -130,13 +131,13 @@ pub(super) fn resume(
             (Some(before), Some(now)) => before.was_written_before(now),
             (before, now) => Some(before.is_some() || now.is_some()),
         };
-        if was_written == Some(true) || review.changes.contains(client, &entry.name) {
+        if was_written == Some(true) || review.changes.contains(client, entry.name()) {
             review.note_change(entry, batch.numbers[index])?;
         } else if was_written.is_none() {
             doubtful.push(batch.numbers[index]);
         } else {
-            steps[index] = match (writer.step(entry, held), held) {
-                (Step::Always, Held::Absent(_) | Held::Value(..)) => Step::IfHolds(held.digest()),
+            steps[index] = match (writer.step(entry, held)?, held) {
+                (Step::Always, Held::Absent(_) | Held::Value { .. }) => Step::IfHolds(held),
                 (step, _) => step,
             };
         }
@@ -176,23 +177,24 @@ struct Review<'a> {
 impl Review<'_> {
     /// Whether the key holds the entry, or nothing if the entry has expired. Only a key's last line
     /// says what it should hold, so this forgets any change that an earlier line showed.
-    fn is_imported(&mut self, entry: &Entry, held: Held, writer: &mut Writer) -> Result<bool> {
-        let has_expired = entry.deadline.is_some_and(|at| at <= Now::read().wall + CLOCK_TOLERANCE);
+    fn is_imported(&mut self, entry: &Whole, held: Held, writer: &mut Writer) -> Result<bool> {
+        let has_expired =
+            entry.deadline().is_some_and(|at| at <= Now::read().wall + CLOCK_TOLERANCE);
         if has_expired && matches!(held, Held::Absent(_)) {
             // This fails if the machine's clock is far from the replicas'.
             if !std::mem::replace(&mut self.is_clock_checked, true) {
-                self.client.times(&entry.name).wait()?;
+                self.client.times(entry.name()).wait()?;
             }
-        } else if held.digest() != Some(digest::of_entry(entry)) {
+        } else if held.digest() != Some(digest::of_entry(entry)?) {
             return Ok(false);
         }
-        self.changes.0.remove(&self.client.id(&entry.name));
-        writer.note_own(entry);
+        self.changes.0.remove(&self.client.id(entry.name()));
+        writer.note_own(entry)?;
         Ok(true)
     }
 
-    fn note_change(&mut self, entry: &Entry, line: u64) -> Result<()> {
-        self.changes.0.insert(self.client.id(&entry.name), line);
+    fn note_change(&mut self, entry: &Whole, line: u64) -> Result<()> {
+        self.changes.0.insert(self.client.id(entry.name()), line);
         let is_few = self.changes.len() <= MAX_CHANGED;
         ensure!(is_few, "over {MAX_CHANGED} imported keys have other values");
         Ok(())

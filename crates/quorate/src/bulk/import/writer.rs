@@ -3,14 +3,15 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
-use quorate_client::{Client, Entry, Loader};
+use quorate_client::spooled::Whole;
+use quorate_client::{Client, Loader};
 use quorate_protocol::record::Id;
 use serde_json::json;
 
 use super::batch::Batch;
 use super::reads::Held;
 use crate::bulk::WRITE_FAILED;
-use crate::bulk::digest::{self, Digest};
+use crate::bulk::digest::{self, put_if_holds};
 use crate::bulk::expired::Expired;
 use crate::output::{count, note, say};
 
@@ -34,8 +35,8 @@ pub(super) struct Policy {
 #[derive(Clone, Copy)]
 pub(super) enum Step {
     Always,
-    /// Only while its key holds this. `None` stands for an absent key.
-    IfHolds(Option<Digest>),
+    /// Only while its key has this value, or is absent if that was.
+    IfHolds(Held),
     /// Its key holds it already.
     Done,
     /// This run has nothing to do with it, since an earlier one came to its key.
@@ -65,23 +66,24 @@ impl<'a> Writer<'a> {
     }
 
     /// Notes a value that this import has put, in this run or an earlier one.
-    pub(super) fn note_own(&mut self, entry: &Entry) {
+    pub(super) fn note_own(&mut self, entry: &Whole) -> Result<()> {
         if !self.policy.overwrite && self.own.len() < MAX_OWN {
-            self.own.insert(self.client.id(digest::of_entry(entry)));
+            self.own.insert(self.client.id(digest::of_entry(entry)?));
         }
+        Ok(())
     }
 
-    pub(super) fn step(&self, entry: &Entry, held: Held) -> Step {
-        match held {
+    pub(super) fn step(&self, entry: &Whole, held: Held) -> Result<Step> {
+        Ok(match held {
             // Even an equal value is put, to outrank any write whose outcome is still unknown.
             _ if self.policy.overwrite => Step::Always,
-            Held::Absent(_) => Step::IfHolds(None),
-            Held::Value(_, held) if held == digest::of_entry(entry) => Step::Done,
-            Held::Value(_, held) if self.own.contains(&self.client.id(held)) => {
-                Step::IfHolds(Some(held))
+            Held::Absent(_) => Step::IfHolds(held),
+            Held::Value { digest, .. } if digest == digest::of_entry(entry)? => Step::Done,
+            Held::Value { digest, .. } if self.own.contains(&self.client.id(digest)) => {
+                Step::IfHolds(held)
             }
-            Held::Value(..) | Held::Unreadable => Step::Conflict,
-        }
+            Held::Value { .. } | Held::Unreadable => Step::Conflict,
+        })
     }
 
     /// Fails if any step is a conflict that the user has not allowed for.
@@ -93,8 +95,9 @@ impl<'a> Writer<'a> {
 
     /// Takes each entry's step, and returns once all are saved.
     pub(super) fn put(&mut self, batch: Batch, steps: Vec<Step>) -> Result<()> {
-        let names = Vec::from_iter(batch.entries.iter().map(|entry| entry.name.clone()));
+        let names = Vec::from_iter(batch.entries.iter().map(|entry| entry.name().to_vec()));
         let left = steps.iter().filter(|step| matches!(step, Step::Leave | Step::Conflict)).count();
+        let mut refused = HashSet::new();
         for (entry, step) in batch.entries.into_iter().zip(steps) {
             let expected = match step {
                 Step::Done | Step::Leave | Step::Conflict => continue,
@@ -102,18 +105,24 @@ impl<'a> Writer<'a> {
                 Step::IfHolds(expected) => Some(expected),
             };
             self.expired.count(&entry);
-            self.note_own(&entry);
-            let name = entry.name.clone();
-            match expected {
-                None => self.loader.put(entry),
-                Some(expected) => self.loader.put_if(entry, move |held| {
-                    held.map(|held| digest::of(&name, held.borrowed())) == expected
-                }),
+            self.note_own(&entry)?;
+            let name = entry.name().to_vec();
+            let is_spooled = matches!(expected, Some(Held::Value { is_spooled: true, .. }));
+            match (expected.map(Held::digest), entry) {
+                (None, Whole::InMemory(entry)) => self.loader.put(entry),
+                (None, list) => self.client.put_spooled(&list),
+                (Some(expected), Whole::InMemory(entry)) if !is_spooled => {
+                    self.loader.put_if(entry, move |held| {
+                        held.map(|held| digest::of(&name, held.borrowed())) == expected
+                    })
+                }
+                (Some(expected), entry) => put_if_holds(self.client, &entry, expected)
+                    .map(|is_put| refused.extend((!is_put).then_some(name))),
             }
             .context(WRITE_FAILED)?;
         }
         self.loader.drain().context(WRITE_FAILED)?;
-        let refused: HashSet<_> = self.loader.take_refused().into_iter().collect();
+        refused.extend(self.loader.take_refused());
         self.imported += batch.count - left - refused.len();
         let lines = names.iter().zip(batch.numbers).filter(|(name, _)| refused.contains(*name));
         self.note_conflicts(lines.map(|(_, line)| line).collect())

@@ -5,17 +5,22 @@
 //! An export marks its first and last entries, and counts them, so that one which lacks lines can be told from a
 //! file that somebody wrote. The marks are fields, so every line of a whole export is an entry.
 
+mod long;
+
 use std::collections::BTreeMap;
-use std::io::{BufRead, Read};
+use std::io::{self, BufRead, Read, Write};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_client::collections::Data;
+use quorate_client::spooled::{Elements, Whole};
 use quorate_client::{Content, Entry, MAX_NAME, MAX_VALUE, Reason};
 use serde::{Deserialize, Serialize};
 
 /// Room for the longest name and value, with every byte escaped. A list's line may be longer.
 pub(super) const MAX_LINE: usize = 8 << 20;
+
+const CLOSE: &[u8] = b"}\n";
 
 const INCOMPLETE: &str = "this export failed or was cut short; make a new one. To import a part of \
     an export on purpose, remove `export_start` and `export_end` from its lines";
@@ -221,15 +226,29 @@ pub(crate) fn value_as_json(data: Data) -> serde_json::Value {
     serde_json::json!(Line::of(data))
 }
 
-/// One line, with its newline. A collection has been checked for damage.
-pub(super) fn encode(Entry { name, kind, value, deadline }: Entry) -> Vec<u8> {
-    let line = Line::of(Data::decode(kind, value).expect("it has been checked"));
-    Line { expires_at_us: deadline, ..line.with_key(&name) }.into_bytes()
+/// Writes one line, with its newline. A collection has been checked for damage.
+pub(super) fn write(entry: &Whole, output: &mut impl Write) -> Result<()> {
+    write_open(entry, output)?;
+    Ok(output.write_all(CLOSE)?)
+}
+
+/// The same, without the object's end.
+fn write_open(entry: &Whole, output: &mut impl Write) -> Result<()> {
+    let line = match entry {
+        Whole::Spooled(_) => Line::default(),
+        Whole::InMemory(Entry { kind, value, deadline, .. }) => {
+            let data = Data::decode(*kind, value.clone()).expect("it has been checked");
+            Line { expires_at_us: *deadline, ..Line::of(data) }
+        }
+    };
+    let line = line.with_key(entry.name()).into_bytes();
+    output.write_all(line.strip_suffix(CLOSE).expect("a line is an object"))?;
+    if let Whole::Spooled(list) = entry { long::write(list, output) } else { Ok(()) }
 }
 
 /// A line that has only a key.
-pub(super) fn encode_name(name: Vec<u8>) -> Vec<u8> {
-    Line::default().with_key(&name).into_bytes()
+pub(super) fn encode_name(name: &[u8]) -> Vec<u8> {
+    Line::default().with_key(name).into_bytes()
 }
 
 /// The line of a key that has been deleted.
@@ -237,15 +256,12 @@ pub(super) fn encode_deletion(name: &[u8]) -> Vec<u8> {
     Line { deleted: true, ..Line::default().with_key(name) }.into_bytes()
 }
 
-/// What an export writes for an entry that follows `earlier` others. It leaves the line open, since
-/// this one may be the last.
-pub(super) fn export_entry(earlier: u64, entry: Entry) -> Vec<u8> {
-    let line = encode(entry);
-    let open = line.strip_suffix(b"}\n").expect("a line is an object");
-    match earlier {
-        0 => [open, br#","export_start":true"#].concat(),
-        _ => [b"}\n", open].concat(),
-    }
+/// Writes an export's entry that follows `earlier` others. It leaves the line open, since this one may be
+/// the last.
+pub(super) fn export_entry(earlier: u64, entry: &Whole, output: &mut impl Write) -> Result<()> {
+    output.write_all(if earlier == 0 { b"" } else { CLOSE })?;
+    write_open(entry, output)?;
+    Ok(output.write_all(if earlier == 0 { br#","export_start":true"# } else { b"" })?)
 }
 
 /// What follows the last of an export's `entries`.
@@ -271,13 +287,12 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
-    /// Parses a line, which may be blank. No error quotes a name or a value.
-    pub(super) fn decode(&mut self, bytes: &[u8]) -> Result<Option<Entry>> {
+    /// Parses a line, which may be blank, from its [start](read) and its [rest](Rest). No error quotes a name or
+    /// a value.
+    pub(super) fn decode(&mut self, start: &[u8], rest: impl Read) -> Result<Option<Whole>> {
         self.has_input = true;
-        let is_torn = self.starts > self.ends && !bytes.ends_with(b"\n");
-        let parsed =
-            parse(bytes).map_err(|error| if is_torn { anyhow!(INCOMPLETE) } else { error });
-        let Some(line) = parsed? else { return Ok(None) };
+        let parsed = parse(start, rest, self.starts > self.ends)?;
+        let Some((line, elements)) = parsed else { return Ok(None) };
         ensure!(!line.export_failed, INCOMPLETE);
         self.starts += u64::from(line.export_start);
         self.ends +=
@@ -286,16 +301,21 @@ impl Decoder {
             self.counted = self.counted.saturating_add(keys);
         }
         self.entries += 1;
-        line.into_entry().map(Some)
+        let entry = line.into_entry()?;
+        Ok(Some(match elements {
+            None => Whole::InMemory(entry),
+            Some(elements) => Whole::spooled(entry.name, entry.deadline, elements),
+        }))
     }
 
     /// Decodes a line only if it may have a mark, which is much faster.
-    pub(super) fn skim(&mut self, bytes: &[u8]) -> Result<()> {
+    pub(super) fn skim(&mut self, bytes: &[u8], rest: impl Read) -> Result<()> {
         self.has_input = true;
         let marks = ["\"export_start\"", "\"export_end\"", "\"export_failed\""];
         let text = str::from_utf8(bytes).unwrap_or_default();
-        if text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark)) {
-            self.decode(bytes)?;
+        let is_marked = text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark));
+        if is_marked || bytes.len() > MAX_LINE {
+            self.decode(bytes, rest)?;
         } else {
             self.entries += u64::from(bytes.contains(&b'{'));
         }
@@ -317,8 +337,26 @@ impl Decoder {
     }
 }
 
-fn parse(line: &[u8]) -> Result<Option<Line>> {
-    ensure!(!is_too_long(line), "the line is longer than {} MiB", MAX_LINE >> 20);
+/// A line that ends too soon `in_export` shows that the export was cut short.
+fn parse(
+    start: &[u8],
+    rest: impl Read,
+    in_export: bool,
+) -> Result<Option<(Line, Option<Elements>)>> {
+    ensure!(!is_too_long(start), "the line is longer than {} MiB", MAX_LINE >> 20);
+    let unless_torn =
+        |is_torn, error| if in_export && is_torn { anyhow!(INCOMPLETE) } else { error };
+    if start.len() <= MAX_LINE {
+        let line =
+            parse_short(start).map_err(|error| unless_torn(!start.ends_with(b"\n"), error))?;
+        return Ok(line.map(|line| (line, None)));
+    }
+    let start = start.strip_prefix("\u{feff}".as_bytes()).unwrap_or(start);
+    let parsed = long::parse(start.chain(rest), MAX_LINE);
+    parsed.map(Some).map_err(|error| unless_torn(error.is_eof(), explain(&error)))
+}
+
+fn parse_short(line: &[u8]) -> Result<Option<Line>> {
     let line = str::from_utf8(line).map_err(|_| anyhow!("the line is not UTF-8 text"))?;
     let line = line.trim_start_matches('\u{feff}').trim_ascii_end();
     match line.trim_ascii_start().chars().next() {
@@ -331,33 +369,52 @@ fn parse(line: &[u8]) -> Result<Option<Line>> {
             bail!(r#"expected a JSON object on each line, such as {{"key":"k","value":"v"}}"#)
         }
     }
-    serde_json::from_str(line).map(Some).map_err(|error| {
-        if error.is_eof() {
-            return anyhow!(
-                "the object does not end on this line, so the file is cut short or indented. Each \
-                 object needs one line, and `jq -c .` converts indented JSON"
-            );
-        }
-        let (message, column) = (error.to_string(), error.column());
-        let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
-        if cause == "trailing characters" {
-            return anyhow!("the line goes on after its object; end each with LF or CRLF");
-        }
-        // The fields that mark an export are no help to somebody who is writing a file.
-        let cause = quorate_files::without_data(cause);
-        anyhow!("{}, at column {column}", cause.split(", `export_start`").next().unwrap_or(&cause))
-    })
+    serde_json::from_str(line).map(Some).map_err(|error| explain(&error))
 }
 
-/// Replaces `line` with the next line, or with enough of it to show that it is too long. Returns
-/// false at the end.
-pub(super) fn read(input: &mut impl BufRead, line: &mut Vec<u8>) -> std::io::Result<bool> {
-    line.clear();
-    input.take(MAX_LINE as u64 + 1).read_until(b'\n', line)?;
-    if line.len() > MAX_LINE && !line.ends_with(b"\n") && !is_too_long(line) {
-        input.read_until(b'\n', line)?;
+fn explain(error: &serde_json::Error) -> anyhow::Error {
+    if error.is_io() {
+        return anyhow!("{error}");
+    } else if error.is_eof() {
+        return anyhow!(
+            "the object does not end on this line, so the file is cut short or indented. Each \
+                 object needs one line, and `jq -c .` converts indented JSON"
+        );
     }
-    Ok(!line.is_empty())
+    let (message, column) = (error.to_string(), error.column());
+    let cause = message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause);
+    if cause == "trailing characters" {
+        return anyhow!("the line goes on after its object; end each with LF or CRLF");
+    }
+    // The fields that mark an export are no help to somebody who is writing a file.
+    let cause = quorate_files::without_data(cause);
+    anyhow!("{}, at column {column}", cause.split(", `export_start`").next().unwrap_or(&cause))
+}
+
+/// Replaces `start` with the next line, or with enough of it to show that it is longer than [`MAX_LINE`].
+/// Returns false at the end.
+pub(super) fn read(input: &mut impl BufRead, start: &mut Vec<u8>) -> io::Result<bool> {
+    start.clear();
+    Ok(input.take(MAX_LINE as u64 + 1).read_until(b'\n', start)? > 0)
+}
+
+/// What [`read`] has left of a line.
+pub(super) struct Rest<R>(Option<R>);
+
+impl<R: BufRead> Rest<R> {
+    pub(super) fn after(start: &[u8], input: R) -> Self {
+        Self((start.len() > MAX_LINE && !start.ends_with(b"\n")).then_some(input))
+    }
+}
+
+impl<R: BufRead> Read for Rest<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(input) = &mut self.0 else { return Ok(0) };
+        let mut piece = Vec::new();
+        input.take(buffer.len() as u64).read_until(b'\n', &mut piece)?;
+        self.0.take_if(|_| piece.ends_with(b"\n"));
+        piece.as_slice().read(buffer)
+    }
 }
 
 /// Whether a line, or the start of one, has passed the limit without beginning a list.

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 /// Where a plaintext is.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Place {
+pub(crate) struct Place {
     offset: u64,
     length: u32,
 }
@@ -25,7 +25,7 @@ impl Place {
     }
 }
 
-pub(super) struct Spool {
+pub(crate) struct Spool {
     directory: PathBuf,
     file: BufWriter<File>,
     key: LessSafeKey,
@@ -38,7 +38,7 @@ fn in_directory(directory: &Path, error: io::Error) -> io::Error {
 }
 
 impl Spool {
-    pub(super) fn new(directory: &Path) -> io::Result<Self> {
+    pub(crate) fn new(directory: &Path) -> io::Result<Self> {
         let file = tempfile::tempfile_in(directory).map_err(|why| in_directory(directory, why))?;
         let secret = Zeroizing::new(rand::random::<[u8; 32]>());
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*secret).expect("it fits"));
@@ -46,7 +46,7 @@ impl Spool {
         Ok(Self { directory: directory.into(), file, key, end: 0 })
     }
 
-    pub(super) fn push(&mut self, mut bytes: Vec<u8>) -> io::Result<Place> {
+    pub(crate) fn push(&mut self, mut bytes: Vec<u8>) -> io::Result<Place> {
         let (offset, nonce) = (self.end, Place::nonce(self.end));
         self.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).expect("it is short");
         self.end += bytes.len() as u64;
@@ -55,11 +55,11 @@ impl Spool {
     }
 
     /// Makes all that it has been given readable.
-    pub(super) fn flush(&mut self) -> io::Result<()> {
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
         self.file.flush().map_err(|why| in_directory(&self.directory, why))
     }
 
-    pub(super) fn read(&self, Place { offset, length }: Place) -> io::Result<Vec<u8>> {
+    pub(crate) fn read(&self, Place { offset, length }: Place) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length as usize];
         let read = self.file.get_ref().read_exact_at(&mut bytes, offset).and_then(|()| {
             let opened = self.key.open_in_place(Place::nonce(offset), Aad::empty(), &mut bytes);

@@ -1,0 +1,165 @@
+//! Gets the keys that one group's tracker names, as fast as the link carries them, and in bounded memory.
+
+use std::collections::VecDeque;
+
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use quorate_protocol::changes::{Reading, Tracker};
+use quorate_protocol::composite::{Answer, Window};
+use quorate_protocol::envelope::Space;
+use quorate_protocol::record::{Id, MAX_VALUE};
+use quorate_protocol::time::Micros;
+
+use super::{Event, Spooled};
+use crate::client::Direct;
+use crate::spooled::{Head, MOST_IN_MEMORY, Whole};
+use crate::{Client, Entry, Error};
+
+/// The most gets that end together, and that are under way.
+pub(super) const BATCH: usize = 1024;
+const MOST_GETS: usize = 8192;
+/// The most lists whose pages are read at once.
+const MOST_LISTS: usize = 16;
+
+/// What a get found, and the change that it may be. A hidden key has none.
+pub(super) type Got = Result<(Reading, Option<Spooled>), Error>;
+
+/// The results of some gets, and when they began.
+type Batch = (Vec<(Id, Result<(Reading, Answer), Error>)>, Micros);
+
+pub(super) struct Gets<'a> {
+    client: &'a Client,
+    /// Its share of the gets that the client takes.
+    most: usize,
+    window: Window,
+    /// The length of the longest record lately.
+    largest: usize,
+    /// The keys that it has taken from the tracker, and not given back.
+    in_flight: usize,
+    batches: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
+    /// The long lists that wait for their turn, and those that are being read, each with its size.
+    heads: VecDeque<(Id, Reading, Head)>,
+    lists: FuturesUnordered<LocalBoxFuture<'a, (Id, Got, usize)>>,
+    list_bytes: usize,
+}
+
+impl<'a> Gets<'a> {
+    pub(super) fn new(now: Micros, client: &'a Client, groups: usize) -> Self {
+        let most = (client.room().count(0).min(MOST_GETS) / groups).max(1);
+        let (window, largest) = (Window::new(now, 0), MAX_VALUE);
+        let (in_flight, batches, heads, lists, list_bytes) = Default::default();
+        Self { client, most, window, largest, in_flight, batches, heads, lists, list_bytes }
+    }
+
+    /// Begins as much as there is room for. Nothing else makes it hold more.
+    pub(super) fn begin(&mut self, now: Micros, tracker: &mut Tracker) {
+        self.begin_lists();
+        let room = (self.window.bytes() / self.largest.max(1)).clamp(1, self.most);
+        let (share, timeout) = ((room / 4).clamp(1, BATCH), self.client.timeout_micros());
+        while self.in_flight + share <= room {
+            let due = std::iter::from_fn(|| tracker.next_get()).take(share);
+            let (again, new): (Vec<_>, Vec<_>) = due.partition(|(_, is_again)| *is_again);
+            if again.is_empty() && new.is_empty() {
+                return;
+            }
+            // A first try has little time if other keys end together with it.
+            let first_try = if new.len() > 1 { timeout / 8 } else { timeout };
+            for (due, time) in [(new, first_try), (again, timeout)] {
+                self.begin_batch(due.into_iter().map(|it| it.0).collect(), now, time);
+            }
+        }
+    }
+
+    fn begin_batch(&mut self, ids: Vec<Id>, now: Micros, time: Micros) {
+        if !ids.is_empty() {
+            self.in_flight += ids.len();
+            let reads = self.client.spawner().read_changes(now + time, ids.clone());
+            self.batches.push(Box::pin(async move {
+                let reads = reads.await.unwrap_or_else(|error| vec![Err(error); ids.len()]);
+                (ids.into_iter().zip(reads).collect(), now)
+            }));
+        }
+    }
+
+    fn begin_lists(&mut self) {
+        while self.list_bytes < self.window.bytes()
+            && self.lists.len() < MOST_LISTS
+            && let Some((id, reading, head)) = self.heads.pop_front()
+        {
+            let (name, bytes) = (head.name.clone(), head.bytes.min(MOST_IN_MEMORY));
+            self.list_bytes += bytes;
+            self.lists.push(Box::pin(self.client.read_list(head).map(move |read| {
+                (id, read.map(|whole| (reading, Some(change(name, whole)))), bytes)
+            })));
+        }
+    }
+
+    /// The gets that have ended.
+    pub(super) fn end(&mut self, now: Micros) -> Vec<(Id, Got)> {
+        let mut ended = Vec::new();
+        while let Some(Some((reads, began))) = self.batches.next().now_or_never() {
+            self.pace(reads.iter().map(|(_, read)| read), began, now);
+            for (id, read) in reads {
+                let got = read.and_then(|(reading, answer)| self.take(id, reading, answer));
+                ended.extend(got.transpose().map(|got| (id, got)));
+            }
+        }
+        while let Some(Some((id, got, bytes))) = self.lists.next().now_or_never() {
+            self.list_bytes -= bytes;
+            ended.push((id, got));
+        }
+        self.in_flight -= ended.len();
+        ended
+    }
+
+    /// A get that ran out of time may have met a value of any size.
+    fn pace<'r>(
+        &mut self,
+        reads: impl Iterator<Item = &'r Result<(Reading, Answer), Error>>,
+        began: Micros,
+        now: Micros,
+    ) {
+        self.largest /= 2;
+        for read in reads {
+            match read {
+                Ok((_, answer)) => {
+                    let bytes = answer.content.as_ref().map_or(0, |content| content.bytes.len());
+                    self.largest = self.largest.max(bytes);
+                    self.window.ended(began, now, bytes);
+                }
+                Err(error) if error.is_retryable() => {
+                    self.largest = MAX_VALUE;
+                    self.window.timed_out();
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// It gives nothing for a head, which must wait for its pages.
+    fn take(
+        &mut self,
+        id: Id,
+        reading: Reading,
+        answer: Answer,
+    ) -> Result<Option<(Reading, Option<Spooled>)>, Error> {
+        let name = match &answer.name {
+            Some((Space::User, name)) if self.client.lists().record(name).is_none() => {
+                name.to_vec()
+            }
+            _ => return Ok(Some((reading, None))),
+        };
+        match Entry::of(&Direct(self.client), id, answer)?.map(Whole::of).transpose() {
+            Ok(whole) => Ok(Some((reading, Some(change(name, whole))))),
+            Err(head) => {
+                self.heads.push_back((id, reading, head));
+                Ok(None)
+            }
+        }
+    }
+}
+
+fn change(name: Vec<u8>, whole: Option<Whole>) -> Spooled {
+    whole.map_or(Spooled::Other(Event::Deleted(name)), Spooled::Written)
+}

@@ -1,0 +1,115 @@
+//! Lists that are longer than a backup's part, or than memory should hold.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use quorate_client::collections::{self, Data, List};
+
+use super::*;
+
+/// JSON takes six bytes for each of these, so its line has over 70 MB.
+fn long_list(first: &str) -> quorate_client::Content {
+    let elements = [first.into()].into_iter().chain((0..1200).map(|_| vec![1; 10_000]));
+    Data::List(elements.collect()).encode().unwrap()
+}
+
+#[test]
+fn a_list_that_is_longer_than_a_part_is_backed_up_and_restored() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let (client, here) = (old.client(), new.dir.path());
+    fill(&old);
+    for name in ["kept", "changed"] {
+        client.put_whole(name, long_list(name)).wait().unwrap();
+    }
+    succeeds(quorate(&old, here, "backup-key key"));
+    succeeds(quorate(&old, here, "backup first --recipient key.pub"));
+    succeeds(quorate(&new, here, &format!("restore first --identity key{}", signer(&old))));
+    assert!(contents(&new) == contents(&old));
+
+    client.put_whole("changed", long_list("other")).wait().unwrap();
+    let said = succeeds(quorate(&old, here, "backup second --base first --recipient key.pub"));
+    assert!(said.contains("It stores 1 key,"), "{said}");
+    let restore = format!("restore second --overwrite --identity key{}", signer(&old));
+    succeeds(quorate(&new, here, &restore));
+    assert!(contents(&new) == contents(&old));
+}
+
+/// Runs a command, which must succeed within the manual's memory.
+#[track_caller]
+fn succeeds_in_little_memory(cluster: &TestCluster, here: &Path, line: &str) {
+    let mut job = command(cluster, here, line).stdout(Stdio::null()).spawn().unwrap();
+    let mut kilobytes = 0;
+    while job.try_wait().unwrap().is_none() {
+        let status = fs::read_to_string(format!("/proc/{}/status", job.id())).unwrap();
+        let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        kilobytes = peak.map_or(kilobytes, |peak| peak.parse().unwrap());
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(job.wait().unwrap().success(), "{line}");
+    assert!(kilobytes < 400_000, "{line} took {kilobytes} kB");
+}
+
+#[test]
+fn no_command_holds_all_of_a_long_list() {
+    let (old, new) = (TestCluster::start(1), TestCluster::start(1));
+    let here = old.dir.path();
+    // Short elements take far more of the memory than of the disks. The last is not UTF-8.
+    let elements = r#""YQ==","#.repeat(10_000_000);
+    let line = format!(
+        r#"{{"key":"k","list_base64":[{elements}"/w=="],"expires_at_us":9000000000000000,"export_start":true,"export_end":1}}"#
+    ) + "\n";
+    fs::write(here.join("in"), &line).unwrap();
+    succeeds(quorate(&old, here, "backup-key key"));
+    // The second import compares the list with its line.
+    for line in ["import in", "import in", "backup b --recipient key.pub"] {
+        succeeds_in_little_memory(&old, here, line);
+    }
+    let restore = &*format!("restore b --identity key{}", signer(&old));
+    for line in [restore, restore, "changes --cursor c --until-now", "export out"] {
+        succeeds_in_little_memory(&new, here, line);
+    }
+    assert!(fs::read_to_string(here.join("out")).unwrap() == line);
+
+    fs::write(here.join("in"), &line[..line.len() / 2]).unwrap();
+    fails(quorate(&new, here, "import in"), "cut short");
+    fs::write(here.join("in"), line.replace("/w==", "/g==")).unwrap();
+    fails(quorate(&new, here, "import in"), "other values for 1 key");
+}
+
+#[test]
+fn a_stream_holds_few_long_lists_at_once() {
+    let cluster = TestCluster::start(1);
+    let (client, here) = (cluster.client(), cluster.dir.path());
+    let follow = "changes --cursor c --until-now";
+    succeeds(quorate(&cluster, here, follow));
+    let entry = [b'x'; 10_000];
+    (0..20)
+        .for_each(|_| _ = client.execute(List::new("0").push_front([entry; 10])).wait().unwrap());
+    // Copies share their pages, and short values let a stream get many keys at once.
+    fill(&cluster);
+    for number in 1..300 {
+        let words = ["COPY".into(), (number - 1).to_string(), number.to_string()];
+        client.execute(collections::Command::raw(words)).wait().unwrap();
+    }
+    succeeds_in_little_memory(&cluster, here, follow);
+    succeeds_in_little_memory(&cluster, here, "changes --cursor new --until-now");
+}
+
+#[test]
+fn a_conditional_put_of_a_list_is_refused_only_for_what_the_key_holds() {
+    let cluster = TestCluster::start(1);
+    let (client, other, once) = (cluster.client(), cluster.client(), std::sync::Once::new());
+    let list = Data::List(vec![vec![1; 10_000]; 200]).encode().unwrap();
+    let (name, value) = (b"k".to_vec(), list.bytes.clone());
+    let mut loader = quorate_client::Loader::new(&client);
+    let is_absent = move |held: Option<&_>| {
+        // This changes the key's version, as a drop does, and leaves it absent.
+        let delete = || drop(other.delete("k").wait().unwrap());
+        once.call_once(|| std::thread::scope(|scope| drop(scope.spawn(delete))));
+        held.is_none()
+    };
+    let entry = quorate_client::Entry { name, kind: list.kind, value, deadline: None };
+    loader.put_if(entry, is_absent).and_then(|()| loader.drain()).unwrap();
+    assert!(loader.take_refused().is_empty());
+    assert!(client.get_whole("k").wait().unwrap().0 == Some(list));
+}
