@@ -21,6 +21,6 @@ The gets begin before the hold ends, since a trail has only four ancestors.
 **What is left** is the last row. A reader can't tell a saved write that a liar hides from one that will lose, so it must keep the write or give no copy. A copy that needs no writer is promised, and tested.
 So a caller that is cut off for longer than the command's timeout, while no other writer is connected, can still be refused a write that the copy has.
 
-**The cost.** A copy with undecided writes takes one more get of each, and a reader's takes one timeout more if no writer is connected. Each get's result is about 100 bytes larger in memory.
+**The cost.** A copy with undecided writes takes one more get of each, and a reader's takes one timeout more if no writer is connected. Each get's result is 40 bytes larger in memory.
 
 **The tests** begin with `a_copy_gives_up_an_undecided_write`.

@@ -76,7 +76,7 @@ impl Key {
             origin,
             watermark,
             missing_under,
-            ancestors: [Rank::ABSENT.fingerprint; _],
+            ancestors: [0; _],
             is_decided: true,
         });
         let success = Success {

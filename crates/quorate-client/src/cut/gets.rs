@@ -230,7 +230,7 @@ fn a_copy_stays_only_beside_an_older_write_or_an_absence_that_no_drop_explains()
     let rank = |counter| Rank { ballot: Ballot::at(Era::FIRST, counter), ..Rank::ABSENT };
     let stays = |found, missing_under| {
         let (origin, watermark) = Default::default();
-        let (ancestors, is_decided) = ([Rank::ABSENT.fingerprint; _], true);
+        let (ancestors, is_decided) = ([0; _], true);
         is_older(
             &Source { rank: found, origin, watermark, missing_under, ancestors, is_decided },
             rank(5),

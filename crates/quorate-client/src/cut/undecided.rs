@@ -33,7 +33,8 @@ pub(super) enum Fate {
 
 /// Whether the decided write `found` is the copied one, repeats it or descends from it.
 fn has_taken_effect(found: &Source, copy: Rank, origin: Ballot) -> bool {
-    found.rank >= copy && found.origin == origin || found.ancestors.contains(&copy.fingerprint)
+    found.rank >= copy && found.origin == origin
+        || found.ancestors.contains(&Source::abridge(&copy.fingerprint))
 }
 
 impl Undecided {

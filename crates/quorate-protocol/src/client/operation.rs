@@ -229,10 +229,17 @@ pub struct Source {
     pub watermark: Ballot,
     /// Present if the key is absent. Any write that it had was dropped under this horizon.
     pub missing_under: Option<Horizon>,
-    /// Its write's trail, filled up with [`Fingerprint::ABSENT`].
-    pub ancestors: [Fingerprint; LONGEST_TRAIL],
+    /// The [abridged](Source::abridge) fingerprints of its write's trail, and then zeros.
+    pub ancestors: [u64; LONGEST_TRAIL],
     /// Only a peek can end with a write that is not.
     pub is_decided: bool,
+}
+
+impl Source {
+    /// Keeps every get's result small. Only a writer could make two alike, and it can write anything.
+    pub fn abridge(fingerprint: &Fingerprint) -> u64 {
+        u64::from_le_bytes(*fingerprint.0.first_chunk().expect("a fingerprint is longer"))
+    }
 }
 
 /// How an operation succeeded.

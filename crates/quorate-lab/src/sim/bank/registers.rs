@@ -279,7 +279,7 @@ impl Registers {
             Operation::Get | Operation::Peek => {
                 let top = self.top(running.id);
                 success.source = Some(Source {
-                    ancestors: [Rank::ABSENT.fingerprint; _],
+                    ancestors: [0; _],
                     is_decided: true,
                     rank: Rank { ballot: top.ballot, ..Rank::ABSENT },
                     origin: top.origin,

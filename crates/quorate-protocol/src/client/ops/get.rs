@@ -11,7 +11,7 @@ use crate::client::{Cause, Cipher, Progress, Source, Success, Times};
 use crate::formats::ballot::Rank;
 use crate::formats::bounds::Bounds;
 use crate::formats::messages::{self, Ask, Tell};
-use crate::record::{Fingerprint, Id};
+use crate::record::Id;
 use crate::register::{self, GetStep, Read};
 use crate::time::{MILLISECOND, Micros, Now};
 
@@ -194,7 +194,7 @@ impl<C: Cipher> Context<C> {
         let rank = decider.or(write.as_ref().map(|write| write.rank())).unwrap_or(Rank::ABSENT);
         let origin = write.as_ref().map(|write| write.header().origin()).unwrap_or_default();
         let trail = write.as_ref().map_or(&[][..], |write| &write.header().trail);
-        let ancestors = std::array::from_fn(|at| *trail.get(at).unwrap_or(&Fingerprint::ABSENT));
+        let ancestors = std::array::from_fn(|at| trail.get(at).map_or(0, Source::abridge));
         let (watermark, is_decided) = (*watermark, true);
         let source = Some(Source { rank, origin, watermark, missing_under, ancestors, is_decided });
         Ok(Success { found, source, times, ..Success::default() })
