@@ -19,6 +19,7 @@
 //! disks are restored from an earlier time have forgotten it.
 
 mod erased;
+mod headway;
 mod job;
 mod register;
 mod revocations;
@@ -39,6 +40,7 @@ use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Now;
 
 use self::erased::Seen;
+use self::headway::Headway;
 pub use self::job::Bookmark;
 use self::register::Register;
 use crate::admin::{Admin, Surveys};
@@ -277,13 +279,15 @@ impl Rotator {
         }
     }
 
-    /// Surveys until `is_enough` holds of each group's voters that have all of its certificates.
+    /// Surveys until `is_enough` holds of each group's voters that have all of its certificates. It gives up after
+    /// `patience` with no headway.
     fn wait_until(
         &mut self,
         patience: Duration,
         is_enough: impl Fn(Faults, &Eras, &[(usize, EraReport)]) -> bool,
     ) -> Result<Surveys, RotationError> {
         let (began, mut offered) = (Instant::now(), Vec::new());
+        let mut headway = Headway::default();
         loop {
             // Slow members get ever more time, so that quick liars can't keep them from counting.
             let (known, waited) = (vec![self.eras.summary()], began.elapsed());
@@ -296,10 +300,11 @@ impl Rotator {
             });
             match lag {
                 None => return Ok(surveys),
-                Some((group, holdups)) if waited >= patience => {
-                    return Err(RotationError::Incomplete { group, holdups });
+                Some((group, holdups)) => {
+                    if headway.stalled_for(waited, map.faults(), (group, &holdups)) >= patience {
+                        return Err(RotationError::Incomplete { group, holdups });
+                    }
                 }
-                Some(_) => {}
             }
             offered = eras.certificates().filter(|_| surveys.is_missed(eras)).cloned().collect();
             std::thread::sleep(POLL.min(waited));

@@ -1,0 +1,18 @@
+# `revoke` gave up on a group that was working through a backlog
+
+**Found by** an independent tester, a model. The failure is fixed, but the command is still slow there.
+
+**How it showed.** One member had missed 300,000 writes of 0.3.0, and another stayed down after the upgrade. `revoke` exited with 3 after a minute, saying that it waited for a writer, although one was connected.
+
+**The cause.** An old record says nothing of whether it was saved. Two holders of three look just like an unfinished write, so a writer must repeat each such key before an era can complete. That went on at about 2,000 keys a second, and the command had a fixed minute.
+
+**The fix** is `rotation/headway.rs`. The minute now counts from the last time that more than f members of the group had each moved on to another key.
+
+| Option that lost | Why |
+|---|---|
+| Call an old record decided on f+1 holders | A thief and a liar could then plant one, which is what a revocation must rule out |
+| Let offers run faster | Their rate is what bounds the work that a liar can cause a gateway |
+
+**What is left.** The command takes as long as those writes do. The thief's sessions end at once, as before.
+
+**The test** of the rule is `only_new_keys_at_more_than_f_members_are_headway`. Only the tester's script has the whole case.
