@@ -27,6 +27,7 @@ mod sampler;
 mod surveys;
 mod tap;
 mod tops;
+mod unfinished;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -25,16 +25,13 @@ mod register;
 mod revocations;
 mod signing;
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::PublicKey;
 pub use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::formats::era::EraReport;
 pub use quorate_protocol::formats::era::{Charter, CharterError, EraCertificate, Holdup};
-use quorate_protocol::map::{GroupId, Map, SLOTS};
-use quorate_protocol::record::Id;
+use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::rules::eras::{Eras, is_complete};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Now;
@@ -239,15 +236,7 @@ impl Rotator {
     /// That takes two eras. Until the first is complete, an honest call can find a thief's write and repeat it
     /// under its own signature. The second ends any such write that was left unfinished.
     fn shut_out(&mut self) -> Result<(), RotationError> {
-        // Replicas offer their undecided keys to a writer that has a session.
-        let map = self.admin.map();
-        let mut groups = BTreeSet::new();
-        let slots = (0..SLOTS).filter(|slot| groups.insert(map.layout.slots[*slot]));
-        for id in
-            slots.map(|slot| Id(((slot as u128) << (u128::BITS - SLOTS.ilog2())).to_be_bytes()))
-        {
-            drop(self.client.raw(id, Operation::Get));
-        }
+        self.client.invite_offers(self.admin.map());
         self.complete_era()?;
         self.begin_era()?;
         self.complete_era()

@@ -21,6 +21,8 @@ mod resuming;
 mod signing;
 #[path = "bulk/snapshots.rs"]
 mod snapshots;
+#[path = "bulk/unfinished.rs"]
+mod unfinished;
 
 use std::collections::BTreeMap;
 use std::fs;

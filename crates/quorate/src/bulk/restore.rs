@@ -23,6 +23,12 @@ use crate::output::{count, note};
 /// How long it waits for the pages of deleted lists to be freed.
 const LONGEST_SWEEP: Duration = Duration::from_secs(60);
 
+/// How long it waits for unfinished writes, which takes about ten seconds from the last one.
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+const STUCK: &str = "the namespace's watermark is stuck, so a write that an application left \
+    unfinished can still appear. `quorate status` says why. Run this again once that has ended";
+
 /// The most heads of long lists that it keeps.
 const HEADS: usize = 64;
 
@@ -54,6 +60,10 @@ impl Restore {
             let mut kept = Vec::new();
             backup.check(|entry| kept.push(client.id(entry.name())))?;
             kept.sort_unstable();
+            // No scan shows a key whose only write is unfinished, so no delete would outrank that.
+            if !client.outwait_unfinished_writes(LONGEST_WAIT)? {
+                note(STUCK);
+            }
             // Deleting comes first, since the other keys may be what has filled the quota.
             let deleted;
             (deleted, has_unreadable) = delete_others(client, &mut loader, &kept)?;

@@ -100,7 +100,11 @@ impl<'a> Writer<'a> {
         let mut refused = HashSet::new();
         for (entry, step) in batch.entries.into_iter().zip(steps) {
             let expected = match step {
-                Step::Done | Step::Leave | Step::Conflict => continue,
+                Step::Done => {
+                    self.note_own(&entry)?;
+                    continue;
+                }
+                Step::Leave | Step::Conflict => continue,
                 Step::Always => None,
                 Step::IfHolds(expected) => Some(expected),
             };
