@@ -62,7 +62,7 @@ fn a_readers_backup_is_checked_with_no_cluster() {
 #[test]
 fn a_backup_does_not_sign_the_parts_that_another_credential_left() {
     let (cluster, scratch) = (TestCluster::start(2), tempfile::tempdir().unwrap());
-    let (count, here) = (fill(&cluster).len(), scratch.path());
+    let (count, here) = (fill_two_parts(&cluster).len(), scratch.path());
     succeeds(quorate(&cluster, here, "backup-key key"));
     plant_a_late_obstacle(&cluster);
     fails(quorate(&cluster, here, BACKUP), "unreadable");
