@@ -22,16 +22,18 @@ Records of up to 256 B may use seven sixteenths, so receipts and aborts still ha
 | Forgive what was drawn in the first seconds | Refused writes are sent again until there is room, and would spend the new share |
 | A larger quarter | A larger burst spends it |
 
-## What is left
+## The second fix
 
-A replica can't tell a status record from any other. So after such a burst, a transaction is still refused if its values together are as large as one of the burst's, or over about 100 KB
-with the smallest overdraft. Deletes give the room back. A mark on the items of transactions would end this. It needs a new kind of hint on the wire, and was not tried for lack of time.
+A replica couldn't tell a status record from any other. So a transaction was still refused if its values together were as large as one of the burst's, or over about 100 KB.
+
+A client now marks the writes of a batch that it signed while it knew that the namespace was full. It refuses an ordinary write that grows then, so no write of the burst has the mark.
+Marked writes may use half of the overdraft, and small ones nine sixteenths. That leaves them at least 2 MiB after any burst. The first fix stays for transactions that were under way.
 
 ## Cost
 
-Nothing changes while a namespace has room. The overdraft as a whole is as large as before.
+A batch is one byte longer. The overdraft as a whole is as large as before.
 
 ## Tests
 
 In [shares.rs](../../crates/quorate-protocol/tests/hostile/space/shares.rs), `a_burst_of_large_writes_leaves_room_for_a_status_record` failed before the fix.
-`known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes` shows what is left.
+`a_burst_leaves_room_for_a_status_record_as_large_as_its_writes` fails without the second, which is the mutant `essential-writes-have-no-share`.

@@ -322,8 +322,8 @@ pub enum Reply {
     },
     /// To a peer, before any reply that lacks the evicted namespace's records.
     Evicted(Signed<Order>),
-    /// To a writer, ahead of a promise, when it has changed: why the namespace's records can't grow, if they can't.
-    Shortage(Option<Refusal>),
+    /// To a writer, ahead of a promise, when it has changed: whether the namespace is short of room.
+    Shortage(Option<Shortage>),
     Usage {
         request: RequestId,
         #[borsh(deserialize_with = "bounded::list::<MAX_USAGES, _>")]
@@ -472,6 +472,15 @@ impl Refusal {
     pub fn is_for_lack_of_room(self) -> bool {
         matches!(self, Self::DiskFull | Self::TooManyWriters | Self::OverQuota)
     }
+}
+
+/// A namespace has too little room left for some writes, or for any that grows a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shortage {
+    /// What limits it.
+    pub why: Refusal,
+    /// By how many bytes its records may still grow. It is zero if the namespace is full.
+    pub left: u64,
 }
 
 /// Appends the frame of `message` to `buffer`.

@@ -23,7 +23,7 @@ use crate::record::{Id, Key};
 use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros, Now};
 use crate::verifier::Verifier;
-use crate::wire::{Refusal, Request, RequestId};
+use crate::wire::{Refusal, Request, RequestId, Shortage};
 
 /// Each operation gets its own copy of what it found. This bounds those of one read or write.
 pub(crate) const COPY_BYTES: usize = 32 << 20;
@@ -202,20 +202,23 @@ impl<C: Cipher> Context<C> {
 
     /// Fails if more than f members of a group, and so an honest one, have last said that the namespace is full.
     pub(crate) fn check_room(&self, group: GroupId) -> Result<(), Cause> {
-        self.check_room_since(group, 0)
+        let full = self.shortage(group, 0).filter(|it| it.left == 0);
+        full.map_or(Ok(()), |Shortage { why, .. }| Err(Cause::NoRoom { group, why }))
     }
 
-    /// The same, by the members that have answered a question which was sent at `since` or later.
-    pub(crate) fn check_room_since(&self, group: GroupId, since: Micros) -> Result<(), Cause> {
-        let (faults, sessions) =
-            (self.faults(), self.links.of(group).iter().flat_map(|link| &link.session));
+    /// The least room to which more than f members say that the namespace is down. Only those count that have
+    /// answered a question which was sent at `since` or later.
+    pub(crate) fn shortage(&self, group: GroupId, since: Micros) -> Option<Shortage> {
+        let sessions = self.links.of(group).iter().flat_map(|link| &link.session);
         let fresh = sessions.filter(|it| it.clock.map_or(0, |reading| reading.asked) >= since);
         let said = fresh.filter_map(|session| session.shortage);
-        let said: Vec<Refusal> = said.filter(|why| why.is_for_lack_of_room()).collect();
-        let commonest = said.iter().max_by_key(|why| said.iter().filter(|w| w == why).count());
-        commonest
-            .filter(|_| said.len() > faults)
-            .map_or(Ok(()), |&why| Err(Cause::NoRoom { group, why }))
+        let mut said = Vec::from_iter(said.filter(|it| it.why.is_for_lack_of_room()));
+        said.sort_by_key(|it| it.left);
+        let left = said.get(self.faults())?.left;
+        let reasons = said.iter().take_while(|it| it.left <= left).map(|it| it.why);
+        let why =
+            reasons.clone().max_by_key(|why| reasons.clone().filter(|it| it == why).count())?;
+        Some(Shortage { why, left })
     }
 
     /// Why a group has no quorum, if more than f of its members are known to be no help.

@@ -24,7 +24,7 @@ use crate::record::Id;
 use crate::rules::endorse::stated_grace;
 use crate::rules::quorum::Faults;
 use crate::time::{MILLISECOND, Micros};
-use crate::wire::{Refusal, Request};
+use crate::wire::{Refusal, Request, Shortage};
 
 const RANK_EVERY: Micros = 2 * MILLISECOND;
 
@@ -72,8 +72,8 @@ pub(crate) struct Session {
     pub(crate) ceiling: Ballot,
     /// The last that the replica has shown, until it is checked.
     pub(crate) shown_ceiling: Option<Box<Signed<Ceiling>>>,
-    /// Why the replica last said that the namespace's records can't grow.
-    pub(crate) shortage: Option<Refusal>,
+    /// What the replica last said of the namespace's room.
+    pub(crate) shortage: Option<Shortage>,
     pub(crate) clock: Option<super::ops::clock::Reading>,
     /// When it last gave a read a value or a record.
     pub(crate) served_at: Option<Micros>,

@@ -68,7 +68,7 @@ impl<C: Cipher> Client<C> {
             }
             Reply::Bounds(sets) => session.bounds = ShownBounds(sets),
             Reply::Ceiling(ceiling) => session.shown_ceiling = Some(ceiling),
-            Reply::Shortage(why) => session.shortage = why,
+            Reply::Shortage(shortage) => session.shortage = shortage,
             Reply::WantVotes(root) => cx.sent.asked(node, &root, &mut cx.links.outputs),
             Reply::WantClock => cx.sign_clock(node),
             Reply::Offer(ids) => self.offered(node, ids),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::ballot::Form;
+use super::votes::Bitmap;
 use super::write::{HashedWrite, Header, Write};
 use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, SecretKey, Signature, Statement, Verified};
@@ -36,12 +37,16 @@ pub struct Batch {
     pub writes: Vec<(Id, Write)>,
     /// Over the [`BatchRoot`] of the writes' fingerprints.
     pub signature: Signature,
+    /// The writes that were signed in the knowledge that the namespace is full, such as a transaction's status
+    /// record. They have their own share of its overdraft. Nobody signs this, since a lie spends only that share.
+    pub essential: Bitmap,
 }
 
 /// The headers come first, and then all the ciphertexts, which are decoded into one allocation.
 impl BorshSerialize for Batch {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        (self.signature, self.writes.len() as u16).serialize(writer)?;
+        let essential = Some(self.essential).filter(|it| !it.is_empty());
+        (self.signature, self.writes.len() as u16, essential).serialize(writer)?;
         for (id, Write { header, ciphertext }) in &self.writes {
             (id, header, ciphertext.len() as u32).serialize(writer)?;
         }
@@ -51,9 +56,13 @@ impl BorshSerialize for Batch {
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (signature, count): (_, u16) = BorshDeserialize::deserialize_reader(reader)?;
+        let (signature, count, essential): (_, u16, Option<Bitmap>) =
+            BorshDeserialize::deserialize_reader(reader)?;
         if usize::from(count) > MAX_ITEMS {
             return Err(Error::new(ErrorKind::InvalidData, "a batch has too many writes"));
+        }
+        if essential.is_some_and(|it| it.is_empty()) {
+            return Err(Error::new(ErrorKind::InvalidData, "a batch has an empty set of marks"));
         }
         let (mut writes, mut lengths) = (Vec::with_capacity(count.into()), [0_u32; MAX_ITEMS]);
         for length in &mut lengths[..count.into()] {
@@ -71,7 +80,7 @@ impl BorshDeserialize for Batch {
         for ((_, write), length) in writes.iter_mut().zip(lengths) {
             write.ciphertext = blob.split_to(length as usize);
         }
-        Ok(Self { writes, signature })
+        Ok(Self { writes, signature, essential: essential.unwrap_or_default() })
     }
 }
 
@@ -105,7 +114,7 @@ impl HashedBatch {
     }
 
     /// Hashes a batch that `writer` sent, unless it is malformed.
-    pub fn new(writer: Holder, Batch { writes, signature }: Batch) -> Option<Self> {
+    pub fn new(writer: Holder, Batch { writes, signature, .. }: Batch) -> Option<Self> {
         let mut ids: Vec<Id> = writes.iter().map(|(id, _)| *id).collect();
         ids.sort_unstable();
         let is_new = |write: &Write| write.header.ballot.form == Form::Write;
@@ -153,7 +162,7 @@ impl HashedBatch {
     /// The batch, to be sent.
     pub fn batch(&self) -> Batch {
         let writes = self.writes.iter().map(|write| (write.key().id, write.write())).collect();
-        Batch { writes, signature: self.signature }
+        Batch { writes, signature: self.signature, essential: Bitmap::EMPTY }
     }
 
     /// About how much memory it takes.

@@ -247,7 +247,13 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("map", Reply::Map(map(1).signed().clone())),
         ("writer", Reply::Writer(Box::new(credential(Role::Writer)))),
         ("found", Reply::Found { request: 1, found: Box::new(found()) }),
-        ("shortage", Reply::Shortage(Some(Refusal::DiskFull))),
+        (
+            "shortage",
+            Reply::Shortage(Some(quorate_protocol::wire::Shortage {
+                why: Refusal::DiskFull,
+                left: 0,
+            })),
+        ),
         ("denied", Reply::Denied(Denial::Revoked)),
         ("era", Reply::Era(era())),
         ("bounds", Reply::Bounds(Arc::new([(slots(), bounds())]))),

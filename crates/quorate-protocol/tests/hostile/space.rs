@@ -88,12 +88,12 @@ fn order(group: &mut Group, member: usize, serial: u64, terms: Terms) {
     group.run(5 * MILLISECOND);
 }
 
-/// What a writer's prepare is told of its namespace's room.
+/// Why a writer's prepare is told that its namespace is full, if it is.
 fn shortage(group: &mut Group, member: usize) -> Option<Refusal> {
     let caller = group.writer(1).call(group, member);
     group.send(caller, writes::prepare(id(10), writes::ballot(1), 0));
-    let told = |reply| if let Reply::Shortage(why) = reply { why } else { None };
-    group.replies(caller).into_iter().find_map(told)
+    let told = |reply| if let Reply::Shortage(it) = reply { it } else { None };
+    group.replies(caller).into_iter().find_map(told).filter(|it| it.left == 0).map(|it| it.why)
 }
 
 fn is_evicted(group: &mut Group, member: usize) -> bool {

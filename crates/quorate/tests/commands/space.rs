@@ -87,11 +87,10 @@ fn a_quota_refuses_growth_as_not_applied_until_keys_are_deleted() {
     let set = dev.run(&format!("namespace quota {namespace} 1MB")).ok();
     assert!(set.ends_with("set at 4 of 4 servers"), "{set}");
 
-    // A write that begins below the quota may pass it.
-    assert_eq!(fill(&client, 1, Refusal::OverQuota), 10);
+    assert_eq!(fill(&client, 1, Refusal::OverQuota), 9);
     let used = usage(&dev, namespace);
-    assert_eq!((&used["keys"], &used["quota"]), (&11.into(), &1_000_000.into()));
-    dev.run(&format!("namespace quota {namespace} 950KB")).ok();
+    assert_eq!((&used["keys"], &used["quota"]), (&10.into(), &1_000_000.into()));
+    dev.run(&format!("namespace quota {namespace} 850KB")).ok();
     dev.run("put new v").fails(3, "reached its quota");
     for growing in ["SET new v", "SETNX new v", "INCR new"] {
         let reply = ask_gateway(&dev, growing);
@@ -110,12 +109,15 @@ fn a_quota_refuses_growth_as_not_applied_until_keys_are_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "it has passed the quota")]
-fn known_issue_a_put_that_begins_below_the_quota_may_pass_it() {
+fn a_put_that_would_pass_the_quota_is_refused_and_a_smaller_one_is_not() {
     let dev = Dev::start("--gateways 0");
     let (namespace, client) = tenant(&dev);
     dev.run(&format!("namespace quota {namespace} 1MB")).ok();
     assert_eq!(fill(&client, 1, Refusal::OverQuota), 9, "it has passed the quota");
+    client.put("small", vec![7; VALUE / 100]).wait().unwrap();
+    let error = client.put("small", vec![7; VALUE]).wait().unwrap_err();
+    assert!(!error.is_outcome_unknown() && error.to_string().contains("quota"), "{error}");
+    put_all(&client, 0..9).unwrap();
 }
 
 #[test]

@@ -70,7 +70,11 @@ impl Batch {
         let (jobs, writes): (Vec<_>, Vec<_>) =
             writes.into_iter().map(|(job, write)| (job, Arc::unwrap_or_clone(write))).unzip();
         let hashed = HashedBatch::sign(&cx.links.map.cluster, &cx.key, writes);
-        let (sent, bytes) = (Arc::new(hashed.batch()), hashed.writes().iter().map(weight).sum());
+        let is_essential =
+            |at: &usize| cx.outbox.essential.contains(&hashed.writes()[*at].key().id);
+        let essential = (0..jobs.len()).filter(is_essential).collect();
+        let sent = Arc::new(batch::Batch { essential, ..hashed.batch() });
+        let bytes = hashed.writes().iter().map(weight).sum();
         round.wake += cx.grace(round.group);
         // A member that is catching up would otherwise fetch the writes from its peers at several times the
         // cost, and under full load might never finish.

@@ -1,6 +1,6 @@
 //! Writes that wait to share a signature.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use crate::client::context::Context;
@@ -9,6 +9,7 @@ use crate::client::{Cipher, Tuning};
 use crate::formats::batch::MAX_ITEMS;
 use crate::formats::write::HashedWrite;
 use crate::map::GroupId;
+use crate::record::Id;
 use crate::wire::FRAME_BUDGET;
 
 /// About what a write takes on the wire, apart from its ciphertext.
@@ -30,6 +31,8 @@ pub(super) fn weight(write: &HashedWrite) -> usize {
 #[derive(Default)]
 pub(crate) struct Outbox {
     trays: BTreeMap<GroupId, Tray>,
+    /// The keys whose calls write although they know that the namespace is full.
+    pub(super) essential: BTreeSet<Id>,
 }
 
 impl Outbox {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use super::space::{Change, Occupancy, Overdrafts, Room, Source};
 use crate::formats::batch::HashedBatch;
+use crate::formats::votes::Bitmap;
 use crate::formats::write::HashedWrite;
 use crate::record::Namespace;
 use crate::replica::{Replica, SessionId};
@@ -66,9 +67,9 @@ impl<S: Storage> Replica<S> {
         if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
-    /// Tells a writer whether its namespace is full, if that is news to its session.
+    /// Tells a writer whether its namespace is short of room, if that is news to its session.
     pub(super) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
-        let shortage = self.shortage(namespace);
+        let shortage = self.occupancy(namespace).warning();
         if let Some(open) = self.sessions.get(session)
             && std::mem::replace(&mut open.told.shortage, shortage) != shortage
         {
@@ -80,6 +81,7 @@ impl<S: Storage> Replica<S> {
     pub(super) fn admit_batch<T>(
         &mut self,
         batch: &HashedBatch,
+        essential: Bitmap,
         verdicts: &mut [Result<T, Refusal>],
     ) -> Result<(), Refusal> {
         let namespace = batch.writer().namespace;
@@ -92,11 +94,15 @@ impl<S: Storage> Replica<S> {
         let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
         let overdrafts = &mut self.serving.admissions.get_mut().overdrafts;
         overdrafts.give_back(namespace, used, occupancy.room);
-        for (write, verdict) in batch.writes().iter().zip(verdicts).filter(|(_, it)| it.is_ok()) {
+        for (at, verdict) in verdicts.iter_mut().enumerate().filter(|(_, it)| it.is_ok()) {
+            let write = &batch.writes()[at];
             let bytes = size(write.ciphertext().len());
             let change = Change::of(self.store.size(write.key()), bytes);
-            let source =
-                write.header().inherited_origin.map_or(Source::Caller, |_| Source::Identity);
+            let source = match write.header().inherited_origin {
+                Some(_) => Source::Identity,
+                None if essential.contains(at) => Source::Essential,
+                None => Source::Caller,
+            };
             match overdrafts.draw(&occupancy, (change, source, bytes), least) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),

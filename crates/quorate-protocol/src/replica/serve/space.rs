@@ -8,7 +8,7 @@
 //!
 //! | A write that | Is stored |
 //! |---|---|
-//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, half for repair, and all for identity writes |
+//! | Grows its key | Within the overdraft: a quarter for any write, up to seven sixteenths for smaller ones, half for repair and essential writes, nine sixteenths for small essential ones, and all for identity writes |
 //! | Does not | While half the reserve is left. After that, half as much again as the overdraft |
 //! | Shrinks its key, as the end of a lock does, or is an identity write that does not grow it | While a quarter of the reserve is left. After that, as much again as the overdraft |
 //! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
@@ -20,9 +20,9 @@
 
 use std::collections::BTreeMap;
 
-use crate::record::Namespace;
+use crate::record::{MAX_CIPHERTEXT, Namespace};
 use crate::storage::{Space, grows, size};
-use crate::wire::Refusal;
+use crate::wire::{Refusal, Shortage};
 
 /// The longest ciphertext of a small write. Receipts and aborts are small, and they let a client drop
 /// the large status records that may have used the overdraft up.
@@ -59,6 +59,8 @@ impl Change {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     Caller,
+    /// Its writer knew that the namespace is full, so it is no part of the burst that filled it.
+    Essential,
     /// It repeats an earlier write, so that reads of its key can finish.
     Identity,
     /// It comes from a peer.
@@ -105,6 +107,15 @@ pub(crate) struct Occupancy {
 impl Occupancy {
     pub(super) fn add(&mut self, bytes: u64) {
         (self.used, self.room) = (self.used + bytes, self.room.after(bytes));
+    }
+
+    /// What writers are told, once the namespace is full or one write could pass its quota.
+    pub(super) fn warning(&self) -> Option<Shortage> {
+        let full = self.shortage(size(0)).map(|why| Shortage { why, left: 0 });
+        full.or_else(|| {
+            let left = self.quota? - self.used;
+            (left < size(MAX_CIPHERTEXT)).then_some(Shortage { why: Refusal::OverQuota, left })
+        })
     }
 
     /// Why `bytes` more would not fit.
@@ -183,7 +194,11 @@ impl Overdrafts {
             (Source::Caller, Change::Grows) => {
                 (limit / 4).max((limit / 8 * 3).saturating_sub(WRITE_SHARE * bytes))
             }
-            (Source::Caller | Source::Repair, Change::Grows | Change::Replaces) => limit / 2,
+            (Source::Essential, Change::Grows) if is_small => limit / 16 * 9,
+            (
+                Source::Caller | Source::Essential | Source::Repair,
+                Change::Grows | Change::Replaces,
+            ) => limit / 2,
             (Source::Identity | Source::Merge, _) | (_, Change::Shrinks | Change::Halves) => limit,
         };
         let drawn = drawn.entry(occupancy.namespace).or_default();

@@ -19,8 +19,8 @@ use crate::wire::{Denial, Refusal, Reply, RequestId, Voted};
 /// The batches that wait for the disk.
 #[derive(Default)]
 pub(crate) struct Writes {
-    /// Their signatures are checked together, just before the next commit.
-    unchecked: Vec<(Charge, HashedBatch)>,
+    /// Their signatures are checked together, just before the next commit. Each has its [`Batch::essential`].
+    unchecked: Vec<(Charge, HashedBatch, Bitmap)>,
     unchecked_bytes: usize,
     budget: Budget,
 }
@@ -67,13 +67,14 @@ impl<S: Storage> Replica<S> {
         self.admit_with_ceiling(session, writer)?;
         self.check_informed()?;
         self.check_write_budget(account)?;
+        let essential = batch.essential;
         let batch =
             HashedBatch::new(writer, Arc::unwrap_or_clone(batch)).ok_or(Denial::Violation)?;
         self.answer_held_prepares(session, batch.writes()[0].header().ballot);
         self.counters.writes += batch.writes().len() as u64;
         let (writes, bytes) = (&mut self.serving.writes, batch.weight());
         writes.budget.charge(account, bytes);
-        writes.unchecked.push((Charge { account, request, bytes }, batch));
+        writes.unchecked.push((Charge { account, request, bytes }, batch, essential));
         writes.unchecked_bytes += bytes;
         self.staging.hurry();
         Ok(())
@@ -83,11 +84,11 @@ impl<S: Storage> Replica<S> {
     pub(super) fn stage_unchecked(&mut self) {
         let batches = std::mem::take(&mut self.serving.writes.unchecked);
         self.serving.writes.unchecked_bytes = 0;
-        let claims = batches.iter().map(|(_, batch)| batch.claim(&self.state.map.cluster));
+        let claims = batches.iter().map(|(_, batch, _)| batch.claim(&self.state.map.cluster));
         let verdicts = Claim::check_all(claims.collect(), &mut self.rng);
-        for ((charge, batch), is_signed) in batches.into_iter().zip(verdicts) {
+        for ((charge, batch, essential), is_signed) in batches.into_iter().zip(verdicts) {
             let outcome = match is_signed {
-                true => self.stage_batch(charge, Arc::new(Verified(batch))),
+                true => self.stage_batch(charge, Arc::new(Verified(batch)), essential),
                 false => Err(Denial::Violation.into()),
             };
             if outcome.is_err() {
@@ -98,7 +99,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// The map and the era may have changed since the batch arrived, so it is judged only here.
-    fn stage_batch(&mut self, charge: Charge, batch: CheckedBatch) -> Outcome {
+    fn stage_batch(&mut self, charge: Charge, batch: CheckedBatch, essential: Bitmap) -> Outcome {
         let (Account { session, namespace }, writes) = (charge.account, batch.writes());
         for same in writes.chunk_by(|a, b| a.header().ballot.era == b.header().ballot.era) {
             self.check_signer(&batch.writer(), same[0].header().ballot)?;
@@ -107,7 +108,7 @@ impl<S: Storage> Replica<S> {
             return Err(Refusal::DiskFull.into());
         }
         let mut voters = self.sets.voters(&namespace, writes.iter().map(|write| write.key().id));
-        self.admit_batch(&batch, &mut voters)?;
+        self.admit_batch(&batch, essential, &mut voters)?;
         let (now, mut stored) = (self.now.steady, 0);
         for set in self.sets.ids() {
             let wanted = Bitmap::from_iter((0..writes.len()).filter(|at| voters[*at] == Ok(set)));

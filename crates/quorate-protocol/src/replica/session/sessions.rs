@@ -20,7 +20,7 @@ use crate::replica::{Output, SessionId};
 use crate::table::{Table, table};
 use crate::time::{Micros, Now, SECOND};
 use crate::verifier::Verifier;
-use crate::wire::{Denial, Refusal, Reply, RequestId};
+use crate::wire::{Denial, Refusal, Reply, RequestId, Shortage};
 
 /// How long a session may last without a credential or a key that the map knows.
 const STRANGER_PATIENCE: Micros = 10 * SECOND;
@@ -72,8 +72,8 @@ pub(crate) struct Told {
     standing: u64,
     /// Its namespace's bounds, if it has had any under that standing.
     pub(crate) bounds: Option<Vec<(SetId, Bounds, HeadStarts)>>,
-    /// Why its namespace can't grow.
-    pub(crate) shortage: Option<Refusal>,
+    /// Whether its namespace is short of room.
+    pub(crate) shortage: Option<Shortage>,
     /// The highest ceiling that it has carried, either way.
     pub(crate) ceiling: Ballot,
 }

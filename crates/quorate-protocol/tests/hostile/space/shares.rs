@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use quorate_protocol::client::{Decision, Operation, Output, Replacement, Write};
+use quorate_protocol::client::{Decision, Growth, Operation, Output, Replacement, Write};
 use quorate_protocol::register::Goal;
 
 use super::*;
@@ -152,9 +152,16 @@ fn an_update_deletes_a_key_of_the_first_release_that_has_a_long_name() {
 }
 
 #[test]
-#[should_panic(expected = "the status record is refused")]
-fn known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes() {
-    let (mut group, writer) = over_quota();
-    assert!((50..60).any(|key| write(&mut group, &writer, 0, item(key, 1, VALUE)).is_err()));
-    write(&mut group, &writer, 0, item(70, 1, VALUE)).expect("the status record is refused");
+fn a_burst_leaves_room_for_a_status_record_as_large_as_its_writes() {
+    let mut group = group();
+    let writer = group.writer(1);
+    for member in 0..4 {
+        order(&mut group, member, 1, Terms::Quota(0));
+        assert!(
+            (50..60).any(|key| write(&mut group, &writer, member, item(key, 1, VALUE)).is_err())
+        );
+    }
+    let status = |_| Operation::Overdraw(Growth::Create, Operation::put(vec![1; VALUE]).into());
+    let saved = perform(&mut group, (0..5).map(status).collect(), |_, _| {});
+    assert_eq!(saved.len(), 2);
 }

@@ -130,6 +130,7 @@ impl<C: Cipher> Client<C> {
     /// Gives up a key's place. Any writes that are left wait for another.
     pub(crate) fn end_writes(&mut self, id: Id) {
         let Some(Writes { admission, queue, .. }) = self.writes.remove(&id) else { return };
+        self.cx.outbox.essential.remove(&id);
         if let Admission::Begun(place) = admission {
             self.cx.jobs.released.extend(place);
         }

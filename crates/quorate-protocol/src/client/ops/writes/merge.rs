@@ -61,8 +61,8 @@ pub(super) struct Scene {
     pub(super) found: Found,
     origin: Ballot,
     pub(super) times: Option<Times>,
-    /// Why the namespace can't grow, if it can't.
-    pub(super) shortage: Option<Cause>,
+    /// If the namespace is short of room: the bytes that are left, and why a write that needs more fails.
+    pub(super) shortage: Option<(u64, Cause)>,
     /// When the first function had no answer. All count their holds from then, or a crowd would keep the key for long.
     pub(super) held_since: Micros,
 }
@@ -95,16 +95,14 @@ pub(super) enum Merged {
     NeedsTimes(JobId),
 }
 
-/// What it takes to replace `found` in a full namespace.
-fn growth(found: &Found, new: &Replacement, overhead: usize) -> Growth {
+/// What it takes to replace `found`, beyond the bytes that are `left`.
+fn growth(found: &Found, new: &Replacement, overhead: usize, left: u64) -> Growth {
+    let [old, bytes] =
+        [found.bytes().map_or(0, <[u8]>::len), new.plaintext.len()].map(|it| size(it + overhead));
     match found {
-        Found::Absent => Growth::Create,
-        _ if new.adds_nothing => Growth::None,
-        _ => {
-            let old = found.bytes().map_or(0, <[u8]>::len);
-            let is_larger = grows(size(old + overhead), size(new.plaintext.len() + overhead));
-            if is_larger { Growth::Enlarge } else { Growth::None }
-        }
+        Found::Absent if bytes > left => Growth::Create,
+        _ if !new.adds_nothing && grows(old, bytes) && bytes - old > left => Growth::Enlarge,
+        _ => Growth::None,
     }
 }
 
@@ -164,7 +162,9 @@ pub(super) fn merge(
                 result = if is_merged { result } else { Merged::Repeat };
             }
             Decision::Write(new) => match shortage {
-                Some(cause) if growth(&found, &new, cx.cipher.overhead()) > entry.growth => {
+                Some((left, cause))
+                    if growth(&found, &new, cx.cipher.overhead(), *left) > entry.growth =>
+                {
                     cx.jobs.fail(entry.job, cause.clone())
                 }
                 _ => {

@@ -175,10 +175,10 @@ impl Writes {
         let rest = self.queue.split_off(alike);
         self.merged = std::mem::replace(&mut self.queue, rest);
         let writes = || self.merged.iter().filter_map(|entry| entry.write.as_deref());
-        // In a full namespace, an overwrite must know the size of what it replaces.
+        // In a namespace that is short of room, an overwrite must know the size of what it replaces.
         let is_blind = !is_get
             && writes().all(|write| write.goal == Goal::Overwrite)
-            && cx.check_room(cx.group_of(&self.id)).is_ok();
+            && cx.shortage(cx.group_of(&self.id), 0).is_none();
         let mut call =
             Call::new(cx, self.id, if is_blind { Goal::Overwrite } else { Goal::Update }, kept);
         (call.is_urgent, call.above) =
@@ -276,9 +276,10 @@ impl Writes {
             self.repeat(cx);
             return Ok(true);
         }
-        scene.shortage = cx.check_room(group).err();
+        scene.shortage =
+            cx.shortage(group, 0).map(|it| (it.left, Cause::NoRoom { group, why: it.why }));
         // A member says that it has room again just before it answers a prepare.
-        if scene.shortage.is_some() && cx.check_room_since(group, began.steady).is_ok() {
+        if scene.shortage.is_some() && cx.shortage(group, began.steady).is_none() {
             let until = began.steady + 2 * cx.grace(group);
             if scene.parent.ballot.step > 0 {
                 self.begin_again(cx);
@@ -319,6 +320,10 @@ impl Writes {
                 replacement.flags.is_blind &=
                     (goal, replacement.purpose) == (Goal::Overwrite, Purpose::Effect);
                 self.note_size(cx, replacement.plaintext.len());
+                match scene.shortage {
+                    Some((0, _)) => cx.outbox.essential.insert(self.id),
+                    _ => cx.outbox.essential.remove(&self.id),
+                };
                 self.write(cx, replacement);
             }
             Merged::Pending(until) => {
