@@ -22,6 +22,8 @@ pub enum Why {
     Copying,
     #[error("is merging")]
     Merging,
+    #[error("runs on a copy of its disk")]
+    Restored,
 }
 
 /// A replica that is not ready.
@@ -73,6 +75,7 @@ pub fn progress(map: &Map, reports: &Reports) -> Progress {
             for members in gainers(map).values() {
                 let late = unready(members, |status| match status.standing.condition {
                     _ if !status.copied => Some(Why::Copying),
+                    Condition::Voting if status.standing.is_restored => Some(Why::Restored),
                     Condition::Voting => None,
                     Condition::Unproven | Condition::Lost => Some(Why::Merging),
                 });

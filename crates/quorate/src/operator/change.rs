@@ -472,10 +472,14 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
         let text = match status.and_then(|status| status.wait.as_ref()) {
             _ if status.is_some_and(|status| status.seconds_left.is_some()) => return None,
             None if *why == Why::Copying => format!(
-                "needs 2f+1 of each group that it copies from; if they can't be had, stop this \
+                "needs 2f+1 of each group that it copies from; if one's disks were restored, run \
+                 `quorate cluster restore` for it; if they can't be had, stop this \
                  command, and run `quorate cluster apply --skip-copy` and then `quorate declare \
                  {name} --faulty NAME,...`; {swap}"
             ),
+            None if *why == Why::Restored => {
+                format!("{why}; run `quorate cluster restore` for its group")
+            }
             Some(wait) => {
                 let advice = overrides::advise_if_borne_out(map, *node, wait, |id| reports.get(id));
                 format!("{}; {advice}", describe_wait(map, wait))
@@ -485,5 +489,14 @@ fn advice(map: &Map, progress: &Progress, reports: &Reports) -> Vec<String> {
         };
         Some(format!("  {name} {text}"))
     };
+    let is_copy = |id: &&NodeId| reports.get(id).is_some_and(|it| it.standing.is_restored);
+    let groups = map.layouts().flat_map(|layout| &layout.groups);
+    let restored = groups.filter(|it| it.1.iter().filter(is_copy).count() > map.faults());
+    let restored = BTreeSet::from_iter(restored.map(|(group, _)| {
+        format!("  group {group} runs on copies of its disks; run `quorate cluster restore --group {group}`")
+    }));
+    if !restored.is_empty() {
+        return restored.into_iter().collect();
+    }
     progress.blockers.iter().filter_map(advise).take(HOLDUPS_SHOWN).collect()
 }

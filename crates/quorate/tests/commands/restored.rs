@@ -550,3 +550,40 @@ fn a_marked_server_that_has_no_copy_starts_and_merges() {
     eventually("all vote", || dev.run("cluster status --strict").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
 }
+
+/// The other group knows the members' earlier incarnations, and the salvage is what makes them ask it.
+#[test]
+fn one_salvage_brings_back_a_group_that_was_added() {
+    let dev = Dev::start("--gateways 0");
+    dev.run("dev grow --dir cluster").ok();
+    put_all(&dev, "saved");
+    group(&dev, 1).iter().for_each(|node| kill(node.pid));
+    for node in group(&dev, 1) {
+        [&node.data_dir, &node.runtime_dir].into_iter().for_each(|dir| empty(dir));
+    }
+    let _running = Vec::from_iter(group(&dev, 1).iter().map(|node| dev.restart(node)));
+    let asks = |it: &NodeEntry| dev.status_of(&it.name)["advice"].to_string().contains("salvage");
+    eventually("they wait", || group(&dev, 1).iter().all(asks));
+    dev.run("salvage --group 1 --accept-loss").ok();
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    put_all(&dev, "later");
+}
+
+#[test]
+fn a_change_says_that_it_waits_for_a_restore_and_goes_on_after_it() {
+    let mut dev = Dev::start("--groups 2 --gateways 0");
+    put_all(&dev, "copied");
+    dev.stop();
+    let leaving = group(&dev, 1);
+    leaving.iter().for_each(|node| _ = mark(node).ok());
+    dev.resume("");
+    crate::changes::edit(&dev, |all| all.retain(|it| leaving.iter().all(|l| l.name != it.name)));
+    eventually("it names the command", || {
+        let ran = dev.run("cluster apply --timeout 3s");
+        assert_ne!(ran.code, 0, "keys have left a copy");
+        ran.stderr.contains("cluster restore")
+    });
+    dev.run("cluster restore --group 1").ok();
+    dev.run("cluster apply").ok();
+    assert_eq!(count(&dev, "copied"), KEYS);
+}

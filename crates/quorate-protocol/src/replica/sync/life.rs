@@ -139,9 +139,8 @@ impl<S: Storage> Replica<S> {
         let is_same_map = old.map.digest() == self.state.map.digest();
         if !is_same_map || old.identity.nonce() != self.state.identity.nonce() {
             self.peers.restart();
-            // A lost disk's two merges are one wait.
-            let is_second = old.identity.is_provisional() && !self.state.identity.is_provisional();
-            if !(is_same_map && is_second) {
+            // A lost disk's merges are one wait, however many of its old incarnations it hears of on the way.
+            if !(is_same_map && old.identity.is_provisional()) {
                 self.begin_wait();
             }
         }

@@ -23,6 +23,8 @@ const BACKLOG: u64 = 4096;
 const UNSURE: Micros = SECOND;
 /// How often a replica that votes looks whether it is behind.
 const REVIEW_INTERVAL: Micros = 200 * MILLISECOND;
+/// A lag that has not fallen for this long gives no estimate of its end.
+const STANDSTILL: Micros = 10 * SECOND;
 /// How many namespaces one sweep looks at.
 const NAMESPACES_PER_SWEEP: usize = 512;
 /// A watermark is stuck once it has been held back for this many lags of the minimum ballot.
@@ -44,6 +46,8 @@ pub(super) struct Report {
     is_adopting: bool,
     /// When its lag was at its peak, and what it was.
     peak: (Micros, u64),
+    /// The same for its lowest since then.
+    lowest: (Micros, u64),
     /// How many fetched writes are in the commit in flight.
     pub(super) unlanded: u64,
     /// By namespace, the serial number of the set, and whether it is a claim's.
@@ -82,7 +86,9 @@ impl<S: Storage> Replica<S> {
 
         let report = &mut self.peers.report;
         if lag == 0 || lag > report.peak.1 {
-            report.peak = (now, lag);
+            (report.peak, report.lowest) = ((now, lag), (now, lag));
+        } else if lag < report.lowest.1 {
+            report.lowest = (now, lag);
         }
         if (report.is_behind, report.is_adopting) != (is_behind, is_adopting) {
             (report.is_behind, report.is_adopting) = (is_behind, is_adopting);
@@ -153,7 +159,8 @@ impl<S: Storage> Replica<S> {
             (self.lag(&[Role::Owner, Role::Newcomer]), self.peers.report.peak);
         let done = u128::from(peak.saturating_sub(lag));
         let micros = (u128::from(lag) * u128::from(self.now.steady - since)).checked_div(done)?;
-        u64::try_from(micros / u128::from(SECOND)).ok().filter(|_| lag > 1)
+        let is_falling = self.now.steady < self.peers.report.lowest.0 + STANDSTILL;
+        u64::try_from(micros / u128::from(SECOND)).ok().filter(|_| lag > 1 && is_falling)
     }
 
     /// Brings the standing up to date.
