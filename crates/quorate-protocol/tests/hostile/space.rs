@@ -1,5 +1,6 @@
 //! Namespaces at their quota, on full disks, and evicted.
 
+mod peers;
 mod shares;
 
 use std::cell::Cell;

@@ -166,9 +166,13 @@ fn mount_small_disk(dir: &Path, mebibytes: usize) {
 
 /// A cluster in which the first `count` servers each have a small disk of their own.
 fn with_small_disks(count: usize, mebibytes: usize) -> Dev {
-    let mut dev = Dev::start("");
+    shrink_disks(Dev::start(""), count, mebibytes)
+}
+
+fn shrink_disks(mut dev: Dev, count: usize, mebibytes: usize) -> Dev {
     dev.stop();
     for node in &dev.manifest().nodes[..count] {
+        crate::rotation::restores::hide_copy(node);
         let aside = node.data_dir.with_extension("aside");
         fs::rename(&node.data_dir, &aside).unwrap();
         fs::create_dir(&node.data_dir).unwrap();

@@ -34,8 +34,11 @@ pub(super) struct Admissions {
 impl<S: Storage> Replica<S> {
     /// The store's room once all that is staged is on the disk.
     fn room(&self) -> Room {
-        let from_peers = self.serving.admissions.borrow().from_peers;
-        Room::of(self.store.space()).after(self.staging.bytes() as u64 + from_peers)
+        Room::of(self.store.space()).after(self.staged())
+    }
+
+    fn staged(&self) -> u64 {
+        self.staging.bytes() as u64 + self.serving.admissions.borrow().from_peers
     }
 
     fn used(&self, namespace: &Namespace) -> u64 {
@@ -59,11 +62,11 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Other programs, and other replicas, may take the free space before a commit does. So as the disk
-    /// fills, it stages no more at once than the reserve could take.
-    fn check_pace(&self, bytes: u64) -> Result<(), Refusal> {
+    /// fills, it stages no more at once than the reserve could take. A source may fill one in `part` of that.
+    fn check_pace(&self, bytes: u64, part: u64) -> Result<(), Refusal> {
         let Room { free, reserve_size, .. } = Room::of(self.store.space());
-        let staged = self.staging.bytes() as u64;
-        let is_safe = staged + bytes <= (reserve_size / 4).max(free / RIVALS);
+        let staged = self.staged();
+        let is_safe = staged + bytes <= (reserve_size / 4).max(free / RIVALS) / part;
         if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
@@ -87,7 +90,7 @@ impl<S: Storage> Replica<S> {
         let namespace = batch.writer().namespace;
         let mut occupancy = self.occupancy(namespace);
         let bytes = batch.writes().iter().map(|write| size(write.ciphertext().len())).sum();
-        self.check_pace(bytes)?;
+        self.check_pace(bytes, 1)?;
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
@@ -114,6 +117,10 @@ impl<S: Storage> Replica<S> {
     /// Finds room on the disk for a write that a pass is about to stage.
     pub(crate) fn admit_from_peer(&self, write: &HashedWrite, source: Source) -> bool {
         let (namespace, bytes) = (write.key().namespace, size(write.ciphertext().len()));
+        // The pass tries again later. The other half is for clients.
+        if !self.staging.is_disk_full() && self.check_pace(bytes, 2).is_err() {
+            return false;
+        }
         let occupancy = Occupancy { namespace, used: 0, quota: None, room: self.room() };
         let mut admissions = self.serving.admissions.borrow_mut();
         let mut draw = || {

@@ -12,6 +12,7 @@
 //! | Does not | While half the reserve is left. After that, half as much again as the overdraft |
 //! | Shrinks its key, as the end of a lock does, or is an identity write that does not grow it | While a quarter of the reserve is left. After that, as much again as the overdraft |
 //! | Halves its key, as deletes of large values do, or comes in a merge | While an eighth of the reserve is left |
+//! | Is of a slot that another group still serves | Only in free space |
 //!
 //! Writes from peers need no room in a quota, or a full namespace's watermark would stop.
 //!
@@ -66,6 +67,8 @@ pub(crate) enum Source {
     /// It comes from a peer.
     Repair,
     Merge,
+    /// It is of a slot that a serving member copies for a change, which can still be called off.
+    Gain,
 }
 
 /// What a replica may still write.
@@ -155,6 +158,9 @@ impl Overdrafts {
         least_overdraft: u64,
     ) -> Result<(), Refusal> {
         let Some(shortage) = occupancy.shortage(bytes) else { return Ok(()) };
+        if source == Source::Gain {
+            return Err(shortage);
+        }
         let Room { free, reserve_size, .. } = occupancy.room;
         let (is_on_reserve, keeps) = (bytes > free, |part| occupancy.room.keeps(part, bytes));
         if keeps(2) || occupancy.room.reserve_left >= reserve_size / 2 {
@@ -199,7 +205,8 @@ impl Overdrafts {
                 Source::Caller | Source::Essential | Source::Repair,
                 Change::Grows | Change::Replaces,
             ) => limit / 2,
-            (Source::Identity | Source::Merge, _) | (_, Change::Shrinks | Change::Halves) => limit,
+            (Source::Identity | Source::Merge | Source::Gain, _)
+            | (_, Change::Shrinks | Change::Halves) => limit,
         };
         let drawn = drawn.entry(occupancy.namespace).or_default();
         if *drawn >= limit {

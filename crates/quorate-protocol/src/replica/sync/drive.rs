@@ -7,7 +7,7 @@ use crate::crypto::PublicKey;
 use crate::formats::ballot::Era;
 use crate::formats::bounds::State;
 use crate::formats::write::HashedWrite;
-use crate::map::NodeId;
+use crate::map::{NodeId, Phase};
 use crate::record::{Fingerprint, Key, Namespace};
 use crate::replica::acceptor::Acceptance;
 use crate::replica::pass::{self, Host, Part};
@@ -44,7 +44,12 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn take_room(&self, write: &HashedWrite, is_merge: bool) -> bool {
-        self.admit_from_peer(write, if is_merge { Source::Merge } else { Source::Repair })
+        let map = &self.state.map;
+        let is_gain = matches!(map.phase, Phase::Copying { .. })
+            && (self.state.me.and_then(|me| map.layout.group_with(me)))
+                .is_some_and(|own| own != map.layout.group_of(&write.key().id));
+        let usual = if is_merge { Source::Merge } else { Source::Repair };
+        self.admit_from_peer(write, if is_gain { Source::Gain } else { usual })
     }
 
     fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {

@@ -92,3 +92,25 @@ fn a_first_rotation_ends() {
         assert!((0..40).all(|key| get(key) == Some(vec![7; VALUE])));
     });
 }
+
+#[test]
+fn a_copy_of_moving_slots_leaves_the_reserve_to_deletes() {
+    with_own_mounts(|| {
+        let dev = super::shrink_disks(Dev::start("--groups 2"), 4, 48);
+        let (_, client) = tenant(&dev);
+        (0..80)
+            .for_each(|key| eventually("it is saved", || put_all(&client, key..key + 1).is_ok()));
+        (0..4).for_each(|index| fill_disk(&dev, index));
+        let (before, nodes) = (super::log_bytes(&dev), dev.manifest().nodes);
+        crate::changes::edit(&dev, |all| {
+            all.retain(|it| nodes[..4].iter().any(|n| n.name == it.name))
+        });
+        assert_eq!(dev.run("cluster apply --timeout 5s").code, 3);
+        let taken = super::log_bytes(&dev).saturating_sub(before);
+        assert!(taken < 10 * VALUE as u64, "the copy has taken {taken} bytes of the reserve");
+        for key in 0..80 {
+            eventually("it is deleted", || client.delete(format!("k{key}")).wait().is_ok());
+        }
+        dev.run("cluster apply").ok();
+    });
+}
