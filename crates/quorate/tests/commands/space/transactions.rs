@@ -58,3 +58,21 @@ fn lists_can_be_trimmed_and_their_pages_are_freed() {
         entries.filter(|entry| entry.kind == Kind::Hidden).count() == 1
     });
 }
+
+#[test]
+fn deletes_of_many_absent_keys_leave_no_records() {
+    let dev = Dev::start("");
+    dev.run(&format!("put present {}", "x".repeat(5000))).ok();
+    let listed = dev.run("namespace usage --json").json();
+    let namespace = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    dev.run(&format!("namespace quota {namespace} 100B")).ok();
+    eventually("it is full", || ask_gateway(&dev, "MSET present 1 new 1").contains("quota"));
+
+    let absent = |count| String::from_iter((0..count).map(|key| format!(" absent{key}")));
+    let reply = ask_gateway(&dev, &format!("DEL{}", absent(200)));
+    assert!(reply.starts_with('-'), "{reply}");
+    eventually("a delete that frees more than it leaves is saved", || {
+        ask_gateway(&dev, &format!("DEL present{}", absent(3))).starts_with(':')
+    });
+    assert!(super::usage(&dev, namespace)["keys"].as_u64().unwrap() < 32);
+}

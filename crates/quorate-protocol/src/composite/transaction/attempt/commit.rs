@@ -26,7 +26,7 @@ use crate::transactions::id::TransactionId;
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::resolve::{Resolution, receipt_name};
 use crate::transactions::status::{AttemptId, StatusCopy};
-use crate::transactions::version::{Body, MAX_UNLOCKED, Premise, Premises, Stamp};
+use crate::transactions::version::{Body, MAX_UNLOCKED, Premise, Premises};
 use crate::transactions::writes;
 
 fn blame(key: Id) -> impl Fn(Error) -> Halt {
@@ -120,11 +120,9 @@ impl Owner {
     fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Prepare)>) {
         let (mut locked, mut unlocked, mut prepares) = (BTreeMap::new(), Vec::new(), Vec::new());
         let read = self.keys.values().filter(|key| !key.claim.locks).count();
-        // Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
         let stays_missing = |key: &&Key| {
             key.claim.locks
-                && self.shortage(&key.claim).is_some()
-                && matches!(key.found().version.stamp, Stamp::Missing(_))
+                && self.why_unlockable(&key.claim).is_some()
                 && key.change.iter().all(|it| it.content.is_none() && it.annotation.is_empty())
         };
         let spared = self.keys.values().filter(stays_missing).take(MAX_UNLOCKED - read);

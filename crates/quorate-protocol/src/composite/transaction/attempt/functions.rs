@@ -1,6 +1,6 @@
 //! Runs the members' functions in order, each on what the earlier ones have left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures_util::future::{Either, select};
@@ -15,11 +15,14 @@ use crate::map::GroupId;
 use crate::record::MAX_VALUE;
 use crate::time::Micros;
 use crate::transactions::seen::public;
-use crate::transactions::version::{Change, Premise, Stamp, Version};
+use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version};
 use crate::transactions::writes;
 
 /// For each group that is full, why no value may grow there.
 pub(super) type Shortages = BTreeMap<GroupId, Error>;
+
+/// About what a tombstone counts towards a quota, without its name.
+const TOMBSTONE_BYTES: usize = 512;
 
 /// What a value counts towards the bytes that a member may write. The pages of lists have their own limit.
 fn size(content: &Option<Content<Bytes>>) -> usize {
@@ -73,6 +76,7 @@ impl Owner {
             }
             if member.commitment.is_given_up()
                 || self.handle.now().steady >= end
+                || self.is_crowded_out(&member)
                 || self.would_find_expired(&member).await
             {
                 self.defer(member, true);
@@ -115,6 +119,12 @@ impl Owner {
                 return Err(Err(error.clone()));
             }
         }
+        let is_marked = |it: &&(&Claim, Change)| !it.1.annotation.is_empty();
+        let marked = changes.iter().filter(is_marked).find_map(|it| self.why_unlockable(it.0));
+        let excess = self.why_too_many(member.claims.iter()).filter(|_| !changes.is_empty());
+        if let Some(error) = marked.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
+            return Err(Err(error.clone()));
+        }
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
         for (claim, mut change) in changes {
             let key = self.keys.get_mut(&claim.id).expect("it has the keys of its members");
@@ -148,6 +158,35 @@ impl Owner {
             let check = Operation::Admitted(Box::new(Operation::CheckRoom));
             self.shortages.extend(self.handle.start(key, check).await.err().map(|it| (group, it)));
         }
+    }
+
+    /// Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
+    pub(super) fn why_unlockable(&self, claim: &Claim) -> Option<&Error> {
+        let stamp = || self.keys[&claim.id].found().version.stamp;
+        self.shortage(claim).filter(|_| matches!(stamp(), Stamp::Missing(_)))
+    }
+
+    /// The same, if more of these keys must stay unlocked than one attempt can leave so.
+    fn why_too_many<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) -> Option<&Error> {
+        let is_locked = |it: &&Claim| self.keys[&it.id].claim.locks;
+        self.shortages.first_key_value()?;
+        let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(it))?;
+        let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(it).is_some());
+        (BTreeSet::from_iter(unlocked.map(|it| it.id)).len() > MAX_UNLOCKED).then_some(error)
+    }
+
+    /// Whether the values that a member deletes are as large as the tombstones that it may leave.
+    fn frees_enough(&self, member: &Member, changes: &[(&Claim, Change)]) -> bool {
+        let deleted = changes.iter().filter(|(_, change)| change.content.is_none());
+        let freed = deleted.map(|(claim, _)| size(&self.keys[&claim.id].found().version.content));
+        let missing = member.claims.iter().filter(|it| self.why_unlockable(it).is_some());
+        freed.sum::<usize>() >= missing.map(|it| TOMBSTONE_BYTES + it.name.len()).sum()
+    }
+
+    /// Whether too many keys would stay unlocked for a member together with the earlier ones.
+    fn is_crowded_out(&self, member: &Member) -> bool {
+        let all = self.members.iter().map(|it| &it.0).chain([member]);
+        !self.members.is_empty() && self.why_too_many(all.flat_map(|it| it.claims.iter())).is_some()
     }
 
     /// Why the key may not grow. What the attempt itself adds is refused by no client, since it is given back.
