@@ -114,6 +114,9 @@ impl Probe for Health {
             Condition::Voting if status.is_stalled() => {
                 Err(format!("a commit has been in flight for {} s", status.commit_age / SECOND))
             }
+            Condition::Voting if status.wait.is_some() => {
+                Err("not voting on some keys, which it has yet to merge".into())
+            }
             // Liars could be the only ones who find it at its address.
             Condition::Voting if reached_by < needed => {
                 Err(format!("reached by {reached_by} peers, and needs {needed}"))

@@ -105,7 +105,7 @@ pub(super) fn why_unsound(node: &Replica, is_group_full: bool) -> Option<String>
 
 fn notes(node: &Replica, faults: u8) -> String {
     let commit_age = node.commit_age_ms.filter(|&age| age >= STALLED_COMMIT / MILLISECOND);
-    let reached_by = node.reached_by.filter(|&peers| peers <= faults.into());
+    let reached_by = node.reached_by.filter(|&peers| peers < 2 * u32::from(faults));
     let unreadable = node.unreadable.filter(|&records| records > 0);
     let accusation = match (node.misbehaving, &node.accused_by[..]) {
         (true, []) => Some("MISBEHAVING".to_owned()),

@@ -58,6 +58,10 @@ pub(super) enum State {
     Voting,
     /// Votes, and has much to fetch, or lacks records for a cause that an honest replica may have.
     Behind,
+    /// Votes, except in a namespace that it has yet to merge.
+    Merging,
+    /// Votes, but has too few sessions with its peers to be part of a quorum, although enough of them run.
+    CutOff,
     /// Votes, and kept showing an older record than its peers, with no such cause.
     Stale,
     /// Says that it votes, but left a read unanswered or answered it wrongly.
@@ -171,7 +175,9 @@ impl Group {
         let votes = |node: &&Replica| {
             matches!(node.state, State::Voting | State::Behind | State::Stale | State::OldMap)
         };
-        let voters = || members().filter(votes);
+        // These answer only some clients.
+        let votes_in_part = |node: &&Replica| matches!(node.state, State::Merging | State::CutOff);
+        let voters = || members().filter(|node| votes(node) || votes_in_part(node));
         let health = if voters().count() < map.quorum() {
             Health::Unavailable
         } else if members().all(|node| node.state == State::Voting && !node.misbehaving) {
@@ -179,7 +185,10 @@ impl Group {
         } else {
             Health::Degraded
         };
-        let sound = voters().filter(|node| !node.misbehaving && node.problem.is_none()).count();
+        let sound = members()
+            .filter(votes)
+            .filter(|node| !node.misbehaving && node.problem.is_none())
+            .count();
         let ids = map.layout.members(group);
         let waits: Vec<_> =
             ids.iter().filter_map(|id| answers.get(id)?.as_ref().ok()?.wait.as_ref()).collect();
@@ -218,7 +227,7 @@ impl Replica {
             provider: node.provider.clone(),
             address: node.address.clone(),
             state: match answer {
-                Ok(status) => state(map, id, status, fault),
+                Ok(status) => state(map, id, status, fault, is_cut_off(map, id, status, answers)),
                 Err(Problem::Forked) => State::Forked,
                 Err(_) => State::Unreachable,
             },
@@ -246,7 +255,7 @@ impl Replica {
     }
 }
 
-fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State {
+fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>, is_cut_off: bool) -> State {
     let standing = &status.standing;
     let is_member = map.layout.group_with(id).is_some();
     match standing.condition {
@@ -265,6 +274,8 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
             State::Failing
         }
         Condition::Voting if standing.adopting => State::Adopting,
+        Condition::Voting if is_cut_off => State::CutOff,
+        Condition::Voting if status.wait.is_some() => State::Merging,
         Condition::Voting if standing.epoch < map.epoch() => State::OldMap,
         Condition::Voting if status.disk_full => State::DiskFull,
         Condition::Voting if standing.behind || matches!(fault, Some(Fault::Behind { .. })) => {
@@ -273,6 +284,16 @@ fn state(map: &Map, id: NodeId, status: &Status, fault: Option<&Fault>) -> State
         Condition::Voting if fault == Some(&Fault::Stale) => State::Stale,
         Condition::Voting => State::Voting,
     }
+}
+
+/// Whether fewer than 2f peers reach a member, or it reaches fewer, while at least that many answer here.
+fn is_cut_off(map: &Map, id: NodeId, status: &Status, answers: &Answers<Status>) -> bool {
+    let running =
+        map.mates(id).filter(|it| *it != id && answers.get(it).is_some_and(Result::is_ok));
+    let reached = status.feeds.iter().filter(|feed| feed.connected).count();
+    let needed = map.quorum() - 1;
+    running.collect::<BTreeSet<_>>().len() >= needed
+        && reached.min(status.reached_by as usize) < needed
 }
 
 /// The longest lag after the f longest, since a liar's feed may be endless.
@@ -354,13 +375,41 @@ mod tests {
         }
     }
 
+    /// What `can-stop` would say, if every member had answered its reads.
+    fn unsound(mut report: Report) -> Vec<String> {
+        report.nodes.iter_mut().for_each(|node| node.read_us = Some(1));
+        report.nodes.iter().filter_map(|it| super::super::render::why_unsound(it, false)).collect()
+    }
+
     #[test]
     fn a_member_that_is_behind_is_not_relied_on() {
-        let mut report = report(|statuses| statuses[0].standing.behind = true);
-        report.nodes.iter_mut().for_each(|node| node.read_us = Some(1));
-        let unsound =
-            report.nodes.iter().filter_map(|node| super::super::render::why_unsound(node, false));
-        assert_eq!(Vec::from_iter(unsound), ["s0 is behind"]);
+        assert_eq!(
+            unsound(report(|statuses| statuses[0].standing.behind = true)),
+            ["s0 is behind"]
+        );
+    }
+
+    #[test]
+    fn a_member_that_is_cut_off_in_either_direction_is_not_relied_on() {
+        let unreached = report(|statuses| statuses[0].reached_by = 1);
+        let unreaching = report(|statuses| {
+            statuses[0].feeds[..3].iter_mut().for_each(|it| it.connected = false)
+        });
+        for report in [unreached, unreaching] {
+            assert_eq!((report.health, report.groups[0].margin), (Health::Degraded, 0));
+            assert_eq!(unsound(report), ["s0 is cut_off"]);
+        }
+        assert_eq!(report(|statuses| statuses[0].reached_by = 2).health, Health::Healthy);
+    }
+
+    #[test]
+    fn a_member_that_has_yet_to_merge_a_namespace_adds_no_margin() {
+        let (missing, lost) = (vec![NodeId(1)], Vec::new());
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, needs_salvage: false };
+        let report = report(|it| (it[0].wait, it[0].standing.behind) = (Some(wait), true));
+        assert_eq!((report.health, report.groups[0].margin), (Health::Degraded, 0));
+        assert_eq!(unsound(report), ["s0 is merging"]);
     }
 
     #[test]
