@@ -102,8 +102,10 @@ pub struct Passes {
     rng: ChaCha12Rng,
     /// The namespaces in the commit in flight.
     in_flight: Option<BTreeSet<Namespace>>,
-    /// Those that have unreadable tops, and when to ask the store again.
-    damage: (BTreeSet<Namespace>, Micros),
+    /// Those that have unreadable tops.
+    damaged: BTreeSet<Namespace>,
+    /// When to look for those again, and for restores that peers show.
+    review_at: Micros,
     /// They are checked together, which is several times cheaper.
     unchecked_votes: Vec<(Voted, Vec<(Forwarded, Claim)>)>,
     outputs: Vec<Output>,
@@ -123,7 +125,8 @@ impl Passes {
             feeder: Feeder::new(rng.random()),
             rng,
             in_flight: None,
-            damage: Default::default(),
+            damaged: BTreeSet::new(),
+            review_at: 0,
             unchecked_votes: Vec::new(),
             outputs: Vec::new(),
         }
@@ -575,7 +578,11 @@ impl Passes {
             let job = Job::Votes(std::mem::take(&mut self.unchecked_votes));
             out.push(Output::Check(Box::new(self.check(job))));
         }
-        self.review_damage(now.steady, host.store());
+        if self.review_at <= now.steady {
+            self.review_at = now.steady + self.view.settings.lateness;
+            self.follow_restores();
+            self.review_damage(host.store());
+        }
         let cx = Context { now: now.steady, view: &self.view, host };
         let mut changed = self.namespaces.poll(now, cx, out)?;
         self.follower.poll_lookups(cx, &mut self.namespaces, out)?;
@@ -589,17 +596,21 @@ impl Passes {
         Ok(())
     }
 
-    fn review_damage(&mut self, now: Micros, store: &dyn WriteStore) {
-        if now < self.damage.1 {
-            return;
+    fn follow_restores(&mut self) {
+        let shown = |it: &Pass| Some((it.books().namespace(), it.shown_restore(&self.view)?));
+        for (namespace, (era, floor)) in Vec::from_iter(self.namespaces.iter().filter_map(shown)) {
+            self.restore(&namespace, era, floor);
         }
-        let mut found = BTreeMap::from_iter(self.damage.0.iter().map(|it| (*it, Vec::<Id>::new())));
+    }
+
+    fn review_damage(&mut self, store: &dyn WriteStore) {
+        let mut found = BTreeMap::from_iter(self.damaged.iter().map(|it| (*it, Vec::<Id>::new())));
         for key in store.unreadable_tops().into_iter().filter(|key| self.view.keeps(&key.id)) {
             found.entry(key.namespace).or_default().push(key.id);
         }
         let damaged =
             found.iter().filter(|(_, ids)| !ids.is_empty()).map(|(namespace, _)| *namespace);
-        self.damage = (damaged.collect(), now + self.view.settings.lateness);
+        self.damaged = damaged.collect();
         for (namespace, ids) in found {
             if let Some(pass) = self.namespaces.get_mut(&namespace) {
                 pass.set_unreadable(store, ids);
@@ -610,7 +621,7 @@ impl Passes {
     /// When to poll if nothing else happens.
     pub fn next_wake(&self) -> Micros {
         let parts =
-            [self.follower.next_wake(&self.namespaces), self.feeder.next_wake(), self.damage.1];
+            [self.follower.next_wake(&self.namespaces), self.feeder.next_wake(), self.review_at];
         let own = if self.outputs.is_empty() && self.unchecked_votes.is_empty() {
             self.namespaces.next_wake()
         } else {

@@ -213,23 +213,29 @@ fn a_voter_seldom_repeats_a_listing_that_always_fails() {
 
 /// The slots came from a restored group that has since left the map, so no certificate applies to this one.
 #[test]
-#[should_panic(expected = "the merge never ends")]
-fn known_issue_a_lost_disk_cannot_merge_slots_whose_restore_was_unfinished_when_they_moved() {
-    let mut bench = merging(Lost, [Voting; 3]);
-    bench.each(PEERS, |peer| peer.stance.restored = Ballot::first_of(Era(2)));
+fn a_lost_disk_merges_slots_whose_restore_was_unfinished_when_they_moved() {
+    let (mut bench, first) = (merging(Lost, [Voting; 3]), Ballot::first_of(Era(2)));
+    bench.member.passes.enter_era(bench.now, &NAMESPACE, Era(2), true);
+    bench.peer(1).stance.restored = first;
+    assert!(!votes_in_the_end(&mut bench));
+    assert!(bench.member.passes.ledgers().all(|(_, (it, _))| it.restored == Ballot::ZERO));
+    bench.each(PEERS, |peer| peer.stance.restored = first);
     assert!(votes_in_the_end(&mut bench), "the merge never ends");
 }
 
 #[test]
-#[should_panic(expected = "the merge never ends")]
-fn known_issue_a_newcomer_that_has_got_past_the_old_group_cannot_merge_from_it_again() {
+fn a_newcomer_that_has_got_past_the_old_group_needs_no_more_from_it() {
     let mut bench = Bench::with(4, quick());
     bench.seal(PEERS, 30);
     bench.run();
     bench.seal(PEERS, 20);
     bench.each(PEERS, |peer| peer.hold(&put(10), Final));
     bench.member.passes.set_overridden(true);
+    bench.member.passes.set_condition(Voting);
     enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    assert!(!bench.member.passes.has_merged(), "it would vote with no other merge");
+    bench.member.passes.set_condition(Unproven);
+    bench.run();
     assert!(bench.member.passes.has_merged(), "the merge never ends");
 }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::Pass;
-use crate::formats::ballot::Ballot;
+use crate::formats::ballot::{Ballot, Era};
 use crate::formats::pass::Stance;
 use crate::incarnation::Condition;
 use crate::map::NodeId;
@@ -288,6 +288,7 @@ impl Pass {
         let (endorsed, earlier) =
             (endorsed.filter(|_| !self.unchecked.block_merge()), own.endorsed);
         let endorsed = endorsed.filter(|_| must_reach || is_backed || view.allowances.is_salvage);
+        let endorsed = endorsed.or(self.has_outgrown_group(view).then_some(earlier));
         self.has_merged = endorsed.is_some();
         if let Some(endorsed) = endorsed.filter(|_| view.may_end_merges()) {
             self.books.acceptor.disown_accepts();
@@ -298,6 +299,39 @@ impl Pass {
         if !self.books.is_merging() {
             self.comparison.note(self.books.acceptor.unlisted_bound());
         }
+    }
+
+    /// Whether it is a newcomer that has been in the next group, and must merge from that anyway. Its bounds are
+    /// above all that the old group has, so no answer of that group's could count.
+    fn has_outgrown_group(&self, view: &View) -> bool {
+        let ledger = self.books.latest();
+        let own = match view.condition {
+            Condition::Voting => return false,
+            Condition::Unproven => ledger.watermark,
+            Condition::Lost => ledger.watermark.max(ledger.highest_horizon()),
+        };
+        let is_below = |it: &Stance| it.condition == Condition::Voting && it.bounds.ceiling < own;
+        let below = (0..view.size()).filter(|at| self.session(*at).stance().is_some_and(is_below));
+        view.has_switched()
+            && view.me().is_none()
+            && !view.allowances.is_salvage
+            && view.faults().is_quorum(below)
+    }
+
+    /// The era and floor of a restore that a merge lacks, and that f+1 peers show. Slots that have left a restored
+    /// group carry its restore, though its certificate does not name their new group.
+    pub(in crate::replica::pass) fn shown_restore(&self, view: &View) -> Option<(Era, Ballot)> {
+        let (own, ceiling) = (self.books.latest().restored, self.books.acceptor.staged_ceiling());
+        let is_lacked =
+            |it: &&Stance| own < it.restored && it.restored <= ceiling && !self.shares_history(it);
+        let of = |at| {
+            let stance = self.session(at).stance().filter(is_lacked)?;
+            Some((stance.restored.era, stance.bounds.horizon.ballot))
+        };
+        let members = || (0..view.size()).filter(|_| self.books.is_merging());
+        let is_shown =
+            |it: &_| view.faults().include_honest(members().filter(|at| of(*at) == Some(*it)));
+        members().filter_map(of).find(is_shown)
     }
 
     pub(in crate::replica::pass) fn may_vouch(&self, view: &View) -> bool {
