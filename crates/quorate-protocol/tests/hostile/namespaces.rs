@@ -1,7 +1,7 @@
 //! One namespace's writer, against the memory that all share.
 
 use quorate_protocol::fact::Fact;
-use quorate_protocol::formats::messages::{Ask, Tell, Verdict};
+use quorate_protocol::formats::messages::{Ask, Round, Tell, Verdict};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::replica::{Event, Tuning};
@@ -126,4 +126,22 @@ fn a_crowd_of_listings_holds_up_no_other_namespace() {
     let mut is_served =
         |caller| group.replies(caller).iter().any(|reply| matches!(reply, Reply::Listed { .. }));
     assert!(is_served(callers[100]) && !is_served(callers[99]));
+}
+
+/// A writer that follows a trail sends both requests together. The budget is far below the default.
+#[test]
+fn a_search_for_headers_takes_no_room_from_an_earlier_read() {
+    let mut group = Group::with(|it| it.limits.turn_record_bytes = 5600);
+    let writer = group.writer(1);
+    let caller = writer.call(&mut group, 0);
+    assert!((10..12).all(|counter| offer(&mut group, &writer, caller, put(0, counter))));
+    let mut is_shown = |asks: Vec<Ask>| {
+        asks.into_iter().for_each(|ask| group.send(caller, Request::Ask(id(0), ask)));
+        let replies = group.answers(caller);
+        replies.iter().any(|it| matches!(it, Reply::Tell { tell: Tell::Shown(..), .. }))
+    };
+    let read = || Ask::Read { round: Round(1), wants_value: false };
+    assert!(is_shown(vec![read()]));
+    let (from, until) = (writer.hash(put(0, 10)).rank().fingerprint, writes::ballot(1));
+    assert!(is_shown(vec![read(), Ask::Headers { from, until }]), "the earlier read is refused");
 }

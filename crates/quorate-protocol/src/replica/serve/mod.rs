@@ -47,6 +47,8 @@ pub(crate) struct Serving {
     lists: list::Lists,
     kept: memory::Kept,
     meter: meter::Meter,
+    /// Searches for headers are served at once, and must not take the room of the reads that came before them.
+    search_meter: meter::Meter,
     offers: offers::Offers,
     admissions: RefCell<admission::Admissions>,
 }
@@ -63,6 +65,7 @@ impl Serving {
             lists: Default::default(),
             kept: Default::default(),
             meter: meter::Meter::new(&tuning.limits),
+            search_meter: meter::Meter::new(&tuning.limits),
             offers: Default::default(),
             admissions: Default::default(),
         }
@@ -70,6 +73,7 @@ impl Serving {
 
     pub(crate) fn end_turn(&mut self) {
         self.meter.reset();
+        self.search_meter.reset();
     }
 
     pub(crate) fn next_wake(&self) -> Micros {

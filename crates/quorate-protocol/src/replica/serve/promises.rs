@@ -123,7 +123,8 @@ impl<S: Storage> Replica<S> {
             }
             Ask::Headers { from, until } => {
                 self.serving.meter.check(account, 1)?;
-                self.serving.meter.charge(account, HEADER_SEARCH_BYTES);
+                self.serving.search_meter.check(account, 1)?;
+                self.serving.search_meter.charge(account, HEADER_SEARCH_BYTES);
                 let headers = self.acceptor(set, &key).headers(&from, until);
                 self.tell(session, key, Tell::Headers(headers));
             }
