@@ -28,6 +28,8 @@ It named `endless-feed`, `false-standings` and `incarnation-churn`. The simulato
 `a_rebuild_ends_within_one_round_of_all_attacks` is the failing run in virtual time, begun during each attack in turn. Seven of its 43 cases stalled. All four tests failed before the fix.
 `a_merge_comes_to_wait_for_a_member_that_is_slow` shows that a slow honest peer still gets its time.
 
+After the fix, 300 of 300 real runs passed, and the slowest took 17 s. The tester's script failed on 0.4.0, and then passed three times, with a vote after 4 s. Its control passed too.
+
 | Option that lost | Why |
 |---|---|
 | Have the lab's liar take its standing back | It changes the test, and leaves a replica that one message can stop |

@@ -15,7 +15,7 @@ A merge from everyone gives up a top that nobody can read, if that leaves at mos
 
 A settled map no longer shows a swap. So such a member goes on calling itself `adopting` until it has merged every namespace, which holds up the change. It votes in the others meanwhile.
 
-The directed schedule `swapped-beside-damage` is the test, and the mutant is `swap-hides-a-lost-copy`.
+The directed schedule `swapped-beside-damage` is the test, and the mutant is `swap-hides-a-lost-copy`. The tester's script failed on 0.4.0, and then passed three times. Its control passed too.
 
 | Option that lost | Why |
 |---|---|
