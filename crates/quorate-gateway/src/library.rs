@@ -10,6 +10,19 @@ use crate::resp::{Protocol, Reply};
 
 pub(crate) const UNSUPPORTED: &str = "UNSUPPORTED";
 
+const SCANS: [&str; 4] = ["scan", "hscan", "sscan", "zscan"];
+/// How the errors begin that Redis gives those too, but for that of a cursor which is no number.
+const MISTAKES: [&str; 8] = [
+    "WRONGTYPE ",
+    "NOAUTH ",
+    "ERR syntax error",
+    "ERR wrong number of arguments",
+    "ERR value is not an integer",
+    "ERR unknown type name",
+    "ERR NOVALUES ",
+    "ERR NOSCORES ",
+];
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Library {
     /// It has one timeout for sending a pipeline, and one for reading all of the replies.
@@ -46,6 +59,15 @@ impl Library {
     /// phpredis takes an error of `EXEC` for a failed `WATCH`, and returns `false` for an `ERR`.
     pub(crate) fn may_hide_errors(self, protocol: Protocol) -> bool {
         (self, protocol) == (Self::Unnamed, Protocol::Resp2)
+    }
+
+    /// Whether it could take this `error` of a `command` for the end of a scan that Redis would have served.
+    /// phpredis does, and then takes each reply for the next command's.
+    pub(crate) fn may_end_scan(self, protocol: Protocol, command: &str, error: &str) -> bool {
+        self.may_hide_errors(protocol)
+            && SCANS.contains(&command)
+            && error != "ERR invalid cursor"
+            && !MISTAKES.iter().any(|start| error.starts_with(start))
     }
 
     /// The error for a command that Redis would have run. Its caller does not expect one, so it must

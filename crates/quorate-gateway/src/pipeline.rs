@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use crate::action::Action;
 use crate::budget::Account;
 use crate::call::Call;
-use crate::command::{Gather, Work};
+use crate::command::{COMMANDS, Gather, Work};
 use crate::deadlines::Arrival;
 use crate::lanes::{Lanes, NO_ROOM};
 use crate::limits::{ALLOWANCE, MAX_DEPTH};
@@ -209,7 +209,7 @@ impl<S: Store> Pipeline<S> {
                 }
                 (reply, None) => reply,
             };
-            if is_unresolved {
+            if is_unresolved || self.is_failed_scan(slot.command, slot.protocol, &reply) {
                 (self.is_cut, self.refusals) = (true, None);
             }
             if !self.is_cut {
@@ -228,6 +228,18 @@ impl<S: Store> Pipeline<S> {
         if output.len() > before {
             self.lanes.deadlines.replied(now.earliest);
         }
+    }
+
+    /// Whether a reply must not be sent, since its caller would take the scan for finished. It is then logged.
+    fn is_failed_scan(&self, command: Option<usize>, protocol: Protocol, reply: &Reply) -> bool {
+        let (Some(command), Reply::Error(error)) = (command, reply) else { return false };
+        let library = self.lanes.deadlines.library;
+        let is_failed = library.may_end_scan(protocol, COMMANDS[command].name, error);
+        if is_failed && !self.is_cut {
+            let connection = self.lanes.sender.id;
+            tracing::warn!(connection, error, "closing an unnamed connection whose scan failed");
+        }
+        is_failed
     }
 
     /// Call when all that the peer has sent has been read. `is_sent` tells whether the peer has

@@ -73,3 +73,21 @@ async fn a_gateway_flushes_only_if_it_is_allowed_to() {
     }
     assert!(gateway.started().is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_scan_closes_an_unnamed_connection_with_no_reply() {
+    let gateway = Gateway::new();
+    for scan in ["HSCAN", "SSCAN", "ZSCAN"] {
+        let (mut unnamed, mut named) = (gateway.connect(), gateway.connect());
+        let mistakes = unnamed.ask(&format!("SET s 1|{scan} s 0|{scan} k x|{scan} k")).await;
+        assert_eq!(mistakes.matches("|-").count(), 3, "Redis gives these too: {mistakes}");
+
+        gateway.script([super::Fate::NotApplied; 2]);
+        assert_eq!(unnamed.ask(&format!("PING|{scan} k 0|PING")).await, "+PONG|");
+        unnamed.closed().await.unwrap();
+        let replies = named.ask(&format!("CLIENT SETINFO LIB-NAME x|{scan} k 0|PING")).await;
+        assert!(replies.starts_with("+OK|-NOTAPPLIED") && replies.ends_with("|+PONG|"));
+    }
+    let past_limit = format!("SCAN 0 MATCH {}", "*".repeat(2000));
+    assert_eq!(gateway.connect().ask(&past_limit).await, "");
+}
