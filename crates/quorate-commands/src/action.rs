@@ -107,6 +107,11 @@ impl Action {
         }
     }
 
+    /// How many bytes of its key it may have to go through.
+    pub fn cost(&self, cell: &Cell) -> usize {
+        if matches!(self, Self::Append(_) | Self::Invoke(_)) { cell.size() } else { 0 }
+    }
+
     /// Whether its cell must have the time.
     pub fn needs_time(&self) -> bool {
         match self {

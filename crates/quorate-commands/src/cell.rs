@@ -32,6 +32,9 @@ pub struct Cell {
     pub has_overflowed: bool,
     /// The same for a collection that can't be read.
     pub has_met_damage: bool,
+    /// The latest deadline that a command has set, and that only the later of the times has reached. The key
+    /// may have expired, so no later command may use the cell until the earlier time has reached that too.
+    pub doubted_deadline: Option<Micros>,
     /// Whether a command has failed because it needed another kind.
     is_mistaken: std::cell::Cell<bool>,
     /// The instant at which the commands take effect. It must be present if one of them
@@ -90,6 +93,7 @@ impl Cell {
             was_deleted: false,
             has_overflowed: false,
             has_met_damage: false,
+            doubted_deadline: None,
             is_mistaken: false.into(),
             times,
             pages: Pages::default(),

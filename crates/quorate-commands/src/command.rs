@@ -203,6 +203,21 @@ impl Effect {
         }
     }
 
+    /// How many bytes of its keys [running](Self::run) it may have to go through.
+    pub fn cost(&self, cells: &[Cell], places: &[usize]) -> usize {
+        let cost = |cell: &Cell| match self {
+            Self::Each(action, _) => action.cost(cell),
+            Self::Joint(_) => cell.size(),
+        };
+        places.iter().map(|&place| cost(&cells[place])).sum()
+    }
+
+    /// The memory of the keys that it may change.
+    pub fn written_size(&self, cells: &[Cell], places: &[usize]) -> usize {
+        let written = places.iter().enumerate().filter(|(position, _)| self.writes(*position));
+        written.map(|(_, &place)| cells[place].size()).sum()
+    }
+
     /// Runs it. `places` says where each of the command's keys is in `cells`, and equal keys have one
     /// place. A reply that is an error has changed nothing.
     pub fn run(&self, cells: &mut [Cell], places: &[usize]) -> Reply {

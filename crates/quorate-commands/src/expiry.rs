@@ -54,7 +54,13 @@ impl Expiry {
     pub(crate) fn apply(self, cell: &mut Cell) {
         match self.after(cell.deadline(), cell.times) {
             (_, true) => cell.delete(),
-            (deadline, false) => cell.set_deadline(deadline),
+            (deadline, false) => {
+                let doubted = deadline.filter(|it| cell.times.is_some_and(|now| *it <= now.later));
+                if self.needs_time() {
+                    cell.doubted_deadline = cell.doubted_deadline.max(doubted);
+                }
+                cell.set_deadline(deadline);
+            }
         }
     }
 

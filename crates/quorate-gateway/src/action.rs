@@ -103,6 +103,11 @@ impl Action {
         if let Self::Apply(action) = self { action.size() } else { 0 }
     }
 
+    /// How many bytes of its key it may have to go through.
+    pub(crate) fn cost(&self, cell: &Cell) -> usize {
+        if let Self::Apply(action) = self { action.cost(cell) } else { cell.size() }
+    }
+
     /// The room that its reply must find. Short replies need none, so that they are never refused.
     pub(crate) fn room_for(&self, reply: &Reply) -> usize {
         if self.returns_value() && !matches!(reply, Reply::Error(_)) { reply.size() } else { 0 }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::action::{Action, Cell, KeyAction, convert};
 use crate::budget::{Account, Reservation};
+use crate::effort::Effort;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::steps::Outcome;
@@ -16,6 +17,7 @@ use crate::store::Failure;
 
 /// A batch ends with the action that makes it write or read more of a list than this.
 const LIST_BYTES: usize = 1 << 20;
+const IN_DOUBT: &str = "the clocks disagree on whether the key has expired";
 
 /// A step's part in a batch.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -112,13 +114,18 @@ impl Batch {
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
         // those before it run again.
         'run: loop {
-            let mut cutoffs = before.clone();
+            let (mut cutoffs, mut effort) = (before.clone(), Effort::quick());
             // Only a new version tells a watcher that the key has been written.
             let mut is_written = false;
             replies.clear();
             room.clear();
             for Item { action, is_oldest, received, reach } in items {
-                if !action.method().is_repeatable() && !self.judge.admits(*received, &before) {
+                if cell.doubted_deadline.is_some() {
+                    // Another connection's batch has left it in the cell that they share.
+                    replies.push(Err(Failure::not_applied(IN_DOUBT)));
+                    continue;
+                } else if !action.method().is_repeatable() && !self.judge.admits(*received, &before)
+                {
                     replies.push(Err(Failure::not_applied(SUPERSEDED)));
                     continue;
                 } else if is_blind && !is_written && !replies.is_empty() {
@@ -141,7 +148,9 @@ impl Batch {
                     let reach = reach.or(was_deleted.then_some(Reach::GivenUp));
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
                 }
-                if is_enough {
+                // The next operation waits until a deadline is no longer in doubt.
+                if is_enough || cell.doubted_deadline.is_some() || !effort.allows(action.cost(cell))
+                {
                     *most = replies.len();
                     break;
                 }

@@ -7,21 +7,41 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::limits::{ALLOWANCE, BACKLOG_BYTES, CONNECTION_BYTES, LOOKOUT_BYTES, PIPELINE_BYTES};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::limits::{
+    ALLOWANCE, BACKLOG_BYTES, CALL_BYTES, CONNECTION_BYTES, LOOKOUT_BYTES, PIPELINE_BYTES, WORKERS,
+};
 
 /// The bytes that connections share.
 pub(crate) struct Budget {
     used: AtomicUsize,
     limit: usize,
+    /// A permit for each byte of [`CALL_BYTES`].
+    calls: [Semaphore; CALL_BYTES.len()],
+    /// A permit for each thread that slow runs may take.
+    pub(crate) workers: Arc<Semaphore>,
 }
 
 impl Budget {
     pub(crate) fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { used: AtomicUsize::new(0), limit })
+        Arc::new(Self {
+            used: AtomicUsize::new(0),
+            limit,
+            calls: CALL_BYTES.map(|(_, shared)| Semaphore::new(shared)),
+            workers: Semaphore::new(WORKERS).into(),
+        })
     }
 
     pub(crate) fn used(&self) -> usize {
         self.used.load(Relaxed)
+    }
+
+    /// Waits in line for `bytes` of the calls' memory.
+    pub(crate) async fn charge_call(&self, bytes: usize) -> SemaphorePermit<'_> {
+        let class = CALL_BYTES.partition_point(|(largest, _)| *largest < bytes);
+        let permits = bytes.min(CALL_BYTES[class].1) as u32;
+        self.calls[class].acquire_many(permits).await.expect("it is never closed")
     }
 
     pub(crate) fn is_scarce(&self) -> bool {
@@ -159,6 +179,10 @@ impl Reservation {
     /// An empty one of the same connection.
     pub(crate) fn another(&self) -> Self {
         Self { ledger: self.ledger.clone(), bytes: 0 }
+    }
+
+    pub(crate) fn budget(&self) -> &Arc<Budget> {
+        &self.ledger.budget
     }
 
     /// Sets `bytes` more aside, or returns false if they don't fit.

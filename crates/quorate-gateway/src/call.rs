@@ -10,28 +10,32 @@ use futures_util::future::{join_all, try_join_all};
 use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
 use quorate_protocol::composite::{Keep, Provenance};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::action::convert;
 use crate::budget::Reservation;
+use crate::clients::Current;
 use crate::guest::Guest;
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::order::Judge;
 use crate::reading::EarlyReading;
+use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::scripts;
 use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
-use crate::transaction::{Transaction, Watched};
+use crate::transaction::{Halt, Transaction, Watched};
 
-/// How much the keys of a transaction may hold. It is more than fits in a reply.
-const MAX_HELD: usize = 32 << 20;
 const SETTLES_AT_ONCE: usize = 256;
+/// Roughly the memory that a client takes for each key that it is reading or writing.
+const KEY_BYTES: usize = 5 << 10;
 /// How long it waits before it tries again to resolve a transaction.
 const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
 
+const NO_MEMORY: &str = "the gateway has no memory left for a command with so many keys";
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
 
@@ -59,6 +63,13 @@ impl Call {
         }
     }
 
+    pub(crate) fn key_count(&self) -> usize {
+        match self {
+            Self::Transact(transaction) => transaction.keys().count(),
+            _ => self.keys().len(),
+        }
+    }
+
     pub(crate) fn may_write(&self) -> bool {
         matches!(self, Self::Transact(transaction) if transaction.may_write())
             || matches!(self, Self::List(listing) if listing.may_write())
@@ -72,19 +83,19 @@ impl Call {
 
     /// The memory that it holds beyond its own request.
     pub(crate) fn bytes(&self) -> usize {
-        if let Self::Transact(transaction) = self { transaction.bytes() } else { 0 }
+        if let Self::Transact(transaction) = self { transaction.memory() } else { 0 }
     }
 
     /// Its reply must fit in `room`. A transaction makes sure of that before it writes. It ends soon
     /// after `deadline`, even if the client's thread is late.
     pub(crate) async fn run(
         self,
-        client: Client,
+        clients: Current,
         deadline: Instant,
         mut room: Reservation,
     ) -> Found {
-        let untimed = &client;
-        let client = || client.with_timeout(deadline - Instant::now());
+        let resources = &Resources { clients, budget: room.budget().clone() };
+        let client = || resources.client_until(deadline);
         let latest = latest(deadline);
         let mut fits = move |bytes| {
             room.clear();
@@ -92,9 +103,11 @@ impl Call {
         };
         let reply = match self {
             Self::Transact(transaction) => {
-                return run_transaction(*transaction, untimed, deadline, Box::new(fits)).await;
+                return run_transaction(*transaction, resources, deadline, Box::new(fits)).await;
             }
             Self::Watch(keys) => {
+                let _charge =
+                    charge(resources, keys.iter().map(|it| it.0.len()), 0, latest).await?;
                 let versions =
                     by(latest, try_join_all(keys.iter().map(|(key, _)| client().watch(key))))
                         .await??;
@@ -104,13 +117,15 @@ impl Call {
                 Some(Reply::OK)
             }
             Self::Mend(mends) => {
+                let names = Vec::from_iter(mends.iter().flat_map(|it| &it.keys).map(Bytes::len));
+                let _charge = charge(resources, names, mends[0].bytes_held(), latest).await?;
                 let read = async |mend| {
                     by(latest, Mend::read(mend, |gets| get_all(client(), gets, mend))).await?
                 };
                 let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
-            Self::List(listing) => Some(listing.run(untimed, deadline, Box::new(fits)).await?),
+            Self::List(listing) => Some(listing.run(resources, deadline, Box::new(fits)).await?),
             Self::Resolve(id) => {
                 Some(Reply::Integer(by(latest, client().resolve(id)).await??.into()))
             }
@@ -119,19 +134,34 @@ impl Call {
     }
 }
 
+/// Sets memory aside for a call whose keys have `names` of these lengths, and which is known to hold so many
+/// bytes of `values`. It waits for that for up to half of its time.
+fn charge(
+    resources: &Resources,
+    names: impl IntoIterator<Item = usize>,
+    values: usize,
+    latest: Instant,
+) -> impl Future<Output = Result<SemaphorePermit<'_>, Failure>> {
+    let bytes = values + names.into_iter().map(|name| KEY_BYTES + 4 * name).sum::<usize>();
+    timeout((latest - Instant::now()) / 2, resources.budget.charge_call(bytes))
+        .map_err(|_| Failure { is_overload: true, ..Failure::not_applied(NO_MEMORY) })
+}
+
 /// When a call that begins now is given up, if the client's thread is late with its `deadline`.
 pub(crate) fn latest(deadline: Instant) -> Instant {
     deadline + (deadline - Instant::now()) / 8
 }
 
 pub(crate) async fn run_transaction(
-    mut transaction: Transaction,
-    client: &Client,
+    transaction: Transaction,
+    resources: &Resources,
     deadline: Instant,
-    mut fits: Fits,
+    fits: Fits,
 ) -> Found {
     for keys in transaction.unsettled().chunks(SETTLES_AT_ONCE) {
-        let client = client.with_timeout(deadline - Instant::now());
+        let names = Vec::from_iter(keys.iter().map(Bytes::len));
+        let _charge = charge(resources, names, 0, deadline).await?;
+        let client = resources.client_until(deadline);
         let settles = try_join_all(keys.iter().map(|key| client.settle_content(key).map_ok(drop)));
         let settled = by(latest(deadline), settles).await?;
         settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
@@ -140,33 +170,55 @@ pub(crate) async fn run_transaction(
         return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
     };
     let deadlines = (deadline, latest(deadline));
-    let reply = if transaction.scripts().next().is_some() {
-        return scripts::run((transaction, keys), client, deadlines, fits).await;
-    } else if keys.is_empty() {
-        transaction.run(&mut [], &mut [], (&mut [], &Pages::default()), fits)
-    } else {
-        let timed = client.with_timeout(deadline - Instant::now());
-        let begin = || EarlyReading::begin(timed.clone(), keys[0].name.clone().into());
-        let mut reading = transaction.lacks_time().then(begin);
-        let (judge, must_resolve) = (transaction.judge().clone(), transaction.must_resolve);
-        let pager = Pager::new(&timed);
-        let pages = pager.pages().clone();
-        let run = move |cx: &mut Context,
-                        contents: &mut [_],
-                        annotations: &mut [_],
-                        written: &mut [_]| {
-            if let Some(reading) = &mut reading {
-                match ready!(reading.poll(cx)) {
-                    Ok(reading) => transaction.set_time(reading),
-                    Err(error) => return Poll::Ready(Some(Failure::from(error).into_reply())),
-                }
+    if transaction.scripts().next().is_some() {
+        return scripts::run((transaction, keys), resources, deadlines, fits).await;
+    }
+    let fits = Arc::new(Mutex::new(fits));
+    let fits = move |bytes| fits.lock().expect("never poisoned")(bytes);
+    let transaction = Arc::new(Mutex::new(transaction));
+    match run_quickly((&transaction, &keys), resources, deadlines, fits.clone()).await? {
+        Ok(reply) => Ok(Done::Reply(reply)),
+        Err(Halt::NoRoom) => Err(Failure::not_applied(NO_ROOM)),
+        Err(Halt::Slow) => {
+            let transaction = transaction.lock().expect("never poisoned").clone();
+            if transaction.is_combined() {
+                // Its parts start again by themselves.
+                return Err(Failure::not_applied(OVERDUE));
             }
-            Poll::Ready(transaction.run(contents, annotations, (written, &pages), &mut fits))
-        };
-        let ended = transact((client, pager), (&judge, must_resolve), keys, deadlines.1, run);
-        ended.await?.unwrap_or(Some(Reply::NullArray))
+            Box::pin(scripts::run((transaction, keys), resources, deadlines, Box::new(fits))).await
+        }
+    }
+}
+
+/// Runs a transaction that has no script on the client's thread.
+async fn run_quickly(
+    (transaction, keys): (&Arc<Mutex<Transaction>>, &[Declared]),
+    resources: &Resources,
+    (deadline, latest): (Instant, Instant),
+    mut fits: impl FnMut(usize) -> bool + Send + 'static,
+) -> Result<Result<Reply, Halt>, Failure> {
+    let (judge, must_resolve, lacks_time, max_held) = {
+        let it = transaction.lock().expect("never poisoned");
+        if keys.is_empty() {
+            return Ok(it.run(&mut [], &mut [], (&mut [], &Pages::default()), fits));
+        }
+        (it.judge().clone(), it.must_resolve, it.lacks_time(), it.max_held())
     };
-    reply.map(Done::Reply).ok_or_else(|| Failure::not_applied(NO_ROOM))
+    let (client, transaction) = (resources.client_until(deadline), transaction.clone());
+    let begin = || EarlyReading::begin(client.clone(), keys[0].name.clone().into());
+    let (mut reading, pager) = (lacks_time.then(begin), Pager::new(&client));
+    let pages = pager.pages().clone();
+    let run =
+        move |cx: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
+            let mut transaction = transaction.lock().expect("a panic ends the call");
+            if let Some(reading) = &mut reading {
+                transaction.set_time(ready!(reading.poll(cx))?);
+            }
+            Poll::Ready(Ok(transaction.run(contents, annotations, (written, &pages), &mut fits)))
+        };
+    let ended =
+        transact((resources, pager), (&judge, must_resolve), (keys.into(), max_held), latest, run);
+    ended.await?.unwrap_or(Ok(Ok(Reply::NullArray)))
 }
 
 /// The result of a run, which a guest's origin is shown before the commit.
@@ -174,18 +226,18 @@ pub(crate) trait Proposed {
     fn replies(&self) -> Vec<Outcome>;
 }
 
-impl Proposed for Option<Reply> {
+impl Proposed for Result<Result<Reply, Halt>, Failure> {
     fn replies(&self) -> Vec<Outcome> {
-        self.iter().cloned().map(Ok).collect()
+        self.iter().flatten().cloned().map(Ok).collect()
     }
 }
 
 /// Runs a transaction, and gives it up at `latest`, or at its timeout if its peer has left by then.
 /// Returns the result of the run of `function` that counts, or `None` if a watched key has changed.
 pub(crate) async fn transact<T: Proposed + Send + 'static>(
-    (client, pager): (&Client, Pager),
+    (resources, pager): (&Resources, Pager),
     (judge, must_resolve): (&Judge, bool),
-    keys: Vec<Declared>,
+    (keys, max_held): (Vec<Declared>, usize),
     latest: Instant,
     mut function: impl FnMut(
         &mut Context,
@@ -196,6 +248,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     + Send
     + 'static,
 ) -> Result<Option<T>, Failure> {
+    let _charge = charge(resources, keys.iter().map(|key| key.name.len()), 0, latest).await?;
     let reply = Arc::<Mutex<Option<T>>>::default();
     let (own, guest) = (reply.clone(), judge.guest());
     let run = move |context: &mut Context,
@@ -209,7 +262,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         })
     };
     let consent = judge.guest().map(Guest::consent);
-    let mut running = pager.transact((MAX_HELD, consent), keys, run);
+    let mut running = pager.transact((max_held, consent), keys, run);
     let ended = tokio::select! {
         biased;
         ended = &mut running => ended,
@@ -225,7 +278,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         Err(error) => {
             let caller = judge.caller().filter(|_| must_resolve || judge.is_recalled());
             let (id, caller) = error.transaction().zip(caller).ok_or_else(|| error.clone())?;
-            let outcome = resolve(client.clone(), id);
+            let outcome = resolve(&resources.clients, id);
             let outcome = match judge.is_recalled() {
                 true => caller.wait_for(outcome, (!must_resolve).then_some(latest)).await,
                 false => caller.sender.leaving.run_until_cancelled(outcome).await.flatten(),
@@ -239,9 +292,10 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
 }
 
 /// Whether a transaction has committed, however long that takes to learn, unless nothing can tell.
-pub(crate) async fn resolve(client: Client, id: TransactionId) -> Option<bool> {
+pub(crate) async fn resolve(clients: &Current, id: TransactionId) -> Option<bool> {
     loop {
-        match client.resolve(id).await {
+        let resolving = clients.borrow().all[0].resolve(id);
+        match resolving.await {
             Ok(has_committed) => return Some(has_committed),
             Err(error) if *error.reason() == Reason::Unresolvable => return None,
             Err(_) => sleep(RESOLVE_AGAIN).await,

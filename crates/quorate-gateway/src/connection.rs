@@ -259,7 +259,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     fn record_memory(&mut self) {
         let other =
             self.receiving() + self.session.bytes() + self.pipeline.bytes() + self.output.len();
-        self.account.record(self.input.backlog_bytes(), other);
+        if self.pipeline.spare_bytes() > 0 && self.shared.budget.is_scarce() {
+            self.pipeline.shrink();
+        }
+        self.account.record(self.input.backlog_bytes(), other + self.pipeline.spare_bytes());
     }
 
     fn is_full(&self) -> bool {

@@ -28,6 +28,7 @@ use crate::batch::{Batch, Item};
 use crate::budget::Account;
 use crate::call::Call;
 use crate::deadlines::Deadlines;
+use crate::effort::Effort;
 use crate::order::{Caller, Judge, Received, Sender, Ticket};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
@@ -530,10 +531,12 @@ impl<S: Store> Lanes<S> {
         let mut applied = applied.map(IntoIterator::into_iter);
         let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
         let (mut cell, mut next) = (Cell::new(found, times), Some(first));
+        let mut effort = Effort::quick();
         while let Some(id) = next.filter(|id| *id <= run.last) {
             let (action, is_oldest) = (&self.steps[id].action, id < run.oldest_end);
             let reply = match &mut applied {
                 Some(replies) => replies.next(),
+                None if id > first && !is_oldest && !effort.allows(action.cost(&cell)) => None,
                 None => Some(action.apply(&mut cell))
                     .filter(|reply| account.take(action.room_for(reply), is_oldest))
                     .map(Ok),

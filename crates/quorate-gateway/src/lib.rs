@@ -13,6 +13,7 @@
 //! | Connections | `admission`, and `stall` for a peer that keeps one waiting |
 //! | Wrong passwords | `guesses` |
 //! | Memory | `budget`. A `batch` reserves its replies' room before it writes |
+//! | Work on a thread that others need | `effort` |
 //! | Operations in flight | `window` |
 //! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
 
@@ -28,6 +29,7 @@ mod command;
 mod connection;
 mod deadlines;
 mod describe;
+mod effort;
 mod forward;
 mod guesses;
 mod guest;
@@ -47,6 +49,7 @@ mod pipeline;
 mod probe;
 mod reading;
 mod reload;
+mod resources;
 mod resp;
 mod scripts;
 mod security;

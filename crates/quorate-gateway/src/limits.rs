@@ -40,3 +40,10 @@ pub(crate) const LOOKOUT_BYTES: usize = 8 << 20;
 pub(crate) const CONNECTION_BYTES: usize = 64 << 20;
 /// What all connections may hold beyond their allowances.
 pub(crate) const SHARED_BYTES: usize = 1 << 30;
+/// What running calls may hold for their keys. Calls of up to each size share so much, so that large ones never
+/// keep small ones waiting.
+pub(crate) const CALL_BYTES: [(usize, usize); 3] =
+    [(64 << 10, 256 << 20), (4 << 20, 128 << 20), (usize::MAX, 128 << 20)];
+
+/// How many slow scripts and transactions run at once. Each takes a thread.
+pub(crate) const WORKERS: usize = 8;

@@ -17,9 +17,11 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::cursors::Cursors;
 use crate::call::Fits;
+use crate::clients::Current;
 use crate::command::is;
 use crate::lanes::NO_ROOM;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
+use crate::resources::Resources;
 use crate::resp::{Reply, integer};
 use crate::steps::Outcome;
 use crate::store::Failure;
@@ -145,15 +147,26 @@ impl Listing {
         matches!(self.purpose, Purpose::Flush)
     }
 
-    pub(crate) async fn run(self, client: &Client, deadline: Instant, mut fits: Fits) -> Outcome {
+    pub(crate) async fn run(
+        self,
+        resources: &Resources,
+        deadline: Instant,
+        mut fits: Fits,
+    ) -> Outcome {
         let stop = deadline - (deadline - Instant::now()) / 4;
         let turn = timeout_at(stop, self.shared.running.acquire()).await;
         let _turn = turn.map_err(|_| Failure::not_applied(BUSY))?;
-        let whole = || open(client, ScanPosition::default());
+        let whole = || open(&resources.client(), ScanPosition::default());
         match self.purpose {
             Purpose::Page { cursor, count, filter } => {
-                let reply =
-                    scan(&self.shared.cursors, client, (cursor, count), &filter, stop).await?;
+                let reply = scan(
+                    &self.shared.cursors,
+                    resources.clients.clone(),
+                    (cursor, count),
+                    &filter,
+                    stop,
+                )
+                .await?;
                 Some(reply)
                     .filter(|it| fits(it.size()))
                     .ok_or_else(|| Failure::not_applied(NO_ROOM))
@@ -178,7 +191,7 @@ impl Listing {
             }
             Purpose::Flush => {
                 let order = self.order.expect("it has started");
-                flush(client, &self.shared.flushed, &order, stop).await
+                flush(resources, &self.shared.flushed, &order, stop).await
             }
         }
     }
@@ -187,11 +200,12 @@ impl Listing {
 /// The keys that have come by `stop`, and a cursor for the rest.
 async fn scan(
     cursors: &Arc<Cursors>,
-    client: &Client,
+    mut clients: Current,
     (cursor, count): (u64, usize),
     filter: &Filter,
     stop: Instant,
 ) -> Outcome {
+    let client = &clients.borrow_and_update().all[0].clone();
     let Some((position, idle)) = cursors.resume(cursor) else {
         return Ok(Reply::error(UNKNOWN_CURSOR));
     };
@@ -208,7 +222,7 @@ async fn scan(
             break;
         }
     }
-    let next = if is_finished { 0 } else { cursors.suspend(scan, cursor) };
+    let next = if is_finished { 0 } else { cursors.suspend(scan, cursor, clients) };
     Ok(Reply::Array(vec![Reply::Bulk(next.to_string().into()), Reply::Array(names)]))
 }
 
@@ -236,7 +250,7 @@ fn delete(
 /// Deletes every key. It goes on past `stop` for as long as its caller waits, since deleted keys must be read
 /// too, and so no number of tries would get through a large namespace.
 async fn flush(
-    client: &Client,
+    resources: &Resources,
     flushed: &Mutex<Option<ScanPosition>>,
     order: &(Judge, Received),
     stop: Instant,
@@ -245,19 +259,25 @@ async fn flush(
     // It begins where the last stopped, so that callers who never wait get on too. Keys may have been written
     // behind that place, so only a whole pass ends it.
     let mut resumed = flushed.lock().expect("never poisoned").take();
-    let mut scan = open(client, resumed.clone().unwrap_or_default());
+    let mut clients = resources.clients.clone();
+    let mut client = clients.borrow_and_update().all[0].clone();
+    let mut scan = open(&client, resumed.clone().unwrap_or_default());
     let begin_all = async {
         loop {
             tokio::task::consume_budget().await;
+            if clients.has_changed().unwrap_or(false) {
+                client = clients.borrow_and_update().all[0].clone();
+                scan = open(&client, scan.position());
+            }
             if deletes.len() == DELETES_AT_ONCE {
                 has_all &= deletes.next().await.expect("there are some")?;
             }
             match scan.next().await.transpose()? {
                 Some(Entry { name, .. }) => {
-                    deletes.push(delete(client, &name, order.clone()));
+                    deletes.push(delete(&client, &name, order.clone()));
                     has_begun = true;
                 }
-                None if resumed.take().is_some() => scan = open(client, ScanPosition::default()),
+                None if resumed.take().is_some() => scan = open(&client, ScanPosition::default()),
                 None => return Ok(()),
             }
         }

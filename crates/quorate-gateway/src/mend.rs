@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::Provenance;
+use quorate_protocol::composite::MAX_BYTES;
 
 use crate::action::{Cell, KeyAction, Value};
 use crate::resp::Reply;
@@ -25,6 +26,12 @@ impl Mend {
     /// If not, an empty value stands for each that is present.
     pub(crate) fn wants_values(&self) -> bool {
         self.action != KeyAction::Exists
+    }
+
+    /// How many bytes of values it holds at once, if they are as its gets found them.
+    pub(crate) fn bytes_held(&self) -> usize {
+        let all = self.found.iter().map(Provenance::bytes_read).sum();
+        if self.wants_values() { all } else { MAX_BYTES.min(all) }
     }
 
     /// Has `get_all` read each key once, however often the command names it.

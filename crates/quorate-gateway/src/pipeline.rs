@@ -18,11 +18,13 @@ use crate::metrics::Metrics;
 use crate::output::Output;
 use crate::resp::{Protocol, Reply};
 use crate::session::Plan;
-use crate::steps::{Outcome, StepId};
+use crate::steps::{Outcome, Step, StepId};
 use crate::store::{Failure, Store};
 
-/// Roughly what the queues spend on a command, and on each of its keys.
+/// Roughly what the queues spend on a command, and on its first step.
 const OVERHEAD: usize = 256;
+/// The same for each step of a command that has several.
+const STEP_BYTES: usize = size_of::<Step>() + 128;
 /// The depth for which an idle connection keeps room.
 const KEPT_DEPTH: usize = 16;
 const TOO_LONG: &str = "the pipeline is too long to be sent before its replies are read";
@@ -125,9 +127,9 @@ impl<S: Store> Pipeline<S> {
         }
         let Plan { command, mut work } = plan;
         let mut more = match &work {
-            Ok(Work::Each { keys, .. }) if keys.len() > 1 => 2 * keys.len() * OVERHEAD,
+            Ok(Work::Each { keys, .. }) if keys.len() > 1 => 2 * keys.len() * STEP_BYTES,
             Ok(Work::Each { keys, .. }) => keys.len() * OVERHEAD,
-            Ok(Work::Call(call)) => call.bytes(),
+            Ok(Work::Call(call)) => call.bytes() + call.key_count() * STEP_BYTES,
             Err(reply) => reply.size(),
         };
         if more > room {
@@ -179,10 +181,20 @@ impl<S: Store> Pipeline<S> {
         }
         let has_rung = self.lanes.poll_alarm(cx);
         if has_rung {
-            self.slots.shrink_to(KEPT_DEPTH.max(2 * self.slots.len()));
-            self.lanes.shrink_to(KEPT_DEPTH.max(2 * self.lanes.steps.len()));
+            self.shrink();
         }
         has_rung
+    }
+
+    /// Roughly the memory that [`Self::shrink`] would give back.
+    pub(crate) fn spare_bytes(&self) -> usize {
+        let kept = KEPT_DEPTH.max(2 * self.lanes.steps.len());
+        self.lanes.steps.capacity().saturating_sub(kept) * STEP_BYTES
+    }
+
+    pub(crate) fn shrink(&mut self) {
+        self.slots.shrink_to(KEPT_DEPTH.max(2 * self.slots.len()));
+        self.lanes.shrink_to(KEPT_DEPTH.max(2 * self.lanes.steps.len()));
     }
 
     /// Encodes the replies whose turn has come.

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use quorate_client::ClientConfig;
+use quorate_client::keys::Access;
 use quorate_protocol::map::MapError;
 use tokio::signal::unix::Signal;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::clients::Clients;
 use crate::limits::DEFAULT_TIMEOUT;
@@ -22,6 +23,13 @@ pub(crate) fn load_config(path: &Path) -> anyhow::Result<ClientConfig> {
     let config = ClientConfig::load(path)?;
     let default = (DEFAULT_TIMEOUT.as_millis() as u64).try_into().ok();
     Ok(ClientConfig { timeout_ms: config.timeout_ms.or(default), ..config })
+}
+
+/// Reads the credential. Its command may hang, so that runs on a thread which the gateway's exit does not wait for.
+pub(crate) async fn read_access(config: &ClientConfig) -> anyhow::Result<Access> {
+    let (config, (sender, access)) = (config.clone(), oneshot::channel());
+    std::thread::Builder::new().spawn(move || _ = sender.send(config.access()))?;
+    Ok(access.await??)
 }
 
 /// The files that a gateway reads, each with what it has in use.
@@ -99,8 +107,7 @@ fn logged(what: &str, reload: anyhow::Result<()>) {
 /// The clients of the credential that is in the file now, unless that is the old one. While neither
 /// credential can read, as in an outage, it keeps trying both.
 async fn renewed(config: &ClientConfig, old: &Clients) -> anyhow::Result<Option<Clients>> {
-    let own = config.clone();
-    let access = tokio::task::spawn_blocking(move || own.access()).await??;
+    let access = read_access(config).await?;
     if access.credential == old.access.credential {
         return Ok(None);
     }

@@ -3,6 +3,7 @@
 //! A script is a command of a [`Transaction`](crate::transaction::Transaction), and so a pure function
 //! of that transaction's keys. But only a run shows which keys it uses, whether it writes, and whether
 //! it needs the time. So a run that lacks any of those changes nothing, and the next is given them.
+//! A transaction with no script comes here too, if it is slow or must wait for the time.
 //!
 //! | Part | Job |
 //! |---|---|
@@ -21,16 +22,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use quorate_commands::{check_keys, integer, is};
-use quorate_scripts::Invocation;
-use tokio::sync::Semaphore;
+use quorate_scripts::{Invocation, Script};
 
 use self::cache::{Cache, Habits};
 pub(crate) use self::call::{Taken, run};
 use crate::describe::unknown_subcommand;
 use crate::resp::Reply;
 
-/// How many slow scripts run at once. Each takes a thread, and up to 64 MiB.
-const WORKERS: usize = 8;
 /// The scripts with which django-redis increments a key, without their indentation. django-valkey has `server`
 /// for `redis`.
 const DJANGO_INCREMENTS: [&str; 2] = [
@@ -40,11 +38,11 @@ const DJANGO_INCREMENTS: [&str; 2] = [
 ];
 
 /// What a gateway's connections share.
+#[derive(Default)]
 pub(crate) struct Scripts {
     cache: Cache,
     /// Those that other gateways have sent, which this one's callers are not shown.
     forwarded: Cache,
-    workers: Arc<Semaphore>,
 }
 
 /// Which of the four commands it is.
@@ -59,7 +57,6 @@ pub(crate) struct Eval {
     invocation: Invocation,
     habits: Arc<Habits>,
     is_read_only: bool,
-    workers: Arc<Semaphore>,
 }
 
 /// The same, on its way to another gateway.
@@ -70,13 +67,6 @@ pub(crate) struct PackedEval {
     arguments: Vec<Bytes>,
     seed: i32,
     is_read_only: bool,
-}
-
-impl Default for Scripts {
-    fn default() -> Self {
-        let (cache, forwarded) = Default::default();
-        Self { cache, forwarded, workers: Semaphore::new(WORKERS).into() }
-    }
 }
 
 /// The keys among the arguments of an `EVAL`, and what follows them.
@@ -103,14 +93,14 @@ impl Scripts {
         let is_read_only = form.is_read_only || script.is_read_only();
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
         let invocation = Invocation { script, keys, arguments, seed };
-        Ok(Eval { invocation, habits, is_read_only, workers: self.workers.clone() })
+        Ok(Eval { invocation, habits, is_read_only })
     }
 
     pub(crate) fn unpack(&self, packed: PackedEval) -> Option<Eval> {
         let PackedEval { source, keys, arguments, seed, is_read_only } = packed;
         let (script, habits) = self.forwarded.add(&source, false).ok()?;
         let invocation = Invocation { script, keys, arguments, seed };
-        Some(Eval { invocation, habits, is_read_only, workers: self.workers.clone() })
+        Some(Eval { invocation, habits, is_read_only })
     }
 
     /// `SCRIPT`.
@@ -186,7 +176,11 @@ impl Eval {
         source.starts_with(b"\n") && DJANGO_INCREMENTS.iter().any(is_it)
     }
 
-    /// The memory of its keys and arguments.
+    pub(crate) fn script(&self) -> &Arc<Script> {
+        &self.invocation.script
+    }
+
+    /// The memory of its keys and arguments. That of its script is shared by all that run it.
     pub(crate) fn size(&self) -> usize {
         let words = self.invocation.keys.iter().chain(&self.invocation.arguments);
         words.map(|word| size_of::<Bytes>() + word.len()).sum()

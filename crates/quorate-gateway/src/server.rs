@@ -34,7 +34,7 @@ use crate::listing::Listings;
 use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::probe::{Probe, Readings};
-use crate::reload::{Files, load_config};
+use crate::reload::{Files, load_config, read_access};
 use crate::security::{OwnUser, Security, Tls};
 use crate::threads::{self, Threads};
 use crate::{Args, Listen};
@@ -91,7 +91,11 @@ async fn serve(
 
     let hangups = signal(SignalKind::hangup())?;
 
-    let (map, access) = (config.newest_map()?, config.access()?);
+    let map = config.newest_map()?;
+    let access = tokio::select! {
+        access = read_access(config) => access?,
+        () = signalled() => return Ok(()),
+    };
     let first = Clients::open(&map, &access, &config.options(), args.client_threads.get())?;
     let (renewals, clients) = watch::channel(Arc::new(first));
     let stopping = CancellationToken::new();

@@ -139,7 +139,7 @@ impl Session {
 
     /// The memory that its unfinished transaction takes.
     pub(crate) fn bytes(&self) -> usize {
-        self.transaction.bytes()
+        self.transaction.memory()
     }
 
     /// Notes a request that would change what later ones mean, for whatever reason it is refused.

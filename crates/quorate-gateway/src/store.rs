@@ -156,8 +156,6 @@ impl Queue for ClientQueues {
             count => FixedState::default().hash_one(key) as usize % count,
         };
         let queue = &mut self.queues[place];
-        // All calls go to one client, which merges the transactions that wait for a hot key.
-        let client = || self.current.borrow().all[0].clone();
         let own = || self.current.borrow().all[place].with_timeout(deadline - Instant::now());
         let mut write = |kind, batch: Arc<Batch>| match batch.needs_time() {
             true => queue.rewrite_timed(tag, deadline.into(), key, kind, move |found, times| {
@@ -189,10 +187,10 @@ impl Queue for ClientQueues {
             }
             Operation::Update(batch) => return write(Rewrite::Update, batch),
             Operation::Clock => {
-                let client = client().with_timeout(deadline - Instant::now());
+                let client = self.current.borrow().all[0].with_timeout(deadline - Instant::now());
                 Reading::take(client, key.clone()).map_ok(Done::Reading).err_into().boxed()
             }
-            Operation::Call(call, room) => call.run(client(), deadline, room).boxed(),
+            Operation::Call(call, room) => call.run(self.current.clone(), deadline, room).boxed(),
         };
         self.calls.push(call.map(move |found| (tag, found)).boxed());
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use quorate_client::{
     Content, Declared, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE, Version,
 };
@@ -15,6 +15,7 @@ use quorate_commands::{Effect, Pages};
 pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
+use crate::effort::Effort;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::resp::Reply;
@@ -25,9 +26,22 @@ use crate::store::Failure;
 const MAX_BYTES: usize = 4 << 20;
 /// The same for those that are merged, so that they seldom write more together than a transaction may.
 const MAX_MERGED_BYTES: usize = MAX_TRANSACTION_BYTES;
+/// How much the keys of a transaction may hold, and those of one command, such as a `DEL` of large values.
+pub(crate) const MAX_HELD: usize = 32 << 20;
+const MAX_HELD_BY_ONE: usize = 128 << 20;
+/// By how much its commands may grow the keys that they write, even if later ones delete those.
+const MAX_GROWTH: usize = 32 << 20;
 const OVERHEAD: usize = 128;
 const DAMAGED: &str =
     "a collection that the transaction uses is DAMAGED; delete or overwrite its key";
+
+/// Why a run has given no reply. It has changed nothing.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Halt {
+    NoRoom,
+    /// It would keep its thread for too long.
+    Slow,
+}
 
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;
@@ -40,6 +54,8 @@ pub(crate) struct Transaction {
     /// Earlier commands of its connection that run first, with their keys' places and what they end.
     carried: Vec<(usize, Action, Option<Reach>)>,
     bytes: usize,
+    /// The addresses of the scripts that `bytes` counts.
+    scripts: HashSet<usize>,
     reading: Option<Reading>,
     /// Whether it is one command, whose reply is not put in an array.
     is_bare: bool,
@@ -126,6 +142,16 @@ impl Transaction {
         gather.combine(replies.take(self.commands.len()).collect())
     }
 
+    /// Whether it has the commands of several requests.
+    pub(crate) fn is_combined(&self) -> bool {
+        self.is_merged || !self.carried.is_empty()
+    }
+
+    /// How much its keys may hold.
+    pub(crate) fn max_held(&self) -> usize {
+        if self.is_bare && self.scripts().next().is_none() { MAX_HELD_BY_ONE } else { MAX_HELD }
+    }
+
     fn has_watch(&self) -> bool {
         self.keys.iter().any(|key| key.watched.is_some())
     }
@@ -150,6 +176,13 @@ impl Transaction {
 
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The same, with its tables.
+    pub(crate) fn memory(&self) -> usize {
+        self.bytes
+            + self.keys.capacity() * size_of::<Key>()
+            + self.commands.capacity() * size_of::<Command>()
     }
 
     /// How many commands were queued, if it is an `EXEC`.
@@ -213,7 +246,9 @@ impl Transaction {
             let place = self.place(name, eval.is_likely_to_write());
             self.keys[place].may_write |= eval.may_write();
         }
-        let bytes = eval.size();
+        // It keeps the script in memory after the cache has dropped that.
+        let is_new = self.scripts.insert(Arc::as_ptr(eval.script()).addr());
+        let bytes = eval.size() + if is_new { eval.script().size() } else { 0 };
         self.push(Command::Script(eval), bytes);
     }
 
@@ -266,17 +301,17 @@ impl Transaction {
     }
 
     /// Applies the commands to `contents` and `annotations`, which are in the order of its keys, and marks the keys that
-    /// are `written`. It changes nothing and returns `None` unless the size of the reply `fits`.
+    /// are `written`. It halts unless the size of the reply `fits`, and it is quick and need not wait for the time.
     pub(crate) fn run(
         &self,
         contents: &mut [Option<Content>],
         annotations: &mut [Vec<u8>],
         (written, pages): (&mut [bool], &Pages),
         mut fits: impl FnMut(usize) -> bool,
-    ) -> Option<Reply> {
+    ) -> Result<Reply, Halt> {
         let writable = self.keys.iter().zip(&*annotations).filter(|(key, _)| key.may_write);
         if !self.is_admitted(writable.map(|(_, annotation)| annotation)) {
-            return Some(Failure::not_applied(SUPERSEDED).into_reply());
+            return Ok(Failure::not_applied(SUPERSEDED).into_reply());
         }
         let times = self.reading.as_ref().map(Reading::now);
         let mut values = Vec::from_iter(contents.iter_mut().map(|it| it.take().map(convert)));
@@ -293,8 +328,13 @@ impl Transaction {
         }
         let carried: usize = replies.iter().map(Reply::size).sum();
         let fits = |bytes| fits(carried + bytes);
-        let mut outcome = self.evaluate(&mut cells, fits, |_, _| unreachable!("it has no script"));
-        if let Some(Ok(reply)) = &mut outcome {
+        let limits = (fits, &mut Effort::quick());
+        let mut outcome =
+            self.evaluate(&mut cells, limits, |_, _| unreachable!("it has no script"));
+        if cells.iter().any(|cell| cell.doubted_deadline.is_some()) {
+            outcome = Err(Halt::Slow);
+        }
+        if let Ok(Ok(reply)) = &mut outcome {
             if !replies.is_empty() {
                 replies.push(std::mem::replace(reply, Reply::Null));
                 *reply = Reply::Array(replies);
@@ -315,34 +355,44 @@ impl Transaction {
         for (content, value) in contents.iter_mut().zip(values) {
             *content = value.map(convert);
         }
-        Some(outcome?.unwrap_or_else(|cause| Failure::not_applied(&cause).into_reply()))
+        Ok(outcome?.unwrap_or_else(|cause| Failure::not_applied(&cause).into_reply()))
     }
 
-    /// Runs the commands on `cells`, and gives the reply, or why none of it may be applied. It gives `None`
-    /// unless the size of the reply `fits` and each `script` gives one.
+    /// Runs the commands on `cells`, and gives the reply, or why none of it may be applied. It halts
+    /// unless the size of the reply `fits`, the `effort` suffices and each `script` gives one.
     pub(crate) fn evaluate(
         &self,
         cells: &mut Vec<Cell>,
-        mut fits: impl FnMut(usize) -> bool,
+        (mut fits, effort): (impl FnMut(usize) -> bool, &mut Effort),
         mut script: impl FnMut(&Eval, &mut Vec<Cell>) -> Option<Reply>,
-    ) -> Option<Result<Reply, String>> {
+    ) -> Result<Result<Reply, String>, Halt> {
         // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
-        let mut bytes = 0;
-        let replies = self.commands.iter().map(|command| {
+        let (mut replies, mut bytes, mut growth) = (Vec::new(), 0, 0);
+        for command in &self.commands {
             let reply = match command {
-                Command::Data(places, effect) => effect.run(cells, places),
-                Command::Script(eval) => script(eval, cells)?,
+                Command::Data(places, effect) => {
+                    let before = effect.written_size(cells, places);
+                    if !effort.allows(effect.cost(cells, places)) {
+                        return Err(Halt::Slow);
+                    }
+                    let reply = effect.run(cells, places);
+                    growth += effect.written_size(cells, places).saturating_sub(before);
+                    reply
+                }
+                Command::Script(eval) => script(eval, cells).ok_or(Halt::NoRoom)?,
                 Command::Answered(reply) => reply.clone(),
             };
             bytes += size_of::<Reply>() + reply.size();
-            fits(bytes).then_some(reply)
-        });
-        let replies = replies.collect::<Option<Vec<_>>>()?;
+            if growth > MAX_GROWTH {
+                return Ok(Err(format!("a transaction may write {MAX_TRANSACTION_BYTES} bytes")));
+            }
+            replies.push(fits(bytes).then_some(reply).ok_or(Halt::NoRoom)?);
+        }
         if cells.iter().any(|cell| cell.has_met_damage) {
-            return Some(Err(DAMAGED.into()));
+            return Ok(Err(DAMAGED.into()));
         }
         // Redis has no such limit, so a program that is right there expects no command to fail for it.
-        Some(match cells.iter().any(|cell| cell.has_overflowed) {
+        Ok(match cells.iter().any(|cell| cell.has_overflowed) {
             true => Err(format!(
                 "the transaction would make a value longer than {MAX_VALUE} bytes, or pass another \
                      limit of one command"

@@ -22,6 +22,7 @@ use super::{Ending, Homes, PROTOCOL, Request, Response, SILENT_TICKS, Settings};
 use crate::budget::{Account, Budget};
 use crate::listener::Listener;
 use crate::probe::Probe;
+use crate::resources::Resources;
 use crate::scripts::Scripts;
 use crate::store::{Done, Operation, Queue, Store};
 
@@ -61,6 +62,7 @@ impl Agent {
         let (questions, mut unasked) = mpsc::unbounded_channel();
         let host = Host {
             homes: self.homes.clone(),
+            resources: Resources { clients: settings.clients.clone(), budget: self.budget.clone() },
             scripts: self.scripts.clone(),
             account: Account::new(self.budget.clone()),
             questions,

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::homes::Route;
 use super::link::Sent;
-use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
+use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::budget::Reservation;
 use crate::call::{self, Call};
 use crate::guest::Proposal;
@@ -102,8 +102,11 @@ impl Errand {
         };
         let (recall, mut own) = (CancellationToken::new(), transaction.clone());
         own.order = Some((Judge::Recallable(caller, recall.clone()), received));
-        let mut run =
-            pin!(Call::Transact(own).run(homes.settings.client(), self.deadline, room.another()));
+        let mut run = pin!(Call::Transact(own).run(
+            homes.settings.clients.clone(),
+            self.deadline,
+            room.another()
+        ));
         let (timeout, mut moved) = (homes.settings.timeout, None);
         while moved.is_none() && Instant::now() + timeout / 2 < self.deadline {
             if let Ok(found) = timeout_at(Instant::now() + timeout / 4, &mut run).await {
@@ -170,7 +173,11 @@ impl Errand {
         let (timeout, overdue) = (homes.settings.timeout, Failure::not_applied(OVERDUE));
         loop {
             let Trip { key, caller, sent } = trip;
+            let link = sent.link.clone();
             let (finish, assent) = sent.finish(timeout_at(latest, caller.has_left())).await;
+            if matches!(finish, Finish::Failed(_) | Finish::Unknown) {
+                checks::suspect(&link, &homes.settings);
+            }
             let mut assent = assent.expect("a write has one");
             let has_time = || Instant::now() + timeout / 8 < self.deadline;
             match (finish, assent.given.take()) {
@@ -251,5 +258,5 @@ async fn resolve(homes: &Homes, key: Id, attempt: TransactionId) -> Option<bool>
             _ => {}
         }
     }
-    call::resolve(homes.settings.client(), attempt).await
+    call::resolve(&homes.settings.clients, attempt).await
 }

@@ -4,19 +4,21 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Cause, Client, Content, Declared, Error, Kind, Pager};
+use quorate_client::{Annotated, Cause, Content, Declared, Error, Kind, Pager};
 use tokio::time::Instant;
 
-use super::{Finish, Homes, Job, MAX_FORWARDED, Work};
+use super::{Finish, Homes, Job, MAX_FORWARDED, Work, checks};
 use crate::batch::Batch;
 use crate::budget::Account;
 use crate::call::{Proposed, latest, run_transaction, transact};
 use crate::guest::{Guest, Questions};
 use crate::order::Judge;
 use crate::reading::Reading;
+use crate::resources::Resources;
 use crate::scripts::Scripts;
 use crate::steps::{Outcome, size};
 use crate::store::{Done, Failure};
+use crate::transaction::MAX_HELD;
 
 /// A transaction copies and decodes its key for each update in it, so those of larger values are declined.
 /// A list that is larger soon spills.
@@ -27,6 +29,7 @@ const OVERHEAD: usize = 1 << 10;
 /// One origin's place at a home.
 pub(super) struct Host {
     pub(super) homes: Arc<Homes>,
+    pub(super) resources: Resources,
     pub(super) scripts: Arc<Scripts>,
     /// The origin may hold as much memory as one connection.
     pub(super) account: Account,
@@ -43,11 +46,13 @@ impl Proposed for Vec<Outcome> {
 
 impl Host {
     pub(super) async fn run(&self, number: u64, job: Job, deadline: Instant) -> Finish {
-        let client = self.homes.settings.client().with_timeout(deadline - Instant::now());
         let (hot, caller, work) = match job {
             Job::Write { hot, caller, work } => (hot, caller, work),
+            Job::Check(keys) => {
+                return checks::answer(self.resources.client_until(deadline), keys).await;
+            }
             Job::Resolve(attempt) => {
-                return match client.resolve(attempt).await {
+                return match self.resources.client_until(deadline).resolve(attempt).await {
                     Ok(true) => Finish::Committed,
                     Ok(false) => Finish::Declined,
                     Err(_) => Finish::Unknown,
@@ -63,7 +68,7 @@ impl Host {
             return Finish::Failed(Error::from(Cause::Overloaded).into());
         }
         let guest = Guest::new(number, caller, self.questions.clone());
-        match self.write(work, Judge::Guest(guest.clone()), &client, deadline).await {
+        match self.write(work, Judge::Guest(guest.clone()), deadline).await {
             _ if guest.has_written() => Finish::Committed,
             Ok(replies) if replies.is_empty() => Finish::Declined,
             Ok(replies) => Finish::Read(replies),
@@ -77,7 +82,6 @@ impl Host {
         &self,
         work: Work,
         judge: Judge,
-        client: &Client,
         deadline: Instant,
     ) -> Result<Vec<Outcome>, Failure> {
         let mut room = self.account.reservation();
@@ -85,7 +89,7 @@ impl Host {
             Work::Transact(packed) => packed,
             Work::Update { key, items, must_write, reading } => {
                 let batch = Batch::new(items.into(), judge, must_write, reading, room);
-                return update(key, batch, client, deadline).await;
+                return update(key, batch, &self.resources, deadline).await;
             }
         };
         let Some(transaction) = packed.unpack(&self.scripts, judge) else { return Ok(Vec::new()) };
@@ -93,7 +97,7 @@ impl Host {
             room.clear();
             bytes <= MAX_FORWARDED && room.grow(bytes, true)
         };
-        match run_transaction(transaction, client, deadline, Box::new(fits)).await? {
+        match run_transaction(transaction, &self.resources, deadline, Box::new(fits)).await? {
             Done::Reply(reply) => Ok(vec![Ok(reply)]),
             _ => Ok(Vec::new()),
         }
@@ -103,15 +107,15 @@ impl Host {
 async fn update(
     key: Bytes,
     mut batch: Batch,
-    client: &Client,
+    resources: &Resources,
     deadline: Instant,
 ) -> Result<Vec<Outcome>, Failure> {
     if batch.needs_time() {
-        batch.reading = Some(Reading::take(client.clone(), key.clone()).await?);
+        batch.reading = Some(Reading::take(resources.client_until(deadline), key.clone()).await?);
     }
     let (keys, judge) =
         (vec![Declared { name: key.into(), may_write: true, required: None }], batch.judge.clone());
-    let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+    let pager = Pager::new(&resources.client_until(deadline));
     let pages = pager.pages().clone();
     let run = move |_: &mut Context,
                     contents: &mut [Option<Content>],
@@ -136,6 +140,8 @@ async fn update(
         }
         Poll::Ready(replies.into_vec())
     };
-    let replies = transact((client, pager), (&judge, false), keys, latest(deadline), run).await?;
+    let replies =
+        transact((resources, pager), (&judge, false), (keys, MAX_HELD), latest(deadline), run)
+            .await?;
     Ok(replies.expect("it watches no key"))
 }

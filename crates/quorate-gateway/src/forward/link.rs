@@ -1,6 +1,8 @@
 //! An origin's link to one agent, which all of its connections share.
 
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -13,7 +15,7 @@ use quorate_protocol::time::Micros;
 use quorate_protocol::wire::write_frame;
 use slab::Slab;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -62,8 +64,13 @@ pub(super) struct Peer {
 }
 
 pub(super) struct Link {
+    address: String,
     state: Mutex<State>,
     wanted: Notify,
+    /// Its one permit is held while the peer is being checked.
+    checks: Arc<Semaphore>,
+    /// Whether the peer has failed its last check.
+    is_avoided: AtomicBool,
     links_up: Gauge,
 }
 
@@ -109,7 +116,7 @@ impl State {
 
 /// A job that has been sent. If this is dropped, the job runs on.
 pub(super) struct Sent {
-    link: Arc<Link>,
+    pub(super) link: Arc<Link>,
     number: u64,
     finished: oneshot::Receiver<Finished>,
 }
@@ -146,7 +153,15 @@ impl Link {
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let phase = if peer.home.is_some() { Phase::New } else { Phase::Down };
         let state = Mutex::new(State { phase, ..State::default() });
-        let link = Arc::new(Self { state, wanted: Notify::new(), links_up });
+        let (checks, is_avoided) = (Semaphore::new(1).into(), false.into());
+        let link = Arc::new(Self {
+            address: peer.address.clone(),
+            state,
+            wanted: Notify::new(),
+            checks,
+            is_avoided,
+            links_up,
+        });
         (link.clone(), Keeper { link, peer, settings, is_logged: false }.keep_up())
     }
 
@@ -166,7 +181,21 @@ impl Link {
         if phase != Phase::Up {
             self.wanted.notify_one();
         }
-        phase != Phase::Down
+        phase != Phase::Down && !self.is_avoided.load(Relaxed)
+    }
+
+    /// It is `None` while another check is under way.
+    pub(super) fn begin_check(&self) -> Option<OwnedSemaphorePermit> {
+        self.checks.clone().try_acquire_owned().ok()
+    }
+
+    /// Has writes go elsewhere while the peer has a `fault`.
+    pub(super) fn avoid(&self, fault: Option<Arc<str>>) {
+        match (self.is_avoided.swap(fault.is_some(), Relaxed), fault) {
+            (false, Some(cause)) => tracing::warn!(peer = self.address, %cause, "avoiding a home"),
+            (true, None) => tracing::info!(peer = self.address, "using a home again"),
+            _ => {}
+        }
     }
 
     /// Whether it is up. It also pings the peer, so that it does not stay so if that is frozen.

@@ -4,13 +4,14 @@
 //! the two while they have the same writer's credential, and a `lease` on it.
 //!
 //! A write of a `hot` key goes as an `errand` to that key's *home*, where its `host` merges it with the other
-//! gateways'. `homes` chooses that among the gateways in the `roster`. See journal/homes.md.
+//! gateways'. `homes` chooses that among the gateways in the `roster` that pass its `checks`. See journal/homes.md.
 //!
 //! With `--peers`, each get also goes to the gateway that serves its key's group, so that each group has few
 //! clients, with much to batch. That is off by default, because with few groups the extra hop only adds
 //! latency. Turn it on with tens of groups. See journal/routing.md.
 
 mod agent;
+mod checks;
 mod errand;
 mod homes;
 mod host;
@@ -105,6 +106,8 @@ enum Job {
         work: Work,
     },
     Resolve(TransactionId),
+    /// Reads the clocks of these keys' groups.
+    Check(Vec<Bytes>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

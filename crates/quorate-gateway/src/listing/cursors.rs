@@ -10,6 +10,8 @@ use std::time::Duration;
 use quorate_client::{Scan, ScanPosition};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::clients::Current;
+
 const MOST_CURSORS: usize = 2048;
 const MOST_IDLE_SCANS: usize = 4;
 const IDLE_FOR: Duration = Duration::from_secs(30);
@@ -57,11 +59,17 @@ impl Cursors {
         Some((position, place.and_then(|place| idle.remove(place)).map(|idle| idle.scan)))
     }
 
-    /// Returns a new cursor for a scan that has given the page of `previous`.
-    pub(super) fn suspend(self: &Arc<Self>, scan: Scan, previous: u64) -> u64 {
+    /// Returns a new cursor for a scan that has given the page of `previous`. The scan is dropped once its
+    /// `clients` have been replaced.
+    pub(super) fn suspend(
+        self: &Arc<Self>,
+        scan: Scan,
+        previous: u64,
+        mut clients: Current,
+    ) -> u64 {
         let (number, own) = (rand::random_range(1..CURSOR_LIMIT), self.clone());
         let timer = tokio::spawn(async move {
-            tokio::time::sleep(IDLE_FOR).await;
+            _ = tokio::time::timeout(IDLE_FOR, clients.changed()).await;
             own.state().idle.retain(|idle| idle.cursor != number);
         });
         let State { cursors, idle } = &mut *self.state();

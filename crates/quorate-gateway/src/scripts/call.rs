@@ -6,12 +6,13 @@
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Client, Content, Declared, Pager, Rewrite};
+use quorate_client::{Annotated, Content, Declared, Pager, Rewrite, Times};
 use quorate_commands::{Value, convert};
 use quorate_scripts::Stop;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::run::{Ran, Scope};
 use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
@@ -19,6 +20,7 @@ use crate::call::{Fits, Proposed, by, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::order::SUPERSEDED;
 use crate::reading::{EarlyReading, Reading};
+use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
@@ -26,7 +28,6 @@ use crate::transaction::Transaction;
 
 const OUT_OF_ORDER: &str =
     "the script used a key that it had not declared, and that another command of the pipeline uses";
-const TOO_SLOW: &str = "the script was still running at the timeout, or after 5 s";
 
 /// Whether a script would break its connection's order by using a key that it has not declared.
 pub(crate) type Taken = Arc<dyn Fn(&[u8]) -> bool + Send + Sync>;
@@ -49,29 +50,31 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 pub(crate) async fn run(
     (transaction, mut keys): (Transaction, Vec<Declared>),
-    client: &Client,
+    resources: &Resources,
     (deadline, latest): (Instant, Instant),
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
-    let pager = Pager::new(&client.with_timeout(deadline - Instant::now()));
+    let pager = Pager::new(&resources.client_until(deadline));
     let runner = |keys: &[Declared], clock| {
         let pages = pager.pages().clone();
         let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
-        Runner::new(scope.into(), clock, deadline.into())
+        Runner::new(scope.into(), clock, deadline.into(), resources.budget.clone())
     };
     let read_clock = async |keys: &[Declared]| {
-        let reading =
-            Reading::take(client.with_timeout(deadline - Instant::now()), first_name(keys));
-        Ok::<_, Failure>(Clock::Read(by(latest, reading).await??))
+        let reading = Reading::take(resources.client_until(deadline), first_name(keys));
+        Ok::<_, Failure>(by(latest, reading).await??)
     };
     let needs_time =
         transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
     // Only a transaction can wait for an origin's consent, or for the time.
     let may_update = transaction.may_update() && transaction.judge().caller().is_some();
-    let mut clock = if needs_time && may_update { read_clock(&keys).await? } else { Clock::Unread };
-    let begin =
-        || EarlyReading::begin(client.with_timeout(deadline - Instant::now()), first_name(&keys));
+    let mut clock = if needs_time && may_update {
+        Clock::Read(read_clock(&keys).await?)
+    } else {
+        Clock::Unread
+    };
+    let begin = || EarlyReading::begin(resources.client_until(deadline), first_name(&keys));
     let function = Arc::new(Mutex::new(Function {
         runner: runner(&keys, clock),
         reading: (needs_time && !may_update).then(begin),
@@ -82,16 +85,28 @@ pub(crate) async fn run(
     }));
     while Instant::now() < deadline {
         lock(&function).keys.clone_from(&keys);
-        match commit(&function, may_update, client, (deadline, latest)).await? {
+        match commit(&function, may_update, resources, (deadline, latest)).await? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
             Some(Ran::Refused(cause)) => return Err(Failure::not_applied(&cause)),
-            Some(Ran::Stopped(stop)) => return Err(Failure::not_applied(&cause_of(stop))),
+            Some(Ran::Stopped(stop)) => {
+                return Err(Failure::not_applied(&cause_of(stop, &transaction)));
+            }
             Some(Ran::NeedsLocks(places)) => {
                 places.into_iter().for_each(|place| keys[place].may_write = true);
                 continue;
             }
-            Some(Ran::NeedsTime) => clock = read_clock(&keys).await?,
+            Some(Ran::NeedsTime) => clock = Clock::Read(read_clock(&keys).await?),
+            Some(Ran::InDoubt(doubted, told)) => {
+                let mut now = read_clock(&keys).await?;
+                while !now.times.has_passed(doubted) {
+                    by(deadline, sleep(Duration::from_micros(doubted - now.times.earlier))).await?;
+                    now = read_clock(&keys).await?;
+                }
+                // A later time could give another deadline in doubt, for ever.
+                let frozen = |it: Times| Times { earlier: now.times.earlier.min(it.later), ..it };
+                clock = told.map(frozen).map_or(Clock::Read(now), Clock::Frozen);
+            }
             Some(Ran::NeedsKeys(next, frozen)) => {
                 let Some(is_taken) = &transaction.taken else {
                     return Ok(Done::Strayed(Transaction::clone(&transaction).into()));
@@ -117,9 +132,12 @@ impl Proposed for Ran {
     }
 }
 
-fn cause_of(stop: Stop) -> String {
+fn cause_of(stop: Stop, transaction: &Transaction) -> String {
+    let has_script = transaction.scripts().next().is_some();
+    let subject = if has_script { "script" } else { "transaction" };
     match stop {
-        Stop::Time => TOO_SLOW.into(),
+        Stop::Time => format!("the {subject} was still running at the timeout, or after 5 s"),
+        Stop::Memory if !has_script => NO_ROOM.into(),
         Stop::Memory => format!(
             "the script needs more than {} MiB, or passes over 8,000 values at once",
             MAX_MEMORY >> 20
@@ -142,20 +160,20 @@ fn cause_of(stop: Stop) -> String {
 async fn commit(
     function: &Arc<Mutex<Function>>,
     may_update: bool,
-    client: &Client,
+    resources: &Resources,
     (deadline, latest): (Instant, Instant),
 ) -> Result<Option<Ran>, Failure> {
     let transaction = lock(function).transaction.clone();
     let keys = lock(function).keys.clone();
     let pager = lock(function).pager.clone();
-    let too_slow = || Failure::not_applied(TOO_SLOW);
+    let too_slow = || Failure::not_applied(&cause_of(Stop::Time, &transaction));
     match &keys[..] {
         [] => {
             let ran = poll_fn(|context| lock(function).poll(context, &mut [], &mut [], &mut []));
             return timeout_at(latest, ran).await.map(Some).map_err(|_| too_slow());
         }
         [Declared { may_write: true, name, .. }] if may_update => {
-            let update = || update(client, name, function.clone(), (deadline, latest));
+            let update = || update(resources, name, function.clone(), (deadline, latest));
             if let Some(ran) = update().await? {
                 return Ok(Some(ran));
             }
@@ -177,9 +195,9 @@ async fn commit(
             lock(&own).poll(context, contents, annotations, marks)
         };
     match transact(
-        (client, pager),
+        (resources, pager),
         (transaction.judge(), transaction.must_resolve),
-        keys,
+        (keys, transaction.max_held()),
         latest,
         poll,
     )
@@ -242,13 +260,13 @@ fn values(contents: &[Option<Content>]) -> Vec<Option<Value>> {
 /// Runs the function in an update of its one key. `None` says that it changed nothing, since it was too
 /// slow or needs the pages of a list.
 async fn update(
-    client: &Client,
+    resources: &Resources,
     name: &[u8],
     function: Arc<Mutex<Function>>,
     (deadline, latest): (Instant, Instant),
 ) -> Result<Option<Ran>, Failure> {
     let last = Arc::<Mutex<Option<Ran>>>::default();
-    let (own, mut queue) = (last.clone(), client.queue());
+    let (own, mut queue) = (last.clone(), resources.client().queue());
     queue.rewrite(0, deadline.into(), name, Rewrite::Update, move |key: &mut Annotated| {
         let (contents, annotations) =
             (std::slice::from_mut(&mut key.content), std::slice::from_mut(&mut key.annotation));

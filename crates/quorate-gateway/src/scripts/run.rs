@@ -9,13 +9,14 @@ use foldhash::HashMap;
 use quorate_client::Declared;
 use quorate_commands::{Cell, Pages, Spec, Value, check_keys, find, is, quote, too_distant};
 use quorate_protocol::client::Times;
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 
 use super::Eval;
+use crate::effort::Effort;
 use crate::resp::Reply;
 use crate::session;
-use crate::transaction::Transaction;
+use crate::transaction::{Halt, Transaction};
 
 /// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
@@ -42,6 +43,9 @@ pub(super) enum Ran {
     /// It writes the keys at these places, which were only read.
     NeedsLocks(Vec<usize>),
     NeedsTime,
+    /// It must run again once this deadline has surely passed. It has the run's time if the deadline may
+    /// depend on that.
+    InDoubt(Micros, Option<Times>),
     /// It has passed a limit of its thread's, which another may not have.
     Stopped(Stop),
     /// It can't do what it would have done in Redis, so none of it is applied.
@@ -57,6 +61,8 @@ impl Scope {
     ) -> Ran {
         let began = Instant::now();
         let names = self.keys.iter().map(|key| Bytes::copy_from_slice(&key.name));
+        let time = limits.cpu.min(limits.deadline.saturating_duration_since(began));
+        let effort = || Effort::new(time, limits.search as usize);
         let mut run = Run {
             places: names.zip(0..).collect(),
             used: BTreeMap::new(),
@@ -69,23 +75,29 @@ impl Scope {
             lacks_pages: false,
             guesses: 0,
             room: limits.memory,
+            effort: effort(),
             ending: None,
         };
         let mut cells = Vec::from_iter(
             values.iter().map(|value| Cell::new(value.clone(), times).with_pages(&self.pages)),
         );
         let fits = |bytes| bytes <= limits.memory;
-        let reply = self.transaction.evaluate(&mut cells, fits, |eval, cells| {
+        let mut effort = effort();
+        let reply = self.transaction.evaluate(&mut cells, (fits, &mut effort), |eval, cells| {
             let limits = Limits { cpu: limits.cpu.saturating_sub(began.elapsed()), ..limits };
             run.script(eval, cells, limits)
         });
         let has_missed = cells.len() > self.keys.len();
+        let doubted = cells.iter().filter_map(|cell| cell.doubted_deadline).max();
+        let told = times.filter(|_| run.has_told_time);
         match (run.ending.take(), reply) {
             (Some(Ran::NeedsTime), _) => Ran::NeedsTime,
+            _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
             (Some(ending), _) if !has_missed => ending,
-            (_, None) if !has_missed => Ran::Stopped(Stop::Memory),
-            (_, Some(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
-            (_, Some(Ok(reply))) if !has_missed => {
+            (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
+            (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
+            (_, Ok(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
+            (_, Ok(Ok(reply))) if !has_missed => {
                 let is_replaced =
                     |place| run.replaced.contains(&place) || self.transaction.may_replace(place);
                 let written = cells.into_iter().enumerate().filter(|(_, cell)| cell.is_written);
@@ -99,10 +111,7 @@ impl Scope {
                         .collect(),
                 )
             }
-            _ => {
-                let times = times.filter(|_| run.has_told_time);
-                Ran::NeedsKeys(self.next_keys(&run.used, &cells), times)
-            }
+            _ => Ran::NeedsKeys(self.next_keys(&run.used, &cells), told),
         }
     }
 
@@ -137,6 +146,7 @@ struct Run {
     guesses: usize,
     /// By how many bytes its cells may still grow.
     room: usize,
+    effort: Effort,
     ending: Option<Ran>,
 }
 
@@ -230,6 +240,9 @@ impl Commands<'_> {
         }
         let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
         let places = places?;
+        if !self.run.effort.allows(command.effect.cost(self.cells, &places)) {
+            return self.run.end(Ran::Stopped(Stop::Time));
+        }
         let size = |cells: &[Cell]| places.iter().map(|&place| cells[place].size()).sum::<usize>();
         let before = size(self.cells);
         let reply = command.effect.run(self.cells, &places);

@@ -14,8 +14,11 @@ use quorate_commands::Value;
 use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use super::run::{Ran, Scope};
+use crate::budget::{Account, Budget, Reservation};
+use crate::limits::CONNECTION_BYTES;
 use crate::reading::Reading;
 
 /// For each script of a run, up to so many.
@@ -42,6 +45,8 @@ pub(super) struct Runner {
     pub(super) clock: Clock,
     deadline: Instant,
     runtime: Handle,
+    /// For the values that a slow run is given, and the client's copy of them.
+    room: Reservation,
     /// The last run that was too slow, after what it was given.
     slow: Option<(Given, SlowRun)>,
 }
@@ -53,8 +58,20 @@ type Given = (Vec<Option<Value>>, usize);
 type SlowRun = MaybeDone<BoxFuture<'static, Ran>>;
 
 impl Runner {
-    pub(super) fn new(scope: Arc<Scope>, clock: Clock, deadline: Instant) -> Self {
-        Self { scope, clock, deadline, runtime: Handle::current(), slow: None }
+    pub(super) fn new(
+        scope: Arc<Scope>,
+        clock: Clock,
+        deadline: Instant,
+        budget: Arc<Budget>,
+    ) -> Self {
+        Self {
+            scope,
+            clock,
+            deadline,
+            runtime: Handle::current(),
+            room: Account::new(budget).reservation(),
+            slow: None,
+        }
     }
 
     /// The result for `values`, if it is quick or known. Otherwise [`Self::poll_slow`] makes it known.
@@ -78,7 +95,15 @@ impl Runner {
                 ran => return Some(ran),
             }
         }
-        let run = on_worker(scope, values.into(), (self.clock, deadline), self.runtime.clone());
+        let bytes: usize = values.iter().flatten().map(|value| 2 * value.bytes.len()).sum();
+        self.room.clear();
+        if !self.room.grow(bytes.min(CONNECTION_BYTES), true) {
+            return Some(Ran::Refused(
+                "the gateway has no memory left for the keys' values".into(),
+            ));
+        }
+        let workers = (self.runtime.clone(), self.room.budget().workers.clone());
+        let run = on_worker(scope, values.into(), (self.clock, deadline), workers);
         self.slow = Some(((values.into(), version), maybe_done(run.boxed())));
         None
     }
@@ -124,9 +149,8 @@ async fn on_worker(
     scope: Arc<Scope>,
     values: Vec<Option<Value>>,
     (clock, deadline): (Clock, Instant),
-    runtime: Handle,
+    (runtime, workers): (Handle, Arc<Semaphore>),
 ) -> Ran {
-    let workers = scope.transaction.scripts().next().expect("it has a script").workers.clone();
     let permit = workers.acquire_owned().await;
     let run = runtime.spawn_blocking(move || {
         let (_permit, began) = (permit, Instant::now());
@@ -155,7 +179,8 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let eval = scripts.parse(form, &[source.into(), "0".into()]).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
         let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
-        let mut runner = Runner::new(scope.into(), Clock::Unread, Instant::now() + hour);
+        let mut runner =
+            Runner::new(scope.into(), Clock::Unread, Instant::now() + hour, Budget::new(0));
         assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
         let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;
         assert!(matches!(ran, Ran::Done(Reply::Integer(1), _)), "{source}");

@@ -56,7 +56,10 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
             bytes < 1_000_000
         },
     );
-    assert!(reply.is_none() && contents == before && most < 1_200_000, "{most}");
+    assert!(
+        reply == Err(crate::transaction::Halt::NoRoom) && contents == before && most < 1_200_000,
+        "{most}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

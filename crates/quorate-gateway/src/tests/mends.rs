@@ -1,13 +1,8 @@
 //! The second reads of `MGET`s, above all of those that have a key in common.
 
-use std::net::TcpListener;
 use std::time::Duration;
 
-use quorate_client::keys::{Owner, Role};
-use quorate_client::{Client, Options};
-use quorate_protocol::crypto::{Cluster, SecretKey};
-use quorate_protocol::map::{Map, Node};
-use quorate_protocol::placement::first_map;
+use quorate_client::keys::Role;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Fate, Gateway};
@@ -67,19 +62,8 @@ async fn a_mend_reads_no_more_values_for_exists_than_the_pipeline_has_room_for()
 /// The library's own timeouts are in real time, so only the gateway's can end the call here.
 #[tokio::test(start_paused = true)]
 async fn a_mend_ends_with_its_commands_timeout() {
-    let silent = [1, 2, 3, 4].map(|seed| (seed, TcpListener::bind("127.0.0.1:0").unwrap()));
-    let nodes = silent.each_ref().map(|(seed, listener)| Node {
-        name: format!("s{seed}"),
-        provider: format!("p{seed}"),
-        address: listener.local_addr().unwrap().to_string(),
-        key: SecretKey::from_seed([*seed; 32]).public(),
-    });
-    let operator = SecretKey::from_seed([0; 32]);
-    let cluster = Cluster { operator: operator.public(), nonce: 0 };
-    let map = Map::sign(first_map(cluster, 1, &nodes).unwrap(), &operator).unwrap();
-    let access = Owner::create(&cluster, &operator).unwrap().issue(Role::Reader, None);
-    let client = Client::new(map, &access, Options::default()).unwrap();
-
+    let (clients, _servers) = crate::clients::tests::of_silent_servers(Role::Reader, 1);
+    let (_renewals, clients) = tokio::sync::watch::channel(clients.into());
     let mend = Mend {
         keys: vec!["a".into(), "b".into()],
         action: KeyAction::GetIfString,
@@ -87,7 +71,7 @@ async fn a_mend_ends_with_its_commands_timeout() {
     };
     let (room, limit) =
         (Account::new(Budget::new(1 << 20)).reservation(), Duration::from_secs(800));
-    let call = Call::Mend(vec![mend]).run(client, Instant::now() + limit, room);
+    let call = Call::Mend(vec![mend]).run(clients, Instant::now() + limit, room);
     let ended = timeout(limit + Duration::from_secs(101), call).await.expect("it is overdue");
     assert!(ended.is_err_and(|failure| !failure.outcome_unknown));
 }

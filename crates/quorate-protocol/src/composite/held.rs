@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::executor::all;
+use crate::client::Cause;
 use crate::error::{Error, Reason};
+use crate::record::MAX_VALUE;
 use crate::time::Micros;
 use crate::transactions::version::Version;
 
@@ -14,18 +16,43 @@ pub(super) const FEW_KEYS: usize = 16;
 const FIRST_WAVE: usize = 8;
 const WAVE_BYTES: usize = 4 << 20;
 
+/// What all of a client's counts that have a limit may reach together. The second half is kept for those of up to
+/// one value's size.
+const MAX_TOTAL: usize = 256 << 20;
+
 /// Its clones share one count.
 #[derive(Clone)]
 pub(super) struct Held {
-    bytes: Arc<AtomicUsize>,
-    /// The part of those that is of expired values.
-    expired: Arc<AtomicUsize>,
+    count: Arc<Count>,
     limit: usize,
 }
 
+struct Count {
+    bytes: AtomicUsize,
+    /// The part of those that is of expired values.
+    expired: AtomicUsize,
+    total: Total,
+}
+
+/// The live values of all of a client's counts that have a limit.
+pub(super) type Total = Arc<AtomicUsize>;
+
+impl Count {
+    fn live(&self) -> usize {
+        self.bytes.load(Relaxed) - self.expired.load(Relaxed)
+    }
+}
+
+impl Drop for Count {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.live(), Relaxed);
+    }
+}
+
 impl Held {
-    pub(super) fn new(limit: usize) -> Self {
-        Self { bytes: Arc::default(), expired: Arc::default(), limit }
+    pub(super) fn new(limit: usize, total: &Total) -> Self {
+        let total = if limit == usize::MAX { Total::default() } else { total.clone() };
+        Self { count: Count { bytes: 0.into(), expired: 0.into(), total }.into(), limit }
     }
 
     pub(super) fn has_limit(&self) -> bool {
@@ -36,10 +63,10 @@ impl Held {
     /// and would be refused on every try.
     pub(super) fn add(&self, version: &Version, now: Micros) -> Result<(), Error> {
         if let Some(content) = &version.content {
-            if content.deadline.is_some_and(|deadline| deadline <= now) {
-                self.expired.fetch_add(content.bytes.len(), Relaxed);
-            }
-            self.bytes.fetch_add(content.bytes.len(), Relaxed);
+            let Count { bytes, expired, total } = &*self.count;
+            let has_expired = content.deadline.is_some_and(|deadline| deadline <= now);
+            if has_expired { expired } else { total }.fetch_add(content.bytes.len(), Relaxed);
+            bytes.fetch_add(content.bytes.len(), Relaxed);
         }
         self.check()
     }
@@ -54,16 +81,37 @@ impl Held {
         let mut wave =
             if self.has_limit() && steps.len() > FEW_KEYS { FIRST_WAVE } else { usize::MAX };
         while steps.peek().is_some() {
-            let before = self.bytes.load(Relaxed);
+            let before = self.count.bytes.load(Relaxed);
             outputs.extend(all(steps.by_ref().take(wave)).await?);
-            wave = (WAVE_BYTES / ((self.bytes.load(Relaxed) - before) / wave).max(1)).max(1);
+            wave = (WAVE_BYTES / ((self.count.bytes.load(Relaxed) - before) / wave).max(1)).max(1);
         }
         Ok(outputs)
     }
 
     fn check(&self) -> Result<(), Error> {
-        let fits =
-            self.bytes.load(Relaxed) <= self.limit.saturating_add(self.expired.load(Relaxed));
-        fits.then_some(()).ok_or(Error::NotApplied(Reason::KeysTooLarge(self.limit)))
+        let own = self.count.live();
+        let shared = if own > MAX_VALUE { MAX_TOTAL / 2 } else { MAX_TOTAL };
+        if own > self.limit {
+            Err(Error::NotApplied(Reason::KeysTooLarge(self.limit)))
+        } else if self.has_limit() && self.count.total.load(Relaxed) > shared {
+            Err(Cause::Overloaded.into())
+        } else {
+            Ok(())
+        }
     }
+}
+
+#[test]
+fn counts_share_a_total_of_which_large_ones_leave_half() {
+    let content = Some(crate::envelope::Content::string(vec![0; MAX_VALUE].into()));
+    let (value, total) =
+        (Version { content, ..Version::missing(Default::default()) }, Total::default());
+    let hold = |values| {
+        let held = Held::new(32 << 20, &total);
+        (0..values).try_for_each(|_| held.add(&value, 0)).ok().map(|()| held)
+    };
+    let [large, small] = [32, 1].map(|values| Vec::from_iter((0..999).map_while(|_| hold(values))));
+    assert_eq!((large.len(), small.len()), (4, 128));
+    drop((large, small));
+    assert_eq!(total.load(Relaxed), 0);
 }

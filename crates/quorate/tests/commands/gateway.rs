@@ -1,7 +1,9 @@
 //! The gateway as a process, in front of real replicas.
 
 mod atomicity;
+mod clocks;
 mod drops;
+mod fairness;
 mod forwarding;
 mod given_up;
 mod homes;
@@ -40,6 +42,12 @@ impl Peer {
 
     fn send(&mut self, commands: &str) {
         self.0.get_mut().write_all(format!("{commands}\r\n").as_bytes()).unwrap();
+    }
+
+    /// Sends one command that is too long for a line.
+    fn send_words(&mut self, command: &str) {
+        let words = Vec::from_iter(command.split(' ').map(|it| format!("${}\r\n{it}", it.len())));
+        self.send(&format!("*{}\r\n{}", words.len(), words.join("\r\n")));
     }
 
     /// A string's text, or the line of any other simple reply. Empty once the gateway has closed.
@@ -92,6 +100,23 @@ impl Gateway {
         Self::run(dev, "gateway.log", command.args(["-c", &line, QUORATE]).current_dir(dev.dir()))
     }
 
+    /// One whose wall clock is off by `offset`, such as `-1.0s`.
+    fn skewed(dev: &Dev, name: &str, offset: &str) -> Self {
+        // The `faketime` program would pass no signal on.
+        let library =
+            finish(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]), b"");
+        let mut command = patient_command(dev, name, "");
+        command.env("LD_PRELOAD", library.ok().trim());
+        command.envs([("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")]);
+        Self::run(dev, &format!("{name}.log"), &mut command)
+    }
+
+    fn peak_mebibytes(&self) -> usize {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.0.id())).unwrap();
+        let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        peak.unwrap().parse::<usize>().unwrap() >> 10
+    }
+
     fn freeze(&self) {
         crate::harness::freeze(self.process.0.id());
     }
@@ -128,6 +153,10 @@ impl Gateway {
 /// A gateway with the credential in the file `NAME.credential`. Its timeout is so long that no command
 /// or link runs out of time.
 fn patient_gateway(dev: &Dev, name: &str, flags: &str) -> Gateway {
+    Gateway::run(dev, &format!("{name}.log"), &mut patient_command(dev, name, flags))
+}
+
+fn patient_command(dev: &Dev, name: &str, flags: &str) -> Command {
     let config = ClientConfig::load(&dev.path("cluster/client/client.toml")).unwrap();
     fs::copy(&config.credential_file, dev.path(&format!("{name}.credential"))).unwrap();
     let text = format!(
@@ -137,7 +166,7 @@ fn patient_gateway(dev: &Dev, name: &str, flags: &str) -> Gateway {
     fs::write(dev.path(&format!("{name}.toml")), text).unwrap();
     let line =
         format!("--config {name}.toml gateway --listen 127.0.0.1:0 --metrics 127.0.0.1:0 {flags}");
-    Gateway::run(dev, &format!("{name}.log"), &mut command(dev.dir(), &line))
+    command(dev.dir(), &line)
 }
 
 fn logged_address(dev: &Dev, log: &str, event: &str) -> Option<SocketAddr> {

@@ -157,7 +157,8 @@ pub(super) async fn run(handle: Handle, members: Vec<Member>) {
 impl Owner {
     fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
         members.sort_by_key(|member| !member.terms.goes_first);
-        let held = Held::new(members.iter().map(|it| it.max_held).min().unwrap_or(usize::MAX));
+        let limit = members.iter().map(|it| it.max_held).min().unwrap_or(usize::MAX);
+        let held = handle.with(|it| Held::new(limit, &it.held));
         let left = handle.deadline.saturating_sub(handle.now().steady);
         let (keys, groups, patience, retries, deadlines, shortages, cleanup) = Default::default();
         let mut owner = Self {

@@ -72,6 +72,7 @@ pub const PATIENCE: Micros = 250 * MILLISECOND;
 /// What the transactions of one client share.
 pub(super) struct Transactions {
     admission: Admission,
+    held: super::held::Total,
     scheduler: Scheduler,
     statuses: Statuses,
     groups: Groups,
@@ -98,6 +99,7 @@ impl Transactions {
     pub(super) fn new(seed: u64, patience: Micros) -> Self {
         Self {
             admission: Admission::new(patience / 2),
+            held: Default::default(),
             scheduler: Scheduler::new(seed),
             statuses: Statuses::new(seed as u8),
             groups: Groups::default(),

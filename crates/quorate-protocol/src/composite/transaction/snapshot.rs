@@ -78,7 +78,7 @@ pub enum Keep {
 }
 
 pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<seen::Seen>, Error> {
-    let held = Held::new(handle.max_held);
+    let held = handle.with(|it| Held::new(handle.max_held, &it.held));
     let get = async |name: &Vec<u8>| {
         let seen = reading::get(handle, name).await?;
         held.add(&seen.version, handle.now().wall).map(|()| seen)

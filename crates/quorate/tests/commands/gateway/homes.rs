@@ -204,3 +204,24 @@ fn a_gateway_takes_links_only_where_it_takes_callers_unless_it_is_told_to() {
     assert!(logged_address(&dev, "a.log", "serving peers").unwrap().ip().is_loopback());
     assert_eq!(logged_address(&dev, "b.log", "serving peers"), None);
 }
+
+#[test]
+fn a_home_whose_clock_is_wrong_fails_no_write_and_is_avoided() {
+    let dev = Dev::start("--gateways 0");
+    // The first to enter the roster is the home of the only group.
+    let skewed = ["a", "b"].map(|name| Gateway::skewed(&dev, name, "-5.0s"));
+    let first_payments = Payments::start(&skewed);
+    home(&skewed);
+    let right = [patient_gateway(&dev, "right", "")];
+    let (payments, mut peer) = (Payments::start(&right), Peer::connect(right[0].address));
+    eventually("it avoids the home", || {
+        peer.send("MULTI\nINCRBY shop 0\nSET order 1 EX 100\nEXEC");
+        assert_eq!([(); 4].map(|()| peer.reply()), ["+OK", "+QUEUED", "+QUEUED", "*2"]);
+        assert!(peer.reply().starts_with(':') && peer.reply() == "+OK");
+        std::fs::read_to_string(dev.path("right.log")).unwrap().contains("avoiding a home")
+    });
+    for Payments { is_over, callers, .. } in [payments, first_payments] {
+        is_over.store(true, Relaxed);
+        callers.into_iter().for_each(|caller| _ = caller.join().unwrap());
+    }
+}

@@ -1,6 +1,8 @@
 //! What SIGHUP takes from the gateway's files.
 
 use std::fs;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::Signal;
 
@@ -94,4 +96,64 @@ fn another_user_is_served_only_with_a_password() {
     assert_eq!([served.ask("AUTH secret"), served.ask("SET k v")], ["+OK"; 2]);
     assert!(refused.ask("GET k").starts_with("-DENIED"));
     assert_eq!(Peer::connect(open.address).ask("GET k"), "v");
+}
+
+const REVOKE_OLD: &str = "namespace revoke old --owner cluster/client/dev.owner";
+
+fn renew(dev: &Dev, gateway: &Gateway, name: &str) {
+    dev.run(&format!("namespace issue {name} --owner cluster/client/dev.owner --role writer")).ok();
+    fs::copy(dev.path(name), dev.path("gateway.credential")).unwrap();
+    gateway.reload(dev, "using the new credential");
+}
+
+#[test]
+fn an_exec_that_a_revocation_cut_short_is_resolved_with_the_new_credential() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    renew(&dev, &gateway, "old");
+    let is_over = AtomicBool::new(false);
+    let pay = |key: usize| {
+        let mut peer = Peer::connect(gateway.address);
+        while !is_over.load(Relaxed) {
+            peer.send(&format!("MULTI\nMSET a{key} 1 b{key} 1\nEXEC"));
+            let [_, _, reply] = [(); 3].map(|()| peer.reply());
+            if reply.starts_with("-NOTAPPLIED") {
+                return;
+            }
+            assert_eq!([reply, peer.reply()], ["*1", "+OK"]);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..64).for_each(|key| _ = scope.spawn(move || pay(key)));
+        dev.run(REVOKE_OLD).ok();
+        renew(&dev, &gateway, "new");
+        is_over.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn a_paused_scan_goes_on_with_the_new_credential() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    renew(&dev, &gateway, "old");
+    let mut peer = Peer::connect(gateway.address);
+    peer.send_words(&format!(
+        "MSET{}",
+        String::from_iter((0..8000).map(|key| format!(" {key} 1")))
+    ));
+    assert_eq!(peer.reply(), "+OK");
+    let (mut cursor, mut keys) = ("0".to_owned(), 0);
+    while keys == 0 || cursor != "0" {
+        assert_eq!(peer.ask(&format!("SCAN {cursor}")), "*2");
+        if keys == 0 {
+            renew(&dev, &gateway, "new");
+            dev.run(REVOKE_OLD).ok();
+        }
+        cursor = peer.reply();
+        keys += (0..peer.reply()[1..].parse().unwrap())
+            .map(|_: usize| peer.reply())
+            .filter(|key| !key.is_empty())
+            .count();
+    }
+    assert_eq!(keys, 8000);
 }

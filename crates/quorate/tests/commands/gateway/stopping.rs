@@ -8,7 +8,7 @@ use rustix::net::sockopt::set_socket_recv_buffer_size;
 use rustix::process::Signal;
 
 use super::{Peer, patient_gateway};
-use crate::harness::{Dev, eventually, signal};
+use crate::harness::{Background, Dev, command, eventually, signal};
 
 #[test]
 fn a_reply_that_is_on_its_way_outlasts_the_shutdown() {
@@ -29,4 +29,31 @@ fn a_reply_that_is_on_its_way_outlasts_the_shutdown() {
     peer.0.read_to_string(&mut received).unwrap();
     assert!(received.starts_with(&format!("${}\r\n{value}\r\n", value.len())));
     assert!(gateway.process.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_credential_command_that_hangs_delays_no_shutdown() {
+    let dev = Dev::start("--gateways 0");
+    let mut running = patient_gateway(&dev, "gateway", "");
+    let config = std::fs::read_to_string(dev.path("gateway.toml")).unwrap();
+    let mark = dev.path("asked");
+    let hang = format!(
+        "credential_command = ['sh', '-c', 'touch $0; while [ -e $0 ]; do sleep 0.1; done', {mark:?}]"
+    );
+    let config = config.replace("credential_file = 'gateway.credential'", &hang);
+    std::fs::write(dev.path("gateway.toml"), config).unwrap();
+    let stop = |Background(process): &mut Background| {
+        eventually("the command runs", || mark.exists());
+        signal(process.id(), Signal::TERM);
+        let has_ended = (0..600).any(|_| {
+            thread::sleep(Duration::from_millis(100));
+            process.try_wait().unwrap().is_some()
+        });
+        std::fs::remove_file(&mark).unwrap();
+        assert!(has_ended);
+    };
+    signal(running.process.0.id(), Signal::HUP);
+    stop(&mut running.process);
+    let mut starting = command(dev.dir(), "--config gateway.toml gateway --listen 127.0.0.1:0");
+    stop(&mut Background::start(&mut starting, &dev.path("starting.log")));
 }

@@ -1,0 +1,27 @@
+//! What a call needs of its gateway.
+
+use std::sync::Arc;
+
+use quorate_client::Client;
+use tokio::time::Instant;
+
+use crate::budget::Budget;
+use crate::clients::Current;
+
+#[derive(Clone)]
+pub(crate) struct Resources {
+    pub(crate) clients: Current,
+    pub(crate) budget: Arc<Budget>,
+}
+
+impl Resources {
+    /// The client for one step of a call. A later step must ask again, since the credential may have been
+    /// replaced. All calls go to one client, which merges the transactions that wait for a hot key.
+    pub(crate) fn client(&self) -> Client {
+        self.clients.borrow().all[0].clone()
+    }
+
+    pub(crate) fn client_until(&self, deadline: Instant) -> Client {
+        self.clients.borrow().all[0].with_timeout(deadline - Instant::now())
+    }
+}
