@@ -36,8 +36,8 @@ One slow or dripping member can add 100 ms to a call that asked it for a value, 
 A put that outlasts its timeout is still sent once more, so the link is busy for twice its time. A get still fetches at least two copies, because it leaves its lookup before the first has come.
 Replicas of 0.2.0 still repeat their offers every 2 s, which no client can stop.
 
-A listing still gives up a member whose page, of up to 512 KiB, takes longer than the timeout. A longer timeout cures that. The listing would have to be told of partial replies, and a liar could then hold
-a rotation's sweep by sending its bytes slowly, so that needs a bound of its own. It was not built. `known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout` shows it.
+A listing also gave up a member whose page, of up to 512 KiB, took longer than the timeout. Scans, backups and change streams now tell it of partial replies, at no cost, and `a_listing_waits_for_pages_that_are_arriving` shows it.
+That fix was put off on the wrong guess that a liar's slow bytes would need a bound of their own. A pass already gives its last f members only eight times as long as the others took.
 
 ## An accept that outlasted its promise
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_channel::mpsc::{self, Receiver, Sender};
 use futures_util::future::poll_fn;
-use quorate_net::Endpoint;
+use quorate_net::{Endpoint, Event};
 use quorate_protocol::client::Operation;
 use quorate_protocol::composite::{Listed, Runtime};
 use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
@@ -119,8 +119,9 @@ impl Lister {
             }
             requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));
             endpoint.flush();
-            endpoint.poll(Some(TICK), |event| {
-                pages.extend(client_event(event).and_then(|event| listing.handle(now, event)));
+            endpoint.poll(Some(TICK), |event| match event {
+                Event::Receiving(node) => listing.receiving(now, node),
+                event => pages.extend(client_event(event).and_then(|it| listing.handle(now, it))),
             })?;
             now += if is_behind { 0 } else { Now::read().steady - began };
         }

@@ -214,6 +214,9 @@ impl Follower<'_> {
             endpoint.flush();
             endpoint.poll(Some(TICK), |event| {
                 use client::Event::{Connected, Disconnected, Reply};
+                if let quorate_net::Event::Receiving(node) = event {
+                    return groups.iter_mut().for_each(|group| group.receiving(now, node));
+                }
                 if let Some(event @ (Connected(node) | Disconnected(node, _) | Reply(node, _))) =
                     client_event(event)
                     && let Some(group) =

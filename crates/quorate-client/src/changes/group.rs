@@ -95,6 +95,10 @@ impl Group {
         }
     }
 
+    pub(super) fn receiving(&mut self, now: Micros, node: NodeId) {
+        self.listing.receiving(now, node);
+    }
+
     /// Takes in pages and asks for more. It gives only an ending that is a newer map or a failure.
     pub(super) fn poll(&mut self, now: Micros, endpoint: &mut Endpoint) -> Option<Ending> {
         for (place, (node, page)) in self.members.iter_mut().enumerate() {

@@ -258,6 +258,7 @@ fn follow(
         endpoint.poll(Some(TICK), |event| {
             match event {
                 Event::Reply(node, page @ Reply::Listed { .. }) => return gate.keep(node, page),
+                Event::Receiving(node) => return listing.receiving(now, node),
                 Event::Connected(node) => _ = connected.insert(node),
                 Event::Disconnected(node, _) => {
                     connected.remove(&node);

@@ -45,7 +45,7 @@ pub struct Pass {
     pub wanted: SlotSet,
     /// An honest list rarely exceeds the median by more than an eighth and this many ids.
     pub slack: u64,
-    /// How long a member may take to send a page.
+    /// How long a member that owes a page may be silent.
     pub timeout: Micros,
 }
 
@@ -372,6 +372,12 @@ impl Listing {
             Event::Reply(..) => {}
         }
         None
+    }
+
+    /// Part of a reply has come. A liar gains nothing by sending slowly, since the last f members' time is bounded.
+    pub fn receiving(&mut self, now: Micros, node: NodeId) {
+        let owing = self.members.get_mut(&node).filter(|it| matches!(it.state, State::Asked(_)));
+        owing.into_iter().for_each(|member| member.heard = now);
     }
 
     fn take_standing(&mut self, now: Micros, node: NodeId, standing: Arc<Standing>) {

@@ -306,12 +306,25 @@ fn a_member_that_restarts_in_a_later_round_may_list_everything_again() {
     assert!(stage.is_asked(0));
 }
 
-/// The pages come over a slow link, and a listing is told of none until it is whole.
 #[test]
-#[should_panic(expected = "the pass ended too soon")]
-fn known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout() {
+fn a_liar_that_never_ends_its_page_does_not_keep_a_pass_from_failing() {
     let mut stage = Stage::new();
-    stage.wait(2 * SECOND);
+    (0..2).for_each(|member| stage.page(member, [], false));
+    while stage.result.is_none() {
+        assert!(stage.now < 10 * SECOND);
+        stage.listing.receiving(stage.now, stage.node(2));
+        stage.wait(SECOND / 2);
+    }
+    assert!(matches!(stage.result, Some(Ending::Failed(_))));
+}
+
+#[test]
+fn a_listing_waits_for_pages_that_are_arriving() {
+    let mut stage = Stage::new();
+    for _ in 0..100 {
+        (0..4).for_each(|member| stage.listing.receiving(stage.now, stage.node(member)));
+        stage.wait(SECOND / 2);
+    }
     (0..4).for_each(|member| stage.page(member, [id(1, 0)], false));
     assert_eq!(stage.listed(), [id(1, 0)]);
 }
