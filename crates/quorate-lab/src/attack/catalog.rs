@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use quorate_protocol::wire::{Reply, Request};
 
+use super::garble::{self, Garbles};
 use super::scene::Scene;
 use super::script::ScriptError;
 use super::tops::Poses;
@@ -63,6 +64,8 @@ pub(super) enum Need {
     PreviousWrites,
     Batches,
     Incarnations,
+    /// It is shown even the replies that no other attack may change.
+    EveryReply,
 }
 
 /// Where several attacks run at once, the first in this order that has a lie to tell tells it.
@@ -108,6 +111,10 @@ const CATALOG: &[(&str, &dyn Attack)] = &[
     ("false-denials", &sessions::FalseDenials),
     ("duplicates", &sessions::Duplicates),
     ("mismatched", &sessions::Mismatched),
+    ("omitted-replies", &Garbles(garble::omit)),
+    ("replayed-replies", &Garbles(garble::replay)),
+    ("padded-replies", &Garbles(garble::pad)),
+    ("mutated-replies", &Garbles(garble::mutate)),
     ("silent", &sessions::Silent),
     ("slow", &sessions::Slow),
 ];
@@ -129,6 +136,10 @@ impl AttackId {
 
     pub(super) fn attack(self) -> &'static dyn Attack {
         CATALOG[self.0].1
+    }
+
+    pub(super) fn garbles(self) -> bool {
+        self.attack().needs() == Some(Need::EveryReply)
     }
 }
 

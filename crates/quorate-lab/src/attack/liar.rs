@@ -1,6 +1,6 @@
 //! The wrapper that turns an honest replica into a liar.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
@@ -47,6 +47,8 @@ struct Session {
     is_operator: bool,
     /// The attacks under which it was last shown a false standing or false bounds, until it is shown the truth.
     misled_by: Option<AttackSet>,
+    /// Whether it has been sent garbled replies, after which only a new session is sure to work.
+    is_garbled: bool,
     writers_shown: HashSet<Holder>,
     /// Each with the number of replies that are still to come.
     pending: HashMap<RequestId, (Question, usize)>,
@@ -161,7 +163,19 @@ impl<M: Machine> Liar<M> {
         let runs = |(at, step): (usize, &Step)| Some((at, step.running(self.rank, age, now.wall)?));
         self.running.clear();
         self.running.extend(self.script.steps.iter().enumerate().filter_map(runs));
+        let has_garbled = self.garbles();
         self.running_set = self.running.iter().map(|&(_, attack)| attack).collect();
+        if has_garbled && !self.garbles() {
+            let garbled = self.sessions.extract_if(|_, session| session.is_garbled);
+            for id in BTreeSet::from_iter(garbled.map(|(id, _)| id)) {
+                self.inner.handle(now, Event::Closed(id));
+                self.outbox.send_in(id, None, Output::Close(id));
+            }
+        }
+    }
+
+    fn garbles(&self) -> bool {
+        self.running_set.iter().any(AttackId::garbles)
     }
 
     /// Takes note of what a client is about to overwrite, and of what it sends.
@@ -201,7 +215,11 @@ impl<M: Machine> Liar<M> {
                 _ if session.is_operator => step.status,
                 _ => step.peers && self.attacks_peers,
             };
-            if is_victim && (step.chance >= 1.0 || self.props.rng.random::<f64>() < step.chance) {
+            let is_seen = !matches!(question, Question::Unseen) || attack.garbles();
+            if is_victim
+                && is_seen
+                && (step.chance >= 1.0 || self.props.rng.random::<f64>() < step.chance)
+            {
                 attacks.insert(attack);
                 delay = delay.max(Micros::from(step.delay_ms) * MILLISECOND);
             }
@@ -292,6 +310,7 @@ impl<M: Machine> Liar<M> {
         }
         match session.question(&honest) {
             Some(question) => self.answer(now, id, question, honest),
+            None if self.garbles() => self.answer(now, id, Question::Unseen, honest),
             None => self.send(id, None, honest),
         }
     }
@@ -310,6 +329,7 @@ impl<M: Machine> Liar<M> {
             return self.send(id, None, honest);
         };
         self.lies.count(attack);
+        self.sessions.entry(id).and_modify(|session| session.is_garbled |= attack.garbles());
         match lie {
             Lie::Shelve
                 if matches!(honest, Reply::Pass { .. }) && self.withheld.len() < MAX_PENDING =>
@@ -401,6 +421,7 @@ impl<M: Machine> Machine for Liar<M> {
                     caller: Caller::new(key),
                     is_operator: key == self.inner.map().cluster.operator,
                     misled_by: None,
+                    is_garbled: false,
                     writers_shown: HashSet::default(),
                     pending: HashMap::default(),
                 };

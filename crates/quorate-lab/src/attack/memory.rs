@@ -65,6 +65,7 @@ pub(super) struct Memory {
     earlier_sent: Hoard<Claim>,
     /// The last overwritten write that it took note of, of any key.
     pub any_write: Option<Claim>,
+    pub replies: super::garble::Earlier,
     /// The last ceiling that a client sent.
     pub ceiling: Option<Box<Signed<Ceiling>>>,
     /// The latest first, and how much memory they take.

@@ -8,6 +8,7 @@ mod bounds;
 mod catalog;
 mod columns;
 mod feeds;
+mod garble;
 mod liar;
 mod memory;
 mod outbox;

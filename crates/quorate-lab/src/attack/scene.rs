@@ -29,6 +29,8 @@ pub(super) enum Question {
     Fence,
     Status,
     Other,
+    /// There was none, or it is of a kind that only garbling attacks.
+    Unseen,
 }
 
 impl Question {

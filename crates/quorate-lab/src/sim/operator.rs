@@ -282,7 +282,8 @@ impl World {
             listed.filter(|id| *id != node && picked(&self.servers[&(id.0 as usize)])).collect()
         };
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
-        let is_outnumbered = wait.lost.iter().any(|id| self.servers[&(id.0 as usize)].liar);
+        let is_outnumbered =
+            wait.lost.iter().any(|id| self.servers.get(&(id.0 as usize)).is_some_and(|it| it.liar));
         let is_switching = matches!(self.operator.map().phase, Phase::Switching { .. });
         let impatient = self.nemesis.storming
             && self.plan.impatient

@@ -121,6 +121,7 @@ impl Plan {
             1 => plan.for_duels(env),
             2 if env.chance(0.25) => plan.for_newcomers(env),
             3 if env.chance(0.4) => plan.for_drops(env),
+            3 if plan.hasty > 0.0 => plan.for_puts(env),
             _ => plan,
         };
         let capacity = env.chance(0.15).then(|| Capacity::draw(env, plan.weather.latency));
@@ -276,6 +277,27 @@ impl Plan {
             strikes: env.one_of([1, 4, 8]),
             map_changes: env.one_of([0, 0, 0, 0, 0, 1]),
             short_turns: true,
+            ..self
+        }
+    }
+
+    /// Puts queue for two keys, and many are given up while their writes are on their way.
+    fn for_puts(self, env: &mut Env) -> Self {
+        let latency = self.weather.latency;
+        Self {
+            groups: 1,
+            keys: 2,
+            users: 4,
+            storm: 300 * latency,
+            operations: 64,
+            bursts: env.one_of([6, 12]),
+            mix: [2, 6, 1],
+            hasty: 0.5,
+            weather: Weather { latency, stragglers: env.one_of([0.05, 0.2]), worst: 16 * latency },
+            fsync: latency * env.one_of([3, 12]),
+            strikes: 1,
+            map_changes: 0,
+            client: client::Tuning { batch_items: 64, ..self.client },
             ..self
         }
     }

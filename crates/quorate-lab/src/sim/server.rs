@@ -1,6 +1,6 @@
 //! Drives a replica as the real server does: its sessions, its commits and its marker.
 
-use quorate_protocol::crypto::SecretKey;
+use quorate_protocol::crypto::{SecretKey, encode};
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
@@ -420,6 +420,9 @@ impl World {
                 if !self.servers[&index].liar && self.trial.is_none() {
                     self.observe_reply(index, wire, &reply);
                     self.hear_survey(index, &reply);
+                    if let Err(error) = borsh::from_slice::<Reply>(&encode(&reply)) {
+                        self.oracle.fail(Check::Contract, format!("{reply:?}: {error}"));
+                    }
                 }
                 self.network.reply(&mut self.env, wire, reply);
             }
