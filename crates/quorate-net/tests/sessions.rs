@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use quorate_net::{Endpoint, Event, Limits};
 use quorate_protocol::credential::{Caller, Holder};
-use quorate_protocol::crypto::{PublicKey, SecretKey};
-use quorate_protocol::formats::pass;
+use quorate_protocol::crypto::{PublicKey, SecretKey, Signature};
+use quorate_protocol::formats::batch::Batch;
 use quorate_protocol::formats::write::{self, Header};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::{Id, Namespace};
@@ -41,12 +41,9 @@ fn value(request: u64, length: usize) -> Reply {
 }
 
 fn long_request(length: usize) -> Request {
-    let ids = vec![Id([0; 16]); length / size_of::<Id>()];
-    Request::Pass {
-        request: 0,
-        slot: 0,
-        message: Box::new(pass::Request::Fetch(Namespace([0; 8]), ids)),
-    }
+    let write = write::Write { header: Header::default(), ciphertext: vec![0; length].into() };
+    let batch = Batch { writes: vec![(Id([0; 16]), write)], signature: Signature([0; 64]) };
+    Request::Write { request: 0, batch: batch.into() }
 }
 
 struct Side {
