@@ -59,3 +59,5 @@ The simulator could not have found this. Its check `Settled` excused absorbed pu
 ## Cost
 
 A put that arrives during a turn waits for one more. A preempted write whose key has not changed takes one more accept round, and a preempted put reads its parent's value.
+
+The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.

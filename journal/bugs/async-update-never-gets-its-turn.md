@@ -20,3 +20,5 @@ That alone would have exposed a second fault. Each function of a shared write ha
 
 `a_get_takes_one_round_and_a_write_two_even_with_a_deadline` now covers `update_async`, which took three rounds. `functions_that_have_no_answer_share_one_hold` timed out before.
 Rivals wait up to 100 ms for a slow function, each time that it has the turn.
+
+The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.

@@ -29,3 +29,5 @@ A liar can still make a key look undecided while an honest member is slow, and a
 
 `a_superseded_charter_costs_no_check` and `an_offer_of_a_decided_key_fetches_no_value` failed before. Each has a mutant in `mutants/replies.toml`.
 A forged certificate that is too old to matter is no longer reported as a lie.
+
+The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.

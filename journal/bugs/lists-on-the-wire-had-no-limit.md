@@ -34,3 +34,5 @@ One budget of memory for a whole frame was turned down. It would need a decoder 
 ## Cost
 
 One comparison for each list. A client no longer forwards the votes of a batch that has over 1,024, which takes several liars that each vote for one write at a time. Replicas used to ignore more than 512.
+
+The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.

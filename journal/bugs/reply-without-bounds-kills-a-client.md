@@ -27,3 +27,5 @@ Those of a replica's passes are left to [liars that garble every kind of reply](
 
 `an_answer_without_bounds_counts_for_nothing` panicked before. `the_death_of_any_client_is_noticed` kills the second of two clients.
 Each key of a column costs one more test of a bit.
+
+The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.

@@ -106,6 +106,8 @@ impl SentBatches {
 
     /// Gives the replicas the votes that they may yet want, since a client that is idle may be about to exit.
     /// Liars could otherwise deny their votes, and a saved write would need a writer before a reader saw it.
+    ///
+    /// Only the voters get them. Those include f+1 honest members, so every quorum has one.
     pub(crate) fn leave_behind(&mut self, now: Micros, links: &mut Links) {
         let unshared = self.finished.iter().rev().take(std::mem::take(&mut self.unshared));
         for (_, root, _) in unshared.take_while(|(at, ..)| now < at + ASKED_WITHIN) {
@@ -113,7 +115,8 @@ impl SentBatches {
             let members = links.of(sent.group);
             let Some(votes) = sent.votes_to_leave(members.len()) else { continue };
             let counted = members.iter().filter(|link| link.counts()).map(|link| link.node);
-            for node in Vec::from_iter(counted.filter(|node| !sent.askers.contains(node))) {
+            let lacks = |node: &NodeId| sent.voters.contains(node) && !sent.askers.contains(node);
+            for node in Vec::from_iter(counted.filter(lacks)) {
                 links.outputs.push(Output::Send(node, Request::Votes(votes.clone())));
             }
         }
