@@ -16,6 +16,7 @@ use quorate_protocol::formats::era::{
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::rules::eras::{Eras, era_after};
+use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Micros;
 use quorate_protocol::wire::{Reply, Request};
 
@@ -40,9 +41,12 @@ pub struct Inventory {
     floors: BTreeMap<Namespace, Ballot>,
     /// The members of the group that did not answer.
     pub silent: BTreeSet<NodeId>,
-    /// The members whose watermark is below another's horizon. A restore may then bring back a key that
-    /// was deleted after that watermark.
+    /// The members whose watermark is below a horizon that f+1 members show. A restore may then bring back a
+    /// key that was deleted after that watermark.
     pub outdated: BTreeSet<NodeId>,
+    /// The members whose higher horizon, which f or fewer show, passes some watermark. Either they lie, or the
+    /// other copies are outdated.
+    pub ahead: BTreeSet<NodeId>,
     /// Whether any member says that it may have dropped keys.
     pub has_dropped: bool,
 }
@@ -73,9 +77,18 @@ impl Admin {
         others: &[Namespace],
         timeout: Duration,
     ) -> Result<Inventory, Error> {
-        let (namespaces, registers, floors, silent, outdated, has_dropped) = Default::default();
-        let mut found =
-            Inventory { group, namespaces, registers, floors, silent, outdated, has_dropped };
+        let (namespaces, registers, floors, silent, outdated, ahead, has_dropped) =
+            Default::default();
+        let mut found = Inventory {
+            group,
+            namespaces,
+            registers,
+            floors,
+            silent,
+            outdated,
+            ahead,
+            has_dropped,
+        };
         others.iter().for_each(|namespace| found.add_with_register(*namespace));
         self.list_namespaces(&mut found, timeout)?;
         for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
@@ -90,10 +103,12 @@ impl Admin {
                 let bounds =
                     |node: &NodeId| Some((*node, surveys.report(*node, namespace)?.bounds?));
                 let copies = || members.iter().filter_map(bounds);
-                let horizon = copies()
-                    .map(|(_, it)| it.horizon.ballot.max(it.ripe))
-                    .max()
-                    .unwrap_or_default();
+                let horizons = || copies().map(|(node, it)| (node, it.horizon.ballot.max(it.ripe)));
+                let shown = horizons().map(|it| it.1).enumerate();
+                let horizon =
+                    Faults(self.map.faults()).reached_by_honest(shown).unwrap_or_default();
+                let harmless = copies().map(|it| it.1.watermark).min().max(Some(horizon));
+                found.ahead.extend(horizons().filter(|it| Some(it.1) > harmless).map(|it| it.0));
                 found
                     .outdated
                     .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));

@@ -297,6 +297,37 @@ fn the_inventory_for_a_restore_names_a_member_that_a_horizon_has_passed() {
     );
 }
 
+/// Claims the highest horizon in every survey.
+struct Boastful;
+
+impl Meddler for Boastful {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs {
+            let Output::Reply(_, Reply::Survey { reports, .. }) = output else { continue };
+            for bounds in reports.iter_mut().flat_map(|report| &mut report.bounds) {
+                (bounds.watermark, bounds.horizon.ballot) = (Ballot::MAX, Ballot::MAX);
+            }
+        }
+    }
+}
+
+#[test]
+fn one_members_horizon_makes_no_copy_outdated() {
+    let mut cluster = TestCluster::start(1);
+    cluster.servers[0].start(|replica| Meddled(replica, Boastful));
+    cluster.wait_until_voting();
+    let write = (Id([1; 16]), Ballot::at(Era::FIRST, Now::read().wall));
+    plant(&cluster, &cluster.owner.own_access(), write, 4);
+    let mut inventories = (0..10).map(|_| cluster.admin().inventory(0, &[], PATIENCE).unwrap());
+    let inventory = inventories.find(|it| it.silent.is_empty()).unwrap();
+    assert_eq!(inventory.outdated, [].into());
+    assert_eq!(
+        inventory.ahead,
+        [cluster.map.node_with_key(&cluster.servers[0].node.key).unwrap()].into()
+    );
+}
+
 #[test]
 fn a_bookmark_holds_only_until_the_next_restore() {
     let cluster = TestCluster::start(1);

@@ -196,7 +196,9 @@ fn holders_of_dropped_keys(admin: &mut Admin, group: GroupId, found: &Inventory)
             || standing.leftovers.iter().any(|held| {
                 (0..SLOTS).any(|slot| held.contains(slot) && map.layout.slots[slot] == group)
             });
-        if is_member && standing.condition != Condition::Lost && !found.outdated.contains(node) {
+        let may_be_outdated =
+            found.outdated.contains(node) || found.ahead.iter().any(|it| it != node);
+        if is_member && standing.condition != Condition::Lost && !may_be_outdated {
             intact += 1;
         } else if (is_member || is_donor) && !is_empty(node) {
             holders.push(*node);

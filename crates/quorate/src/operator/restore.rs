@@ -55,6 +55,12 @@ impl Restore {
                 &inventory.outdated,
                 "may have missed deletes that another member has forgotten; wait for it to catch up, or use a later copy",
             ),
+            (
+                &inventory.ahead,
+                "claimed to have forgotten deletes that other copies lack, and too few members confirm that. Unless \
+                 that copy is much later than the others, the claim is a lie: put that member back on its copy. \
+                 Otherwise wait for the others to catch up, or use later copies",
+            ),
         ];
         for (members, doubt) in doubts {
             ensure!(
