@@ -42,7 +42,11 @@ fn value(request: u64, length: usize) -> Reply {
 
 fn long_request(length: usize) -> Request {
     let write = write::Write { header: Header::default(), ciphertext: vec![0; length].into() };
-    let batch = Batch { writes: vec![(Id([0; 16]), write)], signature: Signature([0; 64]) };
+    let batch = Batch {
+        writes: vec![(Id([0; 16]), write)],
+        essential: Default::default(),
+        signature: Signature([0; 64]),
+    };
     Request::Write { request: 0, batch: batch.into() }
 }
 
