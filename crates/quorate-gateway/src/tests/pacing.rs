@@ -65,3 +65,17 @@ async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
         assert_eq!(keys - applied, refused, "{keys} keys, shed after {wait} ms");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(600));
+    let mut peers = Vec::from_iter((0..16).map(|_| gateway.connect()));
+    for (shop, peer) in peers.iter_mut().enumerate() {
+        peer.send(String::from_iter((0..250).map(|it| format!("MSET {shop} 1 {shop}/{it} 1\n"))))
+            .await;
+    }
+    tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+    let saved = gateway.state().values.len();
+    assert!((256..2000).contains(&saved), "two rounds have saved {saved} of 4,000");
+}

@@ -138,3 +138,14 @@ fn a_merchants_payments_go_on_when_other_traffic_slows_the_rounds() {
     let [quick, slow] = [20, 80].map(merchants_rate);
     assert!(quick == 1200 && slow >= 1000, "{quick} and {slow}");
 }
+
+#[test]
+fn a_transaction_with_priority_passes_a_crowd_that_is_refused() {
+    let mut world = World::new();
+    world.round_trip = 50 * MILLISECOND;
+    let client = world.client(true, PATIENCE);
+    let pay = |payer| world.set(&client, &format!("hot a{payer} b{payer}"), (1, None));
+    let last = Vec::from_iter((0..8000).map(pay)).pop().unwrap();
+    let spill = world.set(&client.with_priority(true), "hot page", (2, None));
+    assert!(world.wait(spill).is_ok() && world.wait(last).is_err());
+}
