@@ -163,35 +163,36 @@ impl Window {
         self.load += count * RIDER_LOAD;
     }
 
+    /// They raise the limit on load slowly, and only while they are quick. A client sheds a transaction that
+    /// has queued for a fifth of the timeout, and the rest of its pipeline then fails too.
     pub(crate) fn riders_ended(&mut self, count: usize, duration: Duration) {
-        self.unload(count * RIDER_LOAD, duration.as_micros());
+        let load = count * RIDER_LOAD;
+        self.load -= load;
+        if duration > self.timeout * 3 / 8 {
+            self.growth -= load as isize / 2;
+        } else if self.wants_load && duration <= self.timeout / 4 {
+            self.growth += load as isize / 8;
+        }
     }
 
     /// An operation that was given up has no `duration`. While the limit on load holds work back, it
     /// doubles with each round of quick operations, and creeps up with slower ones. It halves with each
     /// round that takes over three eighths of the timeout.
     pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
-        self.running -= 1;
-        let eighth = self.timeout.as_micros() / 8;
+        (self.running, self.load) = (self.running - 1, self.load - load(method));
+        let (load, eighth) = (load(method) as isize, self.timeout.as_micros() / 8);
         let took = duration.map_or(u128::MAX, |duration| duration.as_micros());
         let change = isize::from(took <= 2 * eighth) - isize::from(took > 3 * eighth);
         self.width = self.width.saturating_add_signed(change).clamp(WIDTHS.0, WIDTHS.1);
-        self.unload(load(method), took);
-        if method != Method::Clock {
-            [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
-        }
-    }
-
-    /// Takes away the load of something that `took` so many microseconds.
-    fn unload(&mut self, load: usize, took: u128) {
-        self.load -= load;
-        let (load, eighth) = (load as isize, self.timeout.as_micros() / 8);
         self.growth += match took {
             took if took > 3 * eighth => -load / 2,
             _ if !self.wants_load => 0,
             took if took > 2 * eighth => load / 8,
             _ => load,
         };
+        if method != Method::Clock {
+            [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
+        }
     }
 
     /// Tells the other connections what this one has in flight, and works out its limits.
