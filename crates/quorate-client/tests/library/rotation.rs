@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use quorate_client::Options;
 use quorate_client::cut::{Cut, Settings};
@@ -14,7 +14,7 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Now, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
 
@@ -177,6 +177,37 @@ fn any_revocation_also_voids_those_of_earlier_releases() {
         // Otherwise it could sign in the new era.
         assert!(open(cluster).latest().unwrap().has_revoked(&thief));
     }));
+}
+
+/// A liar that serves expired credentials, by setting its clock back an hour.
+struct Backdated;
+
+fn backdated(now: Now) -> Now {
+    Now { wall: now.wall - 3600 * SECOND, ..now }
+}
+
+impl Meddler for Backdated {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        replica.handle(backdated(now), event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(backdated(now), outputs);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the write was planted")]
+fn known_issue_an_expired_writer_plants_a_write_through_a_liar() {
+    let mut cluster = TestCluster::start(1);
+    let expiry = SystemTime::now() - Duration::from_secs(600);
+    let (stolen, client) = (cluster.owner.issue(Role::Writer, Some(expiry)), cluster.client());
+    cluster.servers[0].start(|replica| Meddled(replica, Backdated));
+    cluster.wait_until_voting();
+    plant(&cluster, &stolen, (client.id("k"), Ballot::at(Era::FIRST, Now::read().wall)), 1);
+    cluster.servers[1].stop();
+    let found = client.get("k").wait();
+    assert!(!found.is_err_and(|it| it.reason().is_unreadable_record()), "the write was planted");
 }
 
 /// Keeps certificates from clients while it is on, as a slow disk does.
