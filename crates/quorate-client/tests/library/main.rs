@@ -20,5 +20,6 @@ mod scan;
 mod slow_decree;
 mod snapshots;
 mod transactions;
+mod undecided_commits;
 mod unknown;
 mod waiting_transactions;

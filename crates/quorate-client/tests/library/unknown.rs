@@ -13,9 +13,9 @@ use quorate_replica::Replica;
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// Loses the requests that it picks.
-struct Loses(fn(&Request) -> bool);
+pub struct Loses<F>(pub F);
 
-impl Meddler for Loses {
+impl<F: Fn(&Request) -> bool + Send + 'static> Meddler for Loses<F> {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         if !matches!(&event, Event::Request(_, request) if self.0(request)) {
             replica.handle(now, event);
@@ -57,7 +57,7 @@ fn fail<T: std::fmt::Debug>(client: &Client, write: impl Fn(&Client) -> Pending<
     }
 }
 
-fn append(value: Option<&[u8]>) -> Change {
+pub fn append(value: Option<&[u8]>) -> Change {
     Change::Set([value.unwrap_or_default(), b"+"].concat())
 }
 
