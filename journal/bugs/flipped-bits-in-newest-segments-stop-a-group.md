@@ -23,6 +23,7 @@ So a flipped namespace was believed, which `damage_among_the_latest_commits_is_n
 
 **The tests** are `a_flipped_bit_in_a_record_of_the_newest_segment_costs_only_its_block`, which failed before, and `two_bad_records_of_one_commit_are_not_taken_for_one`.
 `an_earlier_copy_of_any_segment_counts_as_damage` needs segments to end at certain commits, so its values are 15 B shorter, which keeps its frames' length. A sealed segment whose summary is bad goes through the same scan.
+The tester's script failed on 0.4.0. With the fix it passed three times, and its control once.
 
 **The cost** is 92 B for each commit, and a checksum of 80 B for each record. Its time was not measured.
 

@@ -18,5 +18,6 @@ If all those attempts are open and all their premises hold, none has to precede 
 Writers need none of this, since they abort the attempt. Snapshots use the same get. A backup judges premises within its own copy, and had no such limit.
 
 **The tests** are `no_reader_waits_for_crashed_transactions_that_read_each_others_keys`, which failed before, and `no_reader_passes_a_transaction_that_must_precede_an_overtaken_one`.
+The tester's script failed on 0.4.0. With the fix it passed three times, and its control once.
 
 **The cost.** Such a get takes over 60 ms until a writer has come. One that must wait makes these reads again whenever its wait has doubled. [A reader still waits](reader-waits-for-a-half-locked-transaction.md#what-is-left) if a premise really has changed.

@@ -98,5 +98,6 @@ fn a_copy_gives_up_an_undecided_commit_that_loses_to_an_abort() {
     let mut values =
         Vec::from_iter(cut.unwrap().unwrap().map(|it| it.unwrap().into_entry().unwrap().value));
     values.sort();
-    assert_eq!(values, [&b"old"[..], b"old+"]);
+    // The copy's instant may be before the update, or after it.
+    assert!(values == [b"old"; 2] || values == [&b"old"[..], b"old+"], "{values:?}");
 }
