@@ -25,7 +25,7 @@ An edit in the middle moves its page into the head, from where it spills into a 
 A command is still a pure function. If it lacks a page, or leaves a head that should spill, its run is undone and repeated with the page, or with the new pages among its transaction's keys.
 That is one wrapper, which a plain call, `MULTI`, a script, a home and the library share. A run that was undone wrote nothing, so exactly once needs no new rule.
 
-On a hot list, only one call is undone for a spill. The others go on appending, up to 128 KiB. That call then writes the pages that it planned, whatever has been appended since.
+On a hot list, only one call is undone for a spill. The others go on appending, up to 128 KiB. That call then writes the pages that it planned, whatever has been appended since. Past that size [they wait for it](bugs/crowd-stops-a-list.md).
 
 ## Who frees a page
 
@@ -79,7 +79,7 @@ The six mutants of `lists.toml` are caught. The simulator has no lists.
 
 - Nothing keeps a page between calls, so each of a burst of the library's pops fetches the same one. A cache would have to be dropped at a restore, which can make a name be used again.
 - Exports, imports and backups hold one whole list in memory.
-- Restoring only some groups can part a head from its anchor or its pages, like any transaction. The list then answers `DAMAGED`, or leaks pages. If it shared them with a copy, it could show that copy's elements. None of that was run.
+- Restoring only some groups can part a head from its anchor or its pages, like any transaction. The list then answers `DAMAGED`, or leaks pages. [Editions](bugs/restored-list-shows-its-copys-elements.md) keep it from showing a copy's elements.
 
 ## What each command costs
 

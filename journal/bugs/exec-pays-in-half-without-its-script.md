@@ -8,3 +8,5 @@
 My first fix gave phpredis that code too. It returns `false` for it, which broke a chain of calls and left the connection inside `MULTI`. A caller that may be phpredis now gets `UNSUPPORTED`, which it raises.
 
 **The test** is `an_unknown_script_fails_its_whole_transaction`, which failed before. The fix costs nothing.
+
+**Reruns.** What first showed it failed on 0.4.0, and passed three times after the fix, and once as a control.

@@ -35,3 +35,5 @@ The library gives its function a limit's error as a `Result` before anything com
 On 0.4.0 all fail but `a_run_whose_pages_are_swept_is_repeated`, which guards the new path. So does the gateway's `a_damaged_collection_fails_its_whole_transaction`. Each rule has a mutant in `lists.toml`.
 
 **The cost** is one more round after a miss, and three before a page is called lost.
+
+**Reruns.** What first showed it failed on 0.4.0, and passed three times after the fix, and once as a control.

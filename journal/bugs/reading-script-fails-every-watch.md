@@ -13,3 +13,5 @@ Another tester saw that a read of a list also made the connection forget. It no 
 **Tests.** `a_script_that_changes_nothing_still_ends_its_connections_unknown_write` took a new version as its proof, which is this bug. It now finds the settle between two writes by the second one's parent, and requires the version to stay. Its twin does the same for `EXEC`. Both failed before.
 
 **The cost** is a settle before the first transaction after an unknown outcome.
+
+**Reruns.** What first showed it failed on 0.4.0, and passed three times after the fix, and once as a control.

@@ -27,3 +27,5 @@ A second tester, a model, found the JSON case too, and that `redis.debug`, `redi
 **Tests.** That test runs six scripts under 99 limits each, and allows only the right result or a stop. It failed before the fix, as did three others of [sandbox.rs](../../crates/quorate-scripts/tests/sandbox.rs).
 
 **The cost** is 16 comparisons for each error that a script raises.
+
+**Reruns.** What first showed it failed on 0.4.0, and passed three times after the fix, and once as a control.

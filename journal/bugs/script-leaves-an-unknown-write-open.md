@@ -13,3 +13,5 @@ After an unknown outcome, a connection's next update of the key writes even if i
 ## The fix and its test
 
 A script that may write is told too. The test is `a_script_that_changes_nothing_still_ends_its_connections_unknown_write`. It costs a write for each such script, until a plain update of that key succeeds on the connection.
+
+That cost was [a bug too](reading-script-fails-every-watch.md), and a settle has replaced the write.

@@ -12,3 +12,5 @@ Joining in the pop lost: a queue that is drained would rewrite what it is about 
 **What is left.** Runs of over 512 KiB are not joined, so a stack of some 3 GiB can still fill its head.
 
 **Tests.** `a_growing_stack_keeps_its_head_small` failed at round 528 of 3,000, and `the_short_runs_of_a_stack_are_joined` failed on a real cluster. **The cost** is that a stack writes each element up to a few times. A list that only grows has one run, and pays nothing.
+
+**Reruns.** On 0.4.0 the tester's script stopped at an error in round 7,072, but its last check passed, so it did not report the bug. After the fix, one run made all 9,000 rounds. Its control was not run.
