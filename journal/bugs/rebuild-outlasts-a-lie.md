@@ -39,4 +39,4 @@ After the fix, 300 of 300 real runs passed, and the slowest took 17 s. The teste
 
 ## Cost
 
-A peer that is forked, or can't store a new map, gets a new connection at growing pauses. A silent peer gets a request from each merging replica every second or two.
+A peer that is forked, or can't store a new map, gets a new connection at growing pauses. The network keeps its last good address meanwhile, so that needs no DNS. A silent peer gets a request from each merging replica every second or two.

@@ -102,6 +102,9 @@ fn the_last_good_address_serves_while_lookups_fail() {
         rig.restart_server();
         rig.until_connected();
     }
+    rig.client.disconnect(NODE);
+    rig.client.connect(NODE, &rig.node);
+    rig.until_connected();
     rig.client.reset();
     rig.client.connect(NODE, &rig.node);
     rig.until_connected();

@@ -163,8 +163,11 @@ impl Endpoint {
         self.dialler.schedule(id, Some(now));
     }
 
-    /// Ends the session to `id` at once, and stops dialling. No event follows.
+    /// Ends the session to `id` at once, and stops dialling. No event follows. It remembers where the peer was last reached.
     pub fn disconnect(&mut self, id: NodeId) {
+        let reached =
+            self.dialler.peers.get(&id).and_then(|it| Some((it.name.clone(), it.last_good?)));
+        self.dialler.remembered.extend(reached);
         self.forget(id);
         self.ended.retain(|event| !matches!(event, Event::Disconnected(node, _) if *node == id));
     }
