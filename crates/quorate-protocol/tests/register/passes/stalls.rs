@@ -2,12 +2,14 @@
 
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::bounds::State::{Accepted, Copied, Final};
+use quorate_protocol::formats::head_start::HeadStart;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Request;
 use quorate_protocol::incarnation::Condition::{Lost, Unproven, Voting};
 use quorate_protocol::incarnation::Remedy;
-use quorate_protocol::map::NodeId;
+use quorate_protocol::map::{NodeId, SlotSet};
 use quorate_protocol::replica::pass::{Cause, Phase, Settings};
 use quorate_protocol::time::MILLISECOND;
 
@@ -264,20 +266,21 @@ fn a_lost_disk_waits_for_no_writer_while_too_few_vote() {
     assert_eq!(bench.member.bounds().endorsed, ballot(15));
 }
 
-/// The key is written again between its lookup and its fetch. An operator would be told to salvage the group.
+/// Peers 1 and 2 replace an unchosen top between its lookup and its fetch. An operator would be told to salvage
+/// the group.
 #[test]
 fn members_that_have_replaced_a_top_are_not_called_lost() {
     let mut bench = merging(Lost, [Voting; 3]);
     bench.member.passes.set_informed(true);
-    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
-    bench.each([1, 2], |peer| peer.stance.bounds.watermark = ballot(16));
-    bench.peer(3).hold(&put(15), Accepted);
-    bench.each(PEERS, |peer| peer.forged = Some(Held::Batched(put(15), 0).signed()));
+    bench.each([1, 2], |peer| peer.hold(&put(15), Accepted));
+    bench.peer(3).hold(&put(10), Final);
+    bench.each(PEERS, |peer| peer.forged = Some(Held::Batched(put(10), 0).signed()));
     for _ in 0..300 {
         bench.step();
         assert!(!matches!(bench.cause(), Some(Cause::Lost(_))));
     }
-    assert!(bench.member.votes());
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    assert!(votes_in_the_end(&mut bench));
 }
 
 /// A damaged disk with 200 keys, beside two voters and peer 3, which merges too.
@@ -320,4 +323,16 @@ fn a_lost_disk_blames_no_writer_while_its_comparison_goes_on() {
         step_slowly(&mut bench);
     }
     assert_eq!(bench.member.progress(bench.now, NAMESPACE).unsettled_keys, 1);
+}
+
+/// The other members that had peer 1's head start have left, or lost their disks.
+#[test]
+fn a_namespace_in_which_a_needed_peer_cannot_count_holds_up_no_other() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    let (slots, horizon) =
+        (SlotSet::from_fn(|it| it % 2 == 0), Horizon { ballot: ballot(15), clock: 9 });
+    let start = HeadStart { slots, watermark: ballot(15), horizon, ripe: ballot(15) };
+    bench.peer(1).evidence.head_starts = Some([start].into_iter().collect());
+    assert!(!votes_in_the_end(&mut bench));
+    assert!(bench.member.passes.has_resumed(bench.now));
 }

@@ -143,6 +143,8 @@ struct Wanted {
     fetched: SmallVec<[Held; 1]>,
     /// The members that have answered a fetch.
     tried: SmallVec<[usize; 2]>,
+    /// Whether one of them gave another write than it had shown.
+    is_replaced: bool,
     stage: Stage,
 }
 
@@ -212,7 +214,15 @@ impl Lookup {
         let wanted = |&id: &Id| {
             let before = Own::of(cx, pass, id);
             let (fetched, tried) = Default::default();
-            Wanted { id, before, stored: None, fetched, tried, stage: Stage::Asking }
+            Wanted {
+                id,
+                before,
+                stored: None,
+                fetched,
+                tried,
+                is_replaced: false,
+                stage: Stage::Asking,
+            }
         };
         let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
         let (namespace, is_stored) =
@@ -300,6 +310,10 @@ impl Lookup {
     ) {
         let key = &mut self.keys[index];
         if !matches!(key.stage, Stage::Ended) {
+            let shown = self.heard.iter().find(|it| it.member == member).map(|it| it.tops[index].0);
+            let given = write.as_ref().map(|it| it.rank());
+            key.is_replaced |=
+                given.zip(shown).is_some_and(|(a, b)| a.fingerprint != b.fingerprint);
             key.take(member, write);
             (key.stage, self.heard_at, self.stale_at) = (Stage::Asking, now, 0);
         }
@@ -548,7 +562,7 @@ impl Lookup {
         }
         if !key.tried.is_empty() {
             let losers = evidence.discount_orphans(cx, pass, key);
-            pass.note_losers(key.id, losers);
+            pass.note_losers(key.id, losers.filter(|_| !key.is_replaced));
         }
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {

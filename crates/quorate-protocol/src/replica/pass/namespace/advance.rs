@@ -385,7 +385,7 @@ impl Pass {
     }
 
     /// Whether its merge has long been held back by something that is wrong with this namespace alone: a key or
-    /// a ceiling that takes a writer, or members that have not merged it for that reason.
+    /// a ceiling that takes a writer, members that have not merged it for that reason, or ones that can't count in it.
     pub(in crate::replica::pass) fn waits_for_writer(&self, now: Micros, view: &View) -> bool {
         let (faults, covers) = (view.faults(), self.covers(view));
         let conditions = || covers.iter().map(|it| (it.member, it.condition));
@@ -398,8 +398,13 @@ impl Pass {
         let declared = view.allowances.declared.iter().copied();
         let others = (0..view.size()).filter(is_exhausted).chain(declared);
         let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
-        let is_heard =
-            |at: usize| conditions().any(|it| it.0 == at) || self.session(at).stance().is_some();
+        let is_estranged = |at: &usize| {
+            self.session(*at).listed().is_some() && self.listed_horizon(view, *at).is_none()
+        };
+        let is_heard = |at: usize| {
+            conditions().any(|it| it.0 == at)
+                || self.session(at).stance().is_some() && !is_estranged(&at)
+        };
         let has_everyone = (0..view.size()).all(is_heard) && view.admits(conditions());
         let lacks_voters = !faults.is_quorum(voters) && !has_everyone;
         let ceiling = self.books.acceptor.staged_ceiling();
@@ -412,8 +417,6 @@ impl Pass {
         let lacks_ceiling = ahead().next().is_some() || (0..view.size()).any(is_behind);
         let needs_writer =
             self.agenda.offered().is_some() || lacks_ceiling && self.agenda.len() == 0;
-        let is_estranged =
-            |at: &usize| self.session(*at).listed().is_some_and(|it| !self.can_count(view, it));
         let needs_writer =
             needs_writer || faults.include_honest((0..view.size()).filter(is_estranged));
         // A copy that lacks a key would stop the switch, and with it every namespace.
