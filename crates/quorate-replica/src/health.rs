@@ -230,3 +230,36 @@ impl Collector for Scrape {
         by_peer("peer_lies", "Invalid things that the peer has sent.", counter, &|f| f.lies)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey};
+    use quorate_protocol::map::Node;
+    use quorate_protocol::placement::first_map;
+    use quorate_protocol::status::Wait;
+
+    use super::*;
+
+    #[test]
+    fn a_voter_is_not_ready_while_it_has_a_namespace_to_merge() {
+        let key = SecretKey::from_seed([9; 32]);
+        let nodes = [0, 1, 2, 3].map(|n: u8| {
+            let (name, address) = (format!("s{n}"), format!("s{n}:1"));
+            Node { name, provider: "p".into(), address, key: PublicKey([n; 32]) }
+        });
+        let body = first_map(Cluster { operator: key.public(), nonce: 0 }, 1, &nodes).unwrap();
+        let (map, health) = (Map::sign(body, &key).unwrap(), Health::new());
+        let is_ready = |wait| {
+            health.publish(
+                Status { wait, ..Status::idle(&map) },
+                &map,
+                &Endpoint::new(&key).unwrap(),
+            );
+            health.ready().is_ok()
+        };
+        let (missing, lost) = Default::default();
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, needs_salvage: false };
+        assert!(is_ready(None) && !is_ready(Some(wait)));
+    }
+}

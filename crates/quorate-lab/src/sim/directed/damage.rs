@@ -163,6 +163,9 @@ pub fn swapped_beside_damage(world: &mut World) {
     world.wait_for_giving_up();
     let wait = world.servers[&second].machine.as_ref().and_then(|it| it.status().wait);
     world.expect(wait.is_some_and(|it| it.needs_salvage), "the newcomer asks for no salvage");
+    let standing = world.servers[&second].standing.as_ref();
+    let holds_up_change = standing.is_some_and(|it| it.is_voting() && it.adopting);
+    world.expect(holds_up_change, "the change could settle, or no other namespace is served");
     world.perform(1, Get, 0, &[C, second, L]);
 }
 
