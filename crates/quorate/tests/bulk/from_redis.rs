@@ -158,7 +158,10 @@ fn it_counts_no_lifetime_from_a_wrong_clock() {
     let cluster = TestCluster::start(1);
     let mut source = Valkey::start(cluster.dir.path(), "");
     source.run("SET session v EX 500");
-    let slow = format!("REDISCLI_AUTH={PASSWORD} faketime -m --exclude-monotonic -f -600");
+    let slow = format!(
+        "REDISCLI_AUTH={PASSWORD} LD_PRELOAD='/usr/$LIB/faketime/libfaketimeMT.so.1' \
+         FAKETIME=-600 DONT_FAKE_MONOTONIC=1"
+    );
     let script = format!(r#"{slow} "$0" import --from '{}'"#, source.url);
     fails(pipes::shell(&cluster, &script), "clock");
 }

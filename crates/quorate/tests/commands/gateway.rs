@@ -29,7 +29,9 @@ use std::time::Duration;
 use quorate_client::ClientConfig;
 use rustix::process::Signal;
 
-use crate::harness::{Background, Dev, QUORATE, command, eventually, finish, kill, signal};
+use crate::harness::{
+    Background, Dev, QUORATE, command, eventually, finish, kill, shift_clock, signal,
+};
 
 struct Peer(BufReader<TcpStream>);
 
@@ -102,12 +104,8 @@ impl Gateway {
 
     /// One whose wall clock is off by `offset`, such as `-1.0s`.
     fn skewed(dev: &Dev, name: &str, offset: &str) -> Self {
-        // The `faketime` program would pass no signal on.
-        let library =
-            finish(Command::new("faketime").args(["-m", "now", "printenv", "LD_PRELOAD"]), b"");
         let mut command = patient_command(dev, name, "");
-        command.env("LD_PRELOAD", library.ok().trim());
-        command.envs([("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")]);
+        shift_clock(&mut command, offset);
         Self::run(dev, &format!("{name}.log"), &mut command)
     }
 
@@ -390,11 +388,12 @@ fn a_certificate_that_is_not_valid_today_replaces_no_other() {
     let dev = Dev::start("--gateways 0");
     let issue = |name: &str, clock: &str| {
         let line = format!(
-            "-f {clock} openssl req -x509 -days 30 -subj /CN={name} -newkey ed25519 -nodes \
+            "req -x509 -days 30 -subj /CN={name} -newkey ed25519 -nodes \
              -keyout key -out cert -addext subjectAltName=IP:127.0.0.1"
         );
-        let mut faketime = Command::new("faketime");
-        finish(faketime.args(line.split(' ')).current_dir(dev.dir()), b"").ok();
+        let mut openssl = Command::new("openssl");
+        finish(shift_clock(&mut openssl, clock).args(line.split(' ')).current_dir(dev.dir()), b"")
+            .ok();
     };
     issue("first-name", "+0");
     let gateway = Gateway::with(&dev, "gateway.log", "--tls-cert cert --tls-key key");

@@ -205,11 +205,7 @@ impl Dev {
 
     /// Runs the command with a clock that is fast.
     pub fn run_an_hour_ahead(&self, line: &str) -> Ran {
-        let (real, mut faked) = (self.command(line), Command::new("faketime"));
-        faked.args(["-m", "--exclude-monotonic", "-f", "+1h"]).current_dir(self.dir());
-        faked.arg(real.get_program()).args(real.get_args());
-        faked.envs(real.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        finish(&mut faked, b"")
+        finish(shift_clock(&mut self.command(line), "+1h"), b"")
     }
 
     /// What `status` says of the node.
@@ -230,4 +226,11 @@ impl Drop for Dev {
             eprintln!("{log}\nThe cluster's files are kept in {}", self.dir().display());
         }
     }
+}
+
+/// Sets the command's wall clock off by `offset`, such as `-1.0s`. The program `faketime` would pass no signal on,
+/// and fails if a killed process with the same id has left its semaphore behind.
+pub fn shift_clock<'a>(command: &'a mut Command, offset: &str) -> &'a mut Command {
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.envs([("FAKETIME", offset), ("DONT_FAKE_MONOTONIC", "1")])
 }

@@ -48,7 +48,11 @@ pub(crate) fn restore(node: &NodeEntry) {
 }
 
 pub(crate) fn hide_copy(node: &NodeEntry) {
-    fs::remove_file(node.data_dir.join(quorate_store::BIRTH_FILE)).unwrap();
+    let birth = node.data_dir.join(quorate_store::BIRTH_FILE);
+    // An empty disk has none.
+    if birth.exists() {
+        fs::remove_file(birth).unwrap();
+    }
 }
 
 pub(crate) fn restore_files(node: &NodeEntry) {
