@@ -25,3 +25,7 @@ The fix of absorption changed the schedule, and that seed gave 5.6%. Our first g
 
 Most of the difference is votes. A client that falls idle leaves a batch's votes with every member unless all have voted, and a slow member never has. It now leaves them only with the voters.
 Those include f+1 honest members. A member that accepts the batch later adds its own receipt, and one that never gets it has no use for votes. Raising the test's limit was turned down.
+
+## Sweeps
+
+After all these changes, 2 of the 2,000 seeds from 730000 stalled, and none failed a check of safety. In 730097 a merge never ended. In 731128, with room for one open write and one kept reply, the last audit of the accounts timed out. Neither was traced.

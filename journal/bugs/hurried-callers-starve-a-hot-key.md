@@ -19,3 +19,5 @@ Merging only transactions with similar deadlines was turned down. It needs a gue
 ## Test and cost
 
 `callers_that_keep_giving_up_do_not_starve_one_that_waits` failed before. Newcomers wait for one more attempt after such an abort.
+
+The tester's script failed on 0.4.0, and then passed three times. The patient callers committed 161 to 168 payments and lost none, against 573 when the hurried ones pay another merchant.

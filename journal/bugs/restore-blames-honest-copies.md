@@ -21,3 +21,5 @@ A liar gains nothing by the refusal, which it could also cause by staying silent
 ## Test and cost
 
 `one_members_horizon_makes_no_copy_outdated` failed before. It costs nothing.
+
+The tester's script failed on 0.4.0, and then passed three times, as did its control. Its wait for the copies to vote had to go, since a restored member no longer votes before this command.
