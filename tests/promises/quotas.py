@@ -98,7 +98,9 @@ def main() -> None:
             neighbour = thread.submit(swap_next_door, cluster, other, stop)
             try:
                 check(cluster, replies)
-                require(cluster.attempt("put", "more", "1").returncode == 3, "the quota is open")
+                # Less than one value fits, and small keys use that up.
+                small = (cluster.attempt("put", f"more{n}", "1") for n in range(len(VALUE) // 400))
+                require(any(put.returncode == 3 for put in small), "the quota is open")
             finally:
                 stop.set()
         swaps = len(neighbour.result())
