@@ -137,3 +137,24 @@ fn a_merged_attempt_does_not_wait_for_its_clients_window() {
     world.is_jammed = true;
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
 }
+
+/// The record is an abort receipt, which counts towards the quota for 30 days.
+#[test]
+#[should_panic(expected = "the conflict has left a record")]
+fn known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees() {
+    let mut world = World::new();
+    let client = world.client(true, PATIENCE);
+    ["price", "rate"].into_iter().for_each(|name| world.put(name, vec![1]));
+    let mut keys = declare("price rate");
+    keys[1].may_write = false;
+    keys[1].required = world.wait(client.watch(world.deadline(), "rate".into())).ok();
+    world.hold(|_, ask| ask == Ask::Lock);
+    let call = client.transact_declared(world.deadline(), keys, |all| all[0] = None);
+    world.pass(20 * MILLISECOND);
+    world.put("rate", vec![2]);
+    world.heal();
+    assert!(world.wait(call).unwrap().is_none());
+    world.pass(SECOND);
+    let records = world.registers.tops().filter(|(id, _)| !crate::world::is_status(*id));
+    assert_eq!(records.count(), 2, "the conflict has left a record");
+}

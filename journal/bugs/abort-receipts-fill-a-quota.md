@@ -1,0 +1,21 @@
+# Abort receipts fill a small quota (open)
+
+**Found by** an independent tester, a model, in 0.4.0. It needs no fault.
+
+**How it shows.** Callers watch about 100 small keys, which another gateway changes. The conflicts fill a quota of 1 MiB in 80 s. With every key deleted, `SET` is still refused.
+
+**Cause.** An attempt that aborts after its first intent leaves a receipt of at least 424 B for 30 days, and the quota counts it.
+
+**Why it is open.** A restore can bring back the intent without its status entry. Only the receipt then shows that the attempt aborted, and without it the intent counts as committed. These designs were thought through, and none was built.
+
+| Idea | Why not |
+|---|---|
+| Let the receipt expire after a grace, if nobody was told the attempt's id | That serves `resolve`. But a copy that is over a day old could then commit a payment which had been refused |
+| The same, only if the status record and all keys are in one group | A later change of the map can part them, and the restore of one group then has the same effect |
+| Delete receipts when the namespace is full | The same again, and any writer could bring it about |
+| Leave receipts out of the quota | A server can't tell them from other records, so a tenant could store anything that way |
+| One record for many aborts | It is about twenty times smaller, but still grows, and every abort rewrites it |
+
+A real fix must do without the receipt: for example, a client could decide each intent from before a restore's era by something else than the absence of a record.
+
+**Test.** `known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees` is expected to fail.
