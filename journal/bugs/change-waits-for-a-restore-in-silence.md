@@ -10,3 +10,4 @@
 `cluster restore` also takes a group that is being removed, and no switch begins while the servers that gain keys still count as copies. It costs nothing.
 
 **Test.** `a_change_says_that_it_waits_for_a_restore_and_goes_on_after_it` failed before.
+The tester's script waits for the copies to vote, which they no longer do. With `cluster restore` added after the advice, it passed once on copied files and once on snapshots.

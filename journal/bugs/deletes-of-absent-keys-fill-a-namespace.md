@@ -16,3 +16,4 @@
 **Cost.** In a full namespace, a `DEL` of small values and absent keys together is now refused.
 
 **Test.** `deletes_of_many_absent_keys_leave_no_records` failed before.
+The tester's script failed on 0.4.0, and then passed three times, and with its control.

@@ -29,3 +29,6 @@ One commit takes at most a sixty-fourth of the free space from peers, or an eigh
 ## Tests
 
 `a_rebuild_stages_no_more_at_once_than_the_reserve_could_take` and `a_copy_of_moving_slots_leaves_the_reserve_to_deletes`.
+Both fail without the fix. The tester's two scripts failed at their first try on 0.4.0, and then passed twelve tries each, and their controls.
+
+The stage `quotas` of the promises had once ended with a replica that did not vote. That did not recur in 30 runs. Seven of them shared three cores with about twenty other clusters, and failed early, since their writers never reached the quota. The other 23 passed.

@@ -12,4 +12,4 @@
 |---|---|
 | The command repeats itself until the group votes | An override that was signed offline would still be lost, and a merge can take hours |
 
-**Test.** `one_salvage_brings_back_a_group_that_was_added`.
+**Test.** `one_salvage_brings_back_a_group_that_was_added`. It fails without the fix. The tester's script failed on 0.4.0, and then passed three times, and with its control.
