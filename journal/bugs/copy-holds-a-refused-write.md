@@ -24,3 +24,5 @@ So a caller that is cut off for longer than the command's timeout, while no othe
 **The cost.** A copy with undecided writes takes one more get of each, and a reader's takes one timeout more if no writer is connected. Each get's result is 40 bytes larger in memory.
 
 **The tests** begin with `a_copy_gives_up_an_undecided_write`.
+
+The tester's script passed three times after the fix, as did its control.

@@ -21,3 +21,5 @@ A cursor holds the later of that era and its namespace's last recovery, in the f
 **What is left.** Old copies of all of a group's disks look like a reboot until `cluster restore` has run. A stream that runs in between gives what they hold, and is refused once the command has run.
 
 **The test** is `cursors_and_checkpoints_end_with_the_loss_of_every_disk`.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

@@ -17,3 +17,5 @@ Earlier exports, whose mark is `true`, import as before.
 Added lines can hide as many lost ones, and a file that has lost both its ends looks like one that a user wrote. A backup has neither gap.
 
 **The test** is `import_refuses_an_export_that_has_lost_lines`. Earlier releases refuse the new mark.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

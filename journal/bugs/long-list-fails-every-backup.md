@@ -24,3 +24,5 @@
 `import --keep-changes` would then have left the key out. It now reads the key again, and keeps its draft.
 
 **The tests** are in `crates/quorate/tests/bulk/long_lists.rs`.
+
+The tester's script failed on 0.4.0, and then passed three times. The test of parts was seen to fail without the fix. Those of memory and of the conditional put were not.

@@ -28,3 +28,5 @@ The error says to delete the checkpoint, after which an import puts every absent
 `restore` keeps no checkpoint, and compares values.
 
 **The tests** are in `crates/quorate/tests/commands/reruns.rs`: `a_resumed_import_puts_a_begun_key_whose_old_value_has_expired`, `an_import_resumes_from_a_checkpoint_in_the_format_of_0_3_0`, and the two that begin with `an_import_that_is_resumed_after`.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

@@ -31,3 +31,5 @@ A first fix only named B before it went on, which nobody reads in a script. Now 
 It does not stop if a revoked credential has the key, since the second rotation is then urgent.
 
 **The tests** are in `crates/quorate/tests/commands/rotation/interrupted.rs`, and `a_damaged_rotation_record_does_not_pass_for_mending_a_restore`.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

@@ -13,6 +13,6 @@
 | Call an old record decided on f+1 holders | A thief and a liar could then plant one, which is what a revocation must rule out |
 | Let offers run faster | Their rate is what bounds the work that a liar can cause a gateway |
 
-**What is left.** The command takes as long as those writes do. The thief's sessions end at once, as before.
+**What is left.** The command takes as long as those writes do. In the tester's script, on three crowded cores, it succeeded after 508 s, and the script allows 45. The thief's sessions end at once, as before.
 
 **The test** of the rule is `only_new_keys_at_more_than_f_members_are_headway`. Only the tester's script has the whole case.

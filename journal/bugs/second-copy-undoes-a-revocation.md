@@ -15,3 +15,5 @@ Failing and asking for `--keep`, as the tester suggested, lost because `revoke` 
 **The cost.** A credential that was issued between the restore and the repeat needs `share`, as it would have with no restore.
 
 **The test** is `another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation`.
+
+The tester's script passed three times after the fix, as did its control.

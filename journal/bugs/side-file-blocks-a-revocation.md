@@ -12,3 +12,5 @@ Decoding both lossily, as the tester suggested, would have left the flips in the
 If the damaged line is the thief's own, the command still asks for `--unlisted` or the credential's file. Taking any key once the list is damaged was rejected, since a mistyped key would then be reported as revoked.
 
 **The test** is `a_flipped_bit_in_a_side_file_blocks_no_revocation`. The fix costs nothing.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

@@ -15,3 +15,5 @@ Files and backups carry deadlines and no lifetimes, so no clock changes those.
 
 The same tester found that a Redis at its `maxmemory` refuses `MULTI`, which gave an error of 240 kB. That is now one line, which says to raise the limit.
 Reading without `MULTI` could pair a value with another's deadline. The project has no test of this, since Valkey does not refuse.
+
+The tester's script passed three times after the fix, as did its control.

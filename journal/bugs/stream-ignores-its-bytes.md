@@ -13,3 +13,5 @@ Each group has its own window, since one that is down would otherwise shrink eve
 **The cost.** At most 16 lists of a group are read at once.
 
 **The test** of memory is `a_stream_holds_few_long_lists_at_once`. Only the tester's script has the slow link.
+
+Both scripts failed on 0.4.0, and then passed three times, with a peak of under 140 MB. The project's test was not seen to fail without the fix.

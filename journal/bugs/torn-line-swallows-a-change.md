@@ -13,3 +13,5 @@ SIGTERM and SIGINT wait for the line's end, since a pipe can't be cut. They wait
 Only adding a newline was rejected, since a strict reader would stop at the broken line for good.
 
 **The tests** are `a_resumed_stream_cuts_off_a_torn_line_and_nothing_else` and `a_stream_that_is_stopped_ends_its_line`. The cost is a lock for each line.
+
+The testers' scripts for the first case showed it on 0.4.0, and then passed three times, as did their controls.

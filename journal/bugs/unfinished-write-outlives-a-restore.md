@@ -14,3 +14,5 @@ Waiting for one ballot from the command's clock lost, since writers' clocks may 
 **What is left.** A watermark stands still during an override, and can on full disks. Those are just the times at which a restore is needed, so after 30 seconds the command says so and goes on.
 
 **The test** is `an_overwriting_restore_outlasts_a_write_that_reached_one_server`.
+
+The tester's script passed three times after the fix, as did its control.
