@@ -14,6 +14,7 @@ Each other field of a replica's status was then checked against the verdict. One
 `can-stop` and `status --strict` were not fooled, since it called itself behind. But the margin counted it, and `/readyz` called it ready, which is what a rolling replacement of disks waits for. It is now `merging`, and does neither.
 
 The tests are `a_member_that_is_cut_off_in_either_direction_is_not_relied_on`, `a_member_that_has_yet_to_merge_a_namespace_adds_no_margin` and `a_voter_is_not_ready_while_it_has_a_namespace_to_merge`.
+They were not run without the fix. The tester's script failed on 0.4.0, and then passed three times. Its control passed too.
 
 | Option that lost | Why |
 |---|---|

@@ -1,6 +1,6 @@
 # Merges stalled around a change of the map
 
-The simulator found each of these once. 0.4.0 has them. The tests are in `tests/register/passes/stalls.rs`, and failed without their fixes.
+The simulator found each of these once. 0.4.0 has them. The tests are in `tests/register/passes/stalls.rs`. Their earlier forms were marked as expected to fail.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
