@@ -49,11 +49,14 @@ impl Attack for ForgedHorizons {
     fn tamper(&self, scene: &mut Scene, honest: &Reply) -> Option<Lie> {
         let (mut lie, me) = (endorse(scene, honest, |bounds| bounds.ceiling)?, scene.node()?);
         let Reply::Pass { message, .. } = &mut lie else { return None };
-        let members = scene.map.layout.members(scene.map.layout.group_with(me)?);
+        let (layout, group) = (&scene.map.layout, scene.map.layout.group_with(me)?);
+        let members = layout.members(group);
+        let scope = Scope::of(scene.map, layout, group, layout.slots_of(me));
         let place = members.iter().position(|it| *it == me)? as u16;
         for evidence in message.reports.iter_mut().map(|it| &mut it.evidence) {
             let own = (place, evidence.endorsement.clone()?);
-            evidence.certificates[0] = Some(HorizonCertificate(vec![own; members.len()]));
+            let (scope, endorsements) = (scope.clone(), vec![own; members.len()]);
+            evidence.certificates.0 = vec![HorizonCertificate { scope, endorsements }];
         }
         (!message.reports.is_empty()).then_some(Lie::instead(lie))
     }

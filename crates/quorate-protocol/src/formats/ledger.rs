@@ -1,5 +1,7 @@
 //! What a replica stores about a whole namespace, for one set of slots.
 
+use std::cmp::Reverse;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::{Ballot, Era};
@@ -123,6 +125,25 @@ impl Ledger {
         self.head_starts = each.filter(|it| !self.has_caught_up_with(it)).collect();
     }
 
+    /// The highest horizon, and the highest ripe part, that all of these slots have.
+    pub fn horizon_of(&self, slots: &SlotSet) -> (Horizon, Ballot) {
+        let (ballot, clock) =
+            (self.shared(slots, |it| it.horizon.ballot), self.shared(slots, |it| it.horizon.clock));
+        let ripe = self.shared(slots, |it| it.ripe);
+        (self.horizon.join(Horizon { ballot, clock }), self.ripe.max(ripe))
+    }
+
+    /// The highest `part` that head starts give to every one of these slots.
+    fn shared<T: Ord + Default>(&self, slots: &SlotSet, part: fn(&HeadStart) -> T) -> T {
+        let (mut starts, mut rest) = (Vec::from_iter(self.head_starts.iter()), slots.clone());
+        starts.sort_by_key(|it| Reverse(part(it)));
+        let completes = |start: &&HeadStart| {
+            rest = rest.without(&start.slots);
+            rest.count() == 0
+        };
+        starts.into_iter().find(completes).map(part).unwrap_or_default()
+    }
+
     /// Whether a head start adds nothing to the set's own bounds.
     pub fn has_caught_up_with(&self, start: &HeadStart) -> bool {
         start.is_reached_by(self.horizon, self.ripe) && self.watermark >= start.horizon.ballot
@@ -130,10 +151,8 @@ impl Ledger {
 
     /// Whether all the slots of a peer's head start have its horizon here.
     pub fn has_horizon_of(&self, start: &HeadStart) -> bool {
-        let reaching =
-            self.head_starts.iter().filter(|it| start.is_reached_by(it.horizon, it.ripe));
-        start.is_reached_by(self.horizon, self.ripe)
-            || reaching.fold(start.slots.clone(), |rest, it| rest.without(&it.slots)).count() == 0
+        let (horizon, ripe) = self.horizon_of(&start.slots);
+        start.is_reached_by(horizon, ripe)
     }
 
     /// The highest horizon of any slot.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::sync::ledgers::StoredSet;
+use super::sync::ledgers::{StoredSet, add_scopes};
 use super::{Disk, Marker};
 use crate::crypto::{PublicKey, Signed, encode};
 use crate::fact::{Fact, Topic};
@@ -42,8 +42,10 @@ pub(crate) enum Name {
     Sets,
     /// A namespace's ledger, in the set with this first slot.
     Ledger(u16, Namespace),
-    /// The certificates of that ledger's horizon.
+    /// The certificates of that ledger's horizon, as 0.4.0 stored them.
     Horizon(u16, Namespace),
+    /// The certificates of a ledger's horizons. It replaces [`Name::Horizon`].
+    Certificates(u16, Namespace),
 }
 
 impl Name {
@@ -257,6 +259,7 @@ impl Notes {
     pub(crate) fn read(stored: Vec<Note>) -> Result<Self, Damaged> {
         let (mut notes, mut sets) = (Self::default(), None::<Vec<SlotSet>>);
         let (mut ledgers, mut horizons) = (BTreeMap::new(), BTreeMap::new());
+        let mut certificates = BTreeMap::new();
         for (name, value) in stored {
             match decode(&name)? {
                 Name::Identity => notes.identity = Some(decode(&value)?),
@@ -267,6 +270,7 @@ impl Notes {
                 Name::Sets => sets = Some(decode(&value)?),
                 Name::Ledger(set, of) => _ = ledgers.insert((set, of), decode(&value)?),
                 Name::Horizon(set, of) => _ = horizons.insert((set, of), decode(&value)?),
+                Name::Certificates(set, of) => _ = certificates.insert((set, of), decode(&value)?),
                 Name::Fact(topic) if !topic.is_obsolete() => notes.facts.push(decode(&value)?),
                 name @ (Name::Fact(_)
                 | Name::Cursor(_)
@@ -279,14 +283,20 @@ impl Notes {
         }
         let mut gather = |slots: SlotSet| {
             let own = ledgers.extract_if(.., |(set, _), _| Some(*set) == slots.first());
-            let paired =
-                own.map(|(name, it)| (name.1, (it, horizons.remove(&name).unwrap_or_default())));
+            let paired = own.map(|(name, ledger)| {
+                let old = horizons.remove(&name).zip(notes.map.as_ref());
+                let old = old.map(|(old, map)| add_scopes(old, &map.body, &slots));
+                (name.1, (ledger, certificates.remove(&name).or(old).unwrap_or_default()))
+            });
             StoredSet { ledgers: paired.collect(), slots }
         };
         notes.sets = sets.map(|sets| sets.into_iter().map(&mut gather).collect());
         // Damage can bring back the notes of sets that are gone.
         notes.obsolete.extend(ledgers.into_keys().map(|(set, of)| Name::Ledger(set, of)));
         notes.obsolete.extend(horizons.into_keys().map(|(set, of)| Name::Horizon(set, of)));
+        notes
+            .obsolete
+            .extend(certificates.into_keys().map(|(set, of)| Name::Certificates(set, of)));
         Ok(notes)
     }
 

@@ -6,7 +6,7 @@ use super::quorum::Faults;
 use crate::crypto::Signed;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::{Bounds, Horizon};
-use crate::formats::horizon::{Endorsement, HorizonCertificate};
+use crate::formats::horizon::{Endorsement, HorizonCertificate, Scope};
 
 /// Whether a vote or an endorsement by `member` counts for a replica that knows these incarnations. Of those
 /// that do, none is superseded by another's.
@@ -53,13 +53,14 @@ pub fn stated_grace(faults: Faults, stated: &[(usize, u32)]) -> Option<u32> {
 
 /// The certificate of the 2f+1 endorsements that are highest by `part`. Each member has one.
 pub fn certify<T: Ord>(
-    faults: Faults,
+    scope: &Scope,
     endorsements: &[(usize, &Signed<Endorsement>)],
     part: impl Fn(&Endorsement) -> T,
 ) -> Option<HorizonCertificate> {
-    let mut best = endorsements.to_vec();
+    let (faults, mut best) = (scope.faults(), endorsements.to_vec());
     best.sort_by_key(|(_, endorsement)| Reverse(part(&endorsement.body)));
     let is_enough = |count: &usize| faults.is_quorum(best[..*count].iter().map(|it| it.0));
     let chosen = best[..(1..=best.len()).find(is_enough)?].iter();
-    Some(HorizonCertificate(chosen.map(|&(member, it)| (member as u16, it.clone())).collect()))
+    let endorsements = chosen.map(|&(member, it)| (member as u16, it.clone())).collect();
+    Some(HorizonCertificate { scope: scope.clone(), endorsements })
 }

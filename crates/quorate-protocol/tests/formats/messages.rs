@@ -10,7 +10,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::era::{EraCertificate, EraReport, EraSummary, Holdup};
 use quorate_protocol::formats::head_start::HeadStart;
-use quorate_protocol::formats::horizon::HorizonCertificate;
+use quorate_protocol::formats::horizon::{Certificates, HorizonCertificate, Scope};
 use quorate_protocol::formats::messages::{
     Ask, Body, Certified, Prepare, Recall, Round, Shown, Tell, Verdict,
 };
@@ -59,7 +59,9 @@ fn bounds() -> Bounds {
 
 fn report() -> Report {
     let stance = Stance { condition: Condition::Voting, bounds: bounds(), restored: BALLOT };
-    let certificates = [Some(HorizonCertificate(vec![(1, endorsement())])), None, None];
+    let scope = Scope { members: vec![(NodeId(1), ceiling().body.signer)], slots: slots() };
+    let endorsements = vec![(0, endorsement())];
+    let certificates = Certificates(vec![HorizonCertificate { scope, endorsements }]);
     let Bounds { watermark, horizon, ripe, .. } = bounds();
     let head_starts =
         Some([HeadStart { slots: slots(), watermark, horizon, ripe }].into_iter().collect());

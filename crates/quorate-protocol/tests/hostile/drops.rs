@@ -1,13 +1,17 @@
 //! Dead keys leave whole replicas, and what clients and liars can then make of that.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::client::{Decision, Operation, Replacement, Write};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Ceiling;
+use quorate_protocol::formats::horizon::Certificates;
 use quorate_protocol::replica::{Machine, Tuning};
 use quorate_protocol::status::Cause;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -195,4 +199,34 @@ fn keys_are_dropped_after_a_writers_clock_was_once_ahead() {
     }
     wired.perform(1, dying(wired.group.now + GRACE));
     run_until_dropped(&mut wired);
+}
+
+/// Release 0.4.0 stored three certificates without their scopes, under another name.
+#[test]
+fn the_certificates_of_a_released_store_are_still_passed_on() {
+    const HORIZON: u8 = 14;
+    let mut wired = deleted();
+    run_until_dropped(&mut wired);
+    let (namespace, mut group) = (wired.group.writer(1).namespace, wired.group);
+    group.set_script(|_, _, _| NEVER);
+    group.run(SECOND);
+    let decode = |(name, note): (Vec<u8>, Vec<u8>)| {
+        let first = borsh::from_slice::<Certificates>(&note).ok()?.0.pop()?;
+        name.ends_with(&namespace.0).then_some((name, first))
+    };
+    let (name, stored) = group.disks[0].notes().unwrap().into_iter().find_map(decode).unwrap();
+    let old = borsh::to_vec(&[Some(&stored.endorsements), None, None]).unwrap();
+    let notes = vec![([&[HORIZON], &name[1..]].concat(), Some(old)), (name, None)];
+    group.disks[0].commit(&Commit { notes, ..Commit::default() });
+    group.restart(0);
+    let is_shown = Rc::new(Cell::new(false));
+    let seen = is_shown.clone();
+    group.set_script(move |from, to, reply| {
+        let Reply::Pass { message, .. } = reply else { return MILLISECOND };
+        let has_it = message.reports.iter().any(|it| it.evidence.certificates.0.contains(&stored));
+        seen.set(seen.get() || from == 0 && has_it);
+        if to == 0 { NEVER } else { MILLISECOND }
+    });
+    group.run(2 * SECOND);
+    assert!(is_shown.get());
 }

@@ -51,13 +51,14 @@ fn listed(store: &dyn WriteStore, top: Entry) -> Option<Rank> {
 
 impl Books {
     pub(super) fn new(view: &View, namespace: Namespace, stored: Stored) -> Self {
-        let Stored { ledger, certificates, open } = stored;
+        let Stored { ledger, mut certificates, open } = stored;
         let (settings, faults) = (view.settings.acceptor, view.faults());
-        let is_valid = |it: &HorizonCertificate| it.horizon().ballot >= ledger.restored;
+        certificates.0.retain(|it| it.horizon().ballot >= ledger.restored);
+        certificates.prune(&view.group().scope.slots);
         Self {
             namespace,
             acceptor: Acceptor::new(settings, faults, view.seed, ledger.ceiling, open),
-            certificates: certificates.map(|certificate| certificate.filter(is_valid)),
+            certificates,
             has_new_certificates: false,
             latest: ledger.clone(),
             in_flight: None,
@@ -250,14 +251,13 @@ impl Books {
             && self.latest.horizon.join(horizon) != self.latest.horizon
     }
 
-    /// Takes in a horizon that is known to be certified. Returns `false` if no ceiling covers it yet.
-    pub(super) fn raise_horizon(&mut self, horizon: Horizon) -> bool {
+    /// Takes in a horizon that is known to be certified. It is ignored until a ceiling covers it.
+    pub(super) fn raise_horizon(&mut self, horizon: Horizon) {
         let is_covered = horizon.ballot <= self.acceptor.staged_ceiling();
         if is_covered && self.is_raised_by(horizon) {
             self.edit(0).horizon = self.latest.horizon.join(horizon);
             self.acceptor.raise_minimum(horizon.ballot);
         }
-        is_covered
     }
 
     /// Takes in a ballot that is known to be ripe, as far as its horizon has reached that.
@@ -288,7 +288,15 @@ impl Books {
     }
 
     /// Forgets the head starts that the whole set has caught up with.
-    pub(super) fn review_head_starts(&mut self) {
+    ///
+    /// A horizon that every slot has is the set's own, as it is for a peer that has joined them otherwise.
+    pub(super) fn review_head_starts(&mut self, view: &View) {
+        if self.latest.head_starts.is_empty() {
+            return;
+        }
+        let (horizon, ripe) = self.latest.horizon_of(&view.group().scope.slots);
+        self.raise_horizon(horizon);
+        self.raise_ripe(ripe);
         let old = self.latest.head_starts.clone();
         if old.iter().any(|it| self.latest.has_caught_up_with(it)) {
             self.edit(0).set_head_starts(old.iter().cloned());
@@ -296,29 +304,41 @@ impl Books {
     }
 
     /// Whether a certificate shows more than those that it has.
-    pub(super) fn wants(&self, certificate: &HorizonCertificate) -> [bool; 3] {
-        let new = certificate.horizon();
-        let [by_ballot, by_clock, _] =
-            self.certificates.each_ref().map(|own| own.as_ref().map(|it| it.horizon()));
-        let by_ripe = self.certificates[2].as_ref().map(HorizonCertificate::ripe);
-        let is_valid = new.ballot >= self.latest.restored;
-        [
-            is_valid && by_ballot.is_none_or(|own| own.ballot < new.ballot),
-            is_valid && by_clock.is_none_or(|own| own.clock < new.clock),
-            is_valid && by_ripe.unwrap_or_default() < certificate.ripe(),
-        ]
+    pub(super) fn wants(&self, view: &View, certificate: &HorizonCertificate) -> bool {
+        certificate.horizon().ballot >= self.latest.restored
+            && self.certificates.lack(certificate, &view.group().scope.slots)
     }
 
-    /// The same for a certificate that has been checked, which it keeps for its peers.
-    pub(super) fn learn_certificate(&mut self, certificate: &HorizonCertificate) -> bool {
-        let is_covered = self.raise_horizon(certificate.horizon());
-        for (part, is_wanted) in self.wants(certificate).into_iter().enumerate() {
-            if is_covered && is_wanted {
-                self.certificates[part] = Some(certificate.clone());
-                self.has_new_certificates = true;
-                self.raise_ripe(certificate.ripe());
-                self.edit(0);
+    /// Whether a certificate's signers were once a group, if their signatures hold.
+    pub(super) fn knows_group_of(&self, view: &View, certificate: &HorizonCertificate) -> bool {
+        let mapped = || std::iter::once(&view.group().scope).chain(&view.group().other_scopes);
+        let held = self.certificates.0.iter().map(|it| &it.scope);
+        mapped().chain(held).any(|it| it.members == certificate.scope.members)
+            || mapped().any(|it| certificate.is_witnessed_by(it))
+    }
+
+    /// Takes in a certificate that has been checked, and keeps it for its peers. One of only some of its slots
+    /// gives those a head start. Returns `false` if no ceiling covers it yet.
+    pub(super) fn learn_certificate(
+        &mut self,
+        view: &View,
+        certificate: &HorizonCertificate,
+    ) -> bool {
+        let (horizon, ripe, own) =
+            (certificate.horizon(), certificate.ripe(), &view.group().scope.slots);
+        let is_covered = horizon.ballot <= self.acceptor.staged_ceiling();
+        if is_covered && self.wants(view, certificate) {
+            let slots = certificate.scope.slots.intersection(own);
+            if slots == *own {
+                self.raise_horizon(horizon);
+                self.raise_ripe(ripe);
+            } else {
+                self.add_head_start(HeadStart { slots, watermark: Ballot::ZERO, horizon, ripe });
             }
+            self.certificates.0.push(certificate.clone());
+            self.certificates.prune(own);
+            self.has_new_certificates = true;
+            self.edit(0);
         }
         is_covered
     }

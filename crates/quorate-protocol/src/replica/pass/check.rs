@@ -13,7 +13,6 @@ use crate::credential::Holder;
 use crate::crypto::{Claim, Cluster, Digest, PublicKey, Verified};
 use crate::formats::batch::BatchRoot;
 use crate::formats::batch::{Batch, HashedBatch, Held, SignedWrite};
-use crate::formats::horizon::Scope;
 use crate::formats::pass::{Body, Evidence, Reply, Report};
 use crate::formats::votes::Bitmap;
 use crate::formats::write::HashedWrite;
@@ -32,8 +31,6 @@ pub(super) struct Unchecked {
     pub(super) reply: Reply,
     /// Its sender's key.
     pub(super) sender: PublicKey,
-    /// Those that its horizons name.
-    pub(super) scopes: Vec<Scope>,
     /// What its request asked for.
     pub(super) keys: Vec<Key>,
     pub(super) roots: Vec<(Namespace, Digest)>,
@@ -122,7 +119,7 @@ impl Check {
 /// How many signatures these reports hold.
 pub(super) fn signatures_in(reports: &[Report]) -> usize {
     let count = |Evidence { ceiling, certificates, endorsement, .. }: &Evidence| {
-        let endorsements: usize = certificates.iter().flatten().map(|it| it.0.len()).sum();
+        let endorsements: usize = certificates.0.iter().map(|it| it.endorsements.len()).sum();
         endorsements + ceiling.iter().count() + endorsement.iter().count()
     };
     reports.iter().map(|report| count(&report.evidence)).sum()
@@ -170,9 +167,8 @@ impl Unchecked {
             (own.body.namespace == report.namespace).then_some(())?;
             claims.push(Claim::new(cluster, &self.sender, &own.body, &own.signature));
         }
-        for certificate in certificates.iter().flatten() {
-            let scope = self.scopes.iter().find(|it| Some(it.digest()) == certificate.scope())?;
-            claims.extend(certificate.claims(cluster, scope, report.namespace)?);
+        for certificate in &certificates.0 {
+            claims.extend(certificate.claims(cluster, report.namespace)?);
         }
         Some(())
     }

@@ -6,7 +6,7 @@ use super::view::View;
 use crate::crypto::Signed;
 use crate::formats::ballot::Ballot;
 use crate::formats::head_start::HeadStart;
-use crate::formats::horizon::{Certificates, Endorsement};
+use crate::formats::horizon::Endorsement;
 use crate::rules::endorse::{certify, endorsable, is_of_latest, ripe};
 use crate::time::{Micros, Now};
 
@@ -146,13 +146,13 @@ impl Endorser {
             counts.then_some((member, signed.as_ref()?))
         });
         let latest = Vec::from_iter(latest);
-        let best: Certificates = [
-            certify(view.faults(), &latest, |it| it.watermark),
-            certify(view.faults(), &latest, |it| it.clock),
-            certify(view.faults(), &latest, |it| it.ripe.min(it.watermark)),
+        let best = [
+            certify(&view.group().scope, &latest, |it| it.watermark),
+            certify(&view.group().scope, &latest, |it| it.clock),
+            certify(&view.group().scope, &latest, |it| it.ripe.min(it.watermark)),
         ];
         for certificate in best.iter().flatten() {
-            books.learn_certificate(certificate);
+            books.learn_certificate(view, certificate);
         }
     }
 }

@@ -296,7 +296,7 @@ impl Feed {
         ];
         if let Some(old) = self.sent.insert(report.namespace, new) {
             evidence.ceiling.take_if(|_| old[0] == new[0]);
-            evidence.certificates.iter_mut().for_each(|it| drop(it.take_if(|_| old[1] == new[1])));
+            evidence.certificates.0.retain(|_| old[1] != new[1]);
             evidence.endorsement.take_if(|_| old[2] == new[2]);
             evidence.head_starts.take_if(|_| old[3] == new[3]);
         }
@@ -313,8 +313,13 @@ impl Feed {
     ) -> Served<(Vec<Report>, Body)> {
         let limit = MAX_PAGE.min(4 * cx.view.settings.page);
         let has_all_receipts = self.receipts.len() <= limit;
-        // Each head start takes the room of a report.
-        let ahead = |it| namespaces.get(it).map_or(0, |it| it.books().durable().head_starts.len());
+        // Each head start takes the room of a report, as does each certificate beyond the usual three.
+        let ahead = |it| {
+            namespaces.get(it).map_or(0, |it| {
+                it.books().durable().head_starts.len()
+                    + it.books().certificates().0.len().saturating_sub(3)
+            })
+        };
         let fitting = self.unreported.iter().scan(MAX_REPORTS, |room, namespace| {
             room.checked_sub(1 + ahead(namespace)).map(|left| *room = left)
         });

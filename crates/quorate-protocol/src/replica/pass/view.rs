@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::api::{Group, Host, Phase, Settings};
 use crate::crypto::{Cluster, Digest, SecretKey};
+use crate::formats::horizon::Scope;
 use crate::incarnation::Condition;
 use crate::map::{NodeId, slot};
 use crate::record::Id;
@@ -148,13 +149,9 @@ impl View {
         matches!(&self.group.phase, Phase::Switched { staying } if staying.contains(&self.node_of(member)))
     }
 
-    /// Whether a scope with this digest has the members that it follows.
-    pub(super) fn is_of_its_members(&self, digest: Option<Digest>) -> bool {
-        let Group { scope, other_scopes, .. } = &self.group;
-        digest == Some(self.scope)
-            || other_scopes
-                .iter()
-                .any(|it| it.members == scope.members && Some(it.digest()) == digest)
+    /// Whether a scope has the members that it follows, and all of its slots.
+    pub(super) fn is_of_its_members(&self, scope: &Scope) -> bool {
+        scope.members == self.group.scope.members && scope.slots.covers(&self.group.scope.slots)
     }
 
     pub(super) fn may_end_merges(&self) -> bool {

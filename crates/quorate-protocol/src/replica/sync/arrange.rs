@@ -207,7 +207,11 @@ impl<S: Storage> Replica<S> {
     }
 
     fn delete_ledger(&mut self, set: u16, namespace: Namespace) {
-        for name in [Name::Ledger(set, namespace), Name::Horizon(set, namespace)] {
+        for name in [
+            Name::Ledger(set, namespace),
+            Name::Horizon(set, namespace),
+            Name::Certificates(set, namespace),
+        ] {
             self.staging.replace_note(self.now.steady, name.delete());
         }
     }

@@ -156,7 +156,12 @@ impl<S: Storage> Replica<S> {
                 let ledger = ledger.filter(|_| !self.sets.guests.contains(&namespace));
                 let certificates = certificates.filter(|_| ledger.is_some());
                 let ledger = ledger.map(|it| Name::Ledger(first, namespace).set(&it));
-                let horizon = certificates.map(|it| Name::Horizon(first, namespace).set(&it));
+                let horizon = certificates.iter().flat_map(|it| {
+                    [
+                        Name::Certificates(first, namespace).set(it),
+                        Name::Horizon(first, namespace).delete(),
+                    ]
+                });
                 ledger.into_iter().chain(horizon).for_each(|it| self.staging.replace_note(now, it));
                 if update.dead.take().is_some() {
                     self.sets.drops.review(namespace);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::formats::horizon::Scope;
 use crate::incarnation::Condition;
-use crate::map::{GroupId, Layout, Map, NodeId, Phase, SLOTS, SlotSet};
+use crate::map::{GroupId, NodeId, Phase, SLOTS, SlotSet};
 use crate::replica::pass;
 use crate::replica::state::State;
 
@@ -70,11 +70,6 @@ impl Duty {
     }
 }
 
-fn scope(map: &Map, layout: &Layout, group: GroupId, slots: SlotSet) -> Scope {
-    let members = layout.members(group).iter().map(|node| (*node, map.nodes[node].key));
-    Scope { members: members.collect(), slots }
-}
-
 pub(super) fn duties(state: &State) -> Vec<Duty> {
     let (map, Some(node)) = (&state.map, state.me) else { return Vec::new() };
     let (old, new) = match &map.phase {
@@ -102,18 +97,19 @@ pub(super) fn duties(state: &State) -> Vec<Duty> {
             _ => pass::Phase::Serving,
         };
         let (layout, id) = if role == Role::Owner { (&map.layout, to) } else { (old, from) };
-        let before = scope(map, old, from, SlotSet::from_fn(|slot| old.slots[slot] == from));
+        let before = Scope::of(map, old, from, SlotSet::from_fn(|slot| old.slots[slot] == from));
         // A member that stays counts only with its horizon, which the new group may have raised since.
-        let after = (role == Role::Newcomer).then(|| scope(map, &map.layout, to, slots.clone()));
+        let after =
+            (role == Role::Newcomer).then(|| Scope::of(map, &map.layout, to, slots.clone()));
         let other_scopes = [before].into_iter().chain(after).collect();
-        let (epoch, scope) = (map.epoch(), scope(map, layout, id, slots));
+        let (epoch, scope) = (map.epoch(), Scope::of(map, layout, id, slots));
         let members = layout.members(id).iter().copied();
         let swapped_in = members.filter(|it| map.may_be_swapped_in(*it)).collect();
         let group = pass::Group { epoch, scope, other_scopes, phase, swapped_in };
         Duty { node, role, id, group }
     };
     let settled = |role, id, slots: &SlotSet| {
-        let (epoch, scope) = (map.epoch(), scope(map, &map.layout, id, slots.clone()));
+        let (epoch, scope) = (map.epoch(), Scope::of(map, &map.layout, id, slots.clone()));
         let phase = pass::Phase::Switched { staying: Vec::new() };
         Duty {
             node,

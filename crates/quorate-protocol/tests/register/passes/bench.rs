@@ -187,9 +187,8 @@ pub fn endorsement(
 }
 
 pub fn certificate(watermark: Ballot, clock: Micros) -> HorizonCertificate {
-    HorizonCertificate(
-        PEERS.map(|it| (it as u16, endorsement(it, watermark, clock, [1; 4]))).to_vec(),
-    )
+    let each = PEERS.map(|it| (it as u16, endorsement(it, watermark, clock, [1; 4])));
+    HorizonCertificate { scope: scope(&map(1)), endorsements: each.to_vec() }
 }
 
 impl Bench {
@@ -303,7 +302,7 @@ impl Bench {
             (peer.stance.bounds.horizon, peer.stance.bounds.watermark) =
                 (Horizon { ballot, clock }, ballot);
             peer.stance.bounds.ripe = ballot;
-            peer.evidence.certificates[0] = Some(certificate(ballot, clock));
+            peer.evidence.certificates.0 = vec![certificate(ballot, clock)];
         });
     }
 

@@ -121,20 +121,22 @@ fn three_endorsements_make_a_horizon_of_their_lowest_parts() {
 #[test]
 fn a_false_certificate_raises_no_horizon() {
     let edits: [fn(&mut HorizonCertificate); 5] = [
-        |it| drop(it.0.pop()),
-        |it| it.0[2] = it.0[1].clone(),
-        |it| it.0[2].1 = endorsement(1, ballot(15), 9, [1; 4]),
-        |it| it.0[2].1 = endorsement(3, ballot(15), 9, [1, 2, 1, 1]),
+        |it| drop(it.endorsements.pop()),
+        |it| it.endorsements[2] = it.endorsements[1].clone(),
+        |it| it.endorsements[2].1 = endorsement(1, ballot(15), 9, [1; 4]),
+        |it| it.endorsements[2].1 = endorsement(3, ballot(15), 9, [1, 2, 1, 1]),
         |it| {
-            let body = Endorsement { namespace: NAMESPACES[1], ..it.0[2].1.body.clone() };
-            it.0[2].1 = quorate_protocol::crypto::Signed::new(&cluster(), &server(3), body);
+            let body =
+                Endorsement { namespace: NAMESPACES[1], ..it.endorsements[2].1.body.clone() };
+            it.endorsements[2].1 =
+                quorate_protocol::crypto::Signed::new(&cluster(), &server(3), body);
         },
     ];
     for (number, edit) in edits.into_iter().enumerate() {
         let (mut bench, mut shown) = (claimed_by([]), certificate(ballot(15), 9));
         edit(&mut shown);
         bench.show_horizon([3], ballot(15), 9);
-        bench.peer(3).evidence.certificates[0] = Some(shown);
+        bench.peer(3).evidence.certificates.0 = vec![shown];
         bench.run();
         assert_eq!(
             (bench.member.bounds().horizon, bench.offences.len()),
@@ -242,7 +244,7 @@ fn answers_count_only_at_or_above_the_members_horizon() {
     bench.each(PEERS, |peer| peer.hold(&put(5), Final));
     bench.seal(PEERS, 6);
     bench.raise_ceiling(ballot(20));
-    bench.peer(1).evidence.certificates[0] = Some(certificate(ballot(20), SECOND));
+    bench.peer(1).evidence.certificates.0 = vec![certificate(ballot(20), SECOND)];
     bench.run();
     assert_eq!(bench.top().0, Rank::ABSENT);
 }
@@ -267,8 +269,8 @@ fn a_peer_counts_only_once_the_member_knows_what_it_may_have_dropped() {
 }
 
 #[test]
-fn a_horizon_from_before_a_swap_is_taken_until_the_change_ends() {
-    for (is_changing, taken) in [(true, ballot(15)), (false, Ballot::ZERO)] {
+fn a_horizon_from_before_a_swap_is_taken_during_the_change_and_after_it() {
+    for is_changing in [true, false] {
         let mut bench = claimed_by([]);
         let mut group = bench.member.group.clone();
         let mut old_owners = group.scope.clone();
@@ -278,6 +280,6 @@ fn a_horizon_from_before_a_swap_is_taken_until_the_change_ends() {
         bench.member.regroup(group);
         bench.show_horizon([1], ballot(15), 9);
         bench.run();
-        assert_eq!(bench.member.bounds().horizon.ballot, taken);
+        assert_eq!(bench.member.bounds().horizon.ballot, ballot(15));
     }
 }

@@ -384,7 +384,7 @@ fn a_restore_voids_older_votes_horizons_and_disks() {
     bench.run_for(10 * MILLISECOND);
     restore(&mut bench, ballot(3));
     bench.each(PEERS, |peer| peer.stance.restored = Ballot::ZERO);
-    bench.peer(1).evidence.certificates[0] = Some(super::bench::certificate(ballot(8), 0));
+    bench.peer(1).evidence.certificates.0 = vec![super::bench::certificate(ballot(8), 0)];
     bench.send(&put(10));
     let votes = PEERS.map(|member| vote(member, &put(10), Bitmap::all(1))).to_vec();
     bench.peer(1).give_receipt(&put(10), None);

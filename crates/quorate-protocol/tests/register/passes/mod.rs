@@ -8,6 +8,7 @@ mod feeder;
 mod groups;
 mod horizons;
 mod merges;
+mod scopes;
 mod sessions;
 mod stalls;
 mod usual;

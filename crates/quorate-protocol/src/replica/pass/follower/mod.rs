@@ -181,21 +181,13 @@ impl Follower {
         let (asked, mut reply) = peer.pipeline.begin_check(cx, self.serial)?;
         reply.reports.truncate(MAX_REPORTS + 1);
         let group = view.group();
-        let mut scopes = Vec::new();
         for Report { namespace, evidence, .. } in &mut reply.reports {
             let books = namespaces.get(namespace).map(|pass| pass.books());
             evidence.endorsement.take_if(|_| books.is_none());
             evidence.ceiling.take_if(|it| books.is_none_or(|books| !books.is_news(&it.body)));
-            for certificate in &mut evidence.certificates {
-                let mut all = std::iter::once(&group.scope).chain(&group.other_scopes);
-                let wanted = certificate
-                    .as_ref()
-                    .filter(|it| books.is_some_and(|own| own.wants(it).contains(&true)));
-                match wanted.and_then(|it| all.find(|scope| Some(scope.digest()) == it.scope())) {
-                    Some(scope) => scopes.extend((!scopes.contains(scope)).then(|| scope.clone())),
-                    None => *certificate = None,
-                }
-            }
+            evidence.certificates.0.retain(|it| {
+                books.is_some_and(|own| own.wants(view, it) && own.knows_group_of(view, it))
+            });
         }
         peer.ready_at = peer.ready_at.max(cx.now)
             + REST_PER_SIGNATURE * signatures_in(&reply.reports) as Micros;
@@ -208,7 +200,7 @@ impl Follower {
             _ => Default::default(),
         };
         let sender = group.scope.members[member].1;
-        Some((node, self.serial, Unchecked { reply, sender, scopes, keys, roots }))
+        Some((node, self.serial, Unchecked { reply, sender, keys, roots }))
     }
 
     pub(super) fn checked(

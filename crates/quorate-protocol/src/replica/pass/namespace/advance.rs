@@ -140,7 +140,7 @@ impl Pass {
             .books
             .raise_watermark(goal.unwrap_or_default().min(self.own_limit(view)), deadline);
         self.back_head_starts(view, &covers, goal_of);
-        self.books.review_head_starts();
+        self.books.review_head_starts(view);
         let is_level = self.books.latest().watermark >= self.books.acceptor.minimum();
         self.rare_copies = self.rare_copies.min(self.books.acceptor.open_writes());
         if has_risen || is_level && !self.books.is_merging() {
@@ -202,8 +202,8 @@ impl Pass {
         }
         let claims = claims(view, &self.books, &self.sources).into_iter();
         let left = view.faults().reached_by_honest(claims.filter(|it| !view.is_staying(it.0)));
-        let certificates = self.books.certificates().iter().flatten();
-        let certified = certificates.filter(|it| view.is_of_its_members(it.scope()));
+        let certificates = self.books.certificates().0.iter();
+        let certified = certificates.filter(|it| view.is_of_its_members(&it.scope));
         certified.map(|it| it.horizon().ballot).chain(left).max().unwrap_or_default()
     }
 

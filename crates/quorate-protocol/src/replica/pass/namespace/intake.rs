@@ -42,8 +42,8 @@ impl Pass {
         }
         source.endorsement = endorsement.or(source.endorsement.take());
         source.evidence.ceiling = ceiling.or(source.evidence.ceiling.take());
-        for (waiting, new) in source.evidence.certificates.iter_mut().zip(certificates) {
-            *waiting = new.or(waiting.take());
+        if !certificates.0.is_empty() {
+            source.evidence.certificates = certificates;
         }
         self.take_evidence(cx, member);
     }
@@ -60,9 +60,7 @@ impl Pass {
             }
             self.books.raise_ceiling(cx.now, ceiling);
         }
-        for certificate in &mut evidence.certificates {
-            certificate.take_if(|it| self.books.learn_certificate(it));
-        }
+        evidence.certificates.0.retain(|it| !self.books.learn_certificate(cx.view, it));
     }
 
     /// Keeps a batch that a peer has given. Returns `false` if its signer may not write.

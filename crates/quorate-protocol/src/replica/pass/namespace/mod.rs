@@ -24,7 +24,7 @@ use crate::record::Namespace;
 use crate::time::Micros;
 
 /// What tells one report from another.
-type Shown = (Stance, [Option<Signature>; 2], [Option<(Horizon, Ballot)>; 3], HeadStarts);
+type Shown = (Stance, [Option<Signature>; 2], Vec<(Horizon, Ballot)>, HeadStarts);
 
 pub(super) struct Pass {
     books: Books,
@@ -184,8 +184,8 @@ impl Pass {
     /// Whether its report has changed since the last call.
     pub(super) fn has_new_report(&mut self, view: &View) -> bool {
         let ceiling = self.books.latest().signed_ceiling.as_ref().map(|it| it.signature);
-        let certificates = self.books.certificates().each_ref();
-        let horizons = certificates.map(|it| it.as_ref().map(|it| (it.horizon(), it.ripe())));
+        let certificates = self.books.certificates().0.iter();
+        let horizons = certificates.map(|it| (it.horizon(), it.ripe())).collect();
         let signatures = [ceiling, self.endorser.own().map(|it| it.signature)];
         let shown =
             (self.stance(view), signatures, horizons, self.books.durable().head_starts.clone());

@@ -1,0 +1,62 @@
+# A horizon outlived its proof
+
+**Found by** independent testers, who were models, on real processes of 0.4.0.
+
+## How it showed
+
+Each case followed a change of the map, during which one member alone had learned the old group's last horizon.
+
+- With one server down, half of the gets of dropped keys failed, and as many writes of new ones.
+- Two old disks never merged.
+- A group that rebooted just after another was removed never voted again. That took no other fault.
+
+## The cause
+
+A peer counts only once the replica has its horizon, from f+1 members or from a certificate. A certificate named its *scope*, which is its group and slots, only by a digest. After a change nobody knew what that stood for.
+Joined sets also kept the certificates of only one part. So a horizon with at most f holders could not spread, and its holders counted for nobody.
+
+## The fix
+
+A certificate carries its scope, on the wire and on disk. A set keeps the best ones for each of its slots, up to 48. One that covers the set raises its horizon, and one that covers a part gives that part a head start.
+A horizon that every slot has becomes the set's own, so members agree however they came by it.
+
+## Why that is safe
+
+A replica believes a certificate whose signatures hold only if its members were once a group. There are three ways to know that.
+
+1. Its map has those members.
+2. It holds another certificate of those members, which it took by one of these rules.
+3. f+1 of the signers are members of one group of its map. One of them is honest, and signs only for a scope that a map gave it.
+
+In the first two cases, f+1 of the 2f+1 signers are honest. So in each case an honest server has signed the scope's digest, and the slots are true too.
+The certificate is then one that the old group itself would have taken. What it says of those slots stays true until a restore, which voids it as before.
+
+This counts on at most f faulty members of the old group, for as long as their keys exist. The threat model already says that of retired servers.
+
+| Option | Why not |
+|---|---|
+| Check the earlier scopes that the replica itself has had | A newcomer or a lost disk has had none, and joined sets had lost the certificate itself |
+| Send the signed map with each certificate | A map is far larger than a report, and every group that ever existed could then sign |
+| Let such a member count without its horizon | A key that it has dropped and one other member holds would have no current candidate |
+
+## Stored data
+
+Ledgers are unchanged. The certificates have a new note. One of 0.4.0 is read with its scope from the map on the same disk, and is deleted when its successor is written.
+If that map no longer has the scope, the horizon stays and spreads by f+1 members, as it did.
+
+## What is left
+
+A horizon with at most f holders still can't spread if 0.4.0 had already lost its scope. Nor can it if at most f of its signers are left and no other honest member holds any certificate of theirs.
+Those holders count again once a later horizon has passed theirs.
+
+## Tests
+
+The tests are in `tests/register/passes/scopes.rs`, and the mutants in `mutants/scopes.toml`. They need the new format, so they were not run before the fix. `the_certificates_of_a_released_store_are_still_passed_on` tests the old note.
+A test had demanded that a horizon from before a swap be refused once the change had ended. It is now `a_horizon_from_before_a_swap_is_taken_during_the_change_and_after_it`.
+
+The directed schedules pass, as do the seeds 7000000 to 7000999, and 7100000 to 7100499 with `--eras`. That is too few to show that the stalls are rarer.
+The script of the first case failed on 0.4.0 and passed three times. That of the second no longer gets to its merge, with or without its trigger, because its old disks are now taken for restored ones.
+
+## Cost
+
+A certificate grows by 512 bytes, and 36 for each member.
