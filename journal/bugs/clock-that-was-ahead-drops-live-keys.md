@@ -38,6 +38,10 @@ No format changed. A ledger of 0.4.0 whose times are in the future is cut at its
 The author first meant to cut the signed time and nothing else. But a replica took a writer's clock as news only if it was later than that of the highest ceiling, which is the one from the future. Drops would have stopped until then.
 `keys_are_dropped_after_a_writers_clock_was_once_ahead` guards that, and passes on 0.4.0 too.
 
+The first version also let a member with a slow clock keep a dead key that the others had dropped, which the author had thought harmless. The simulator showed replicas that never converged.
+Each replica now reports the time up to which its own clock and a writer's let it drop, and takes the time that f+1 peers report. It neither stores that nor passes it on, so it falls when their clocks do.
+`a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers` tests that.
+
 ## What is left
 
 While a writer and 2f+1 servers are ahead *together*, keys expire by that time, and those servers drop the ones whose writes are ripe. Nothing tells that from time passing.
@@ -60,8 +64,9 @@ Every use of the wall clock outside the lab was read.
 ## Cost
 
 A restart delays a server's endorsements by its downtime and up to an eighth of a grace. One that never runs for an eighth of a grace endorses nothing new.
-A namespace that has gone idle commits its ledger eight more times. A rebuilt server drops nothing until it has heard from a writer.
+A namespace that has gone idle commits its ledger eight more times.
 
 ## Tests
 
-The seven tests of `tests/register/passes/clocks.rs` failed before the fix. The mutants are in `mutants/clocks.toml`. The simulator's check of the grace used to allow for the clocks' swings, and now allows nothing.
+The other seven tests of `tests/register/passes/clocks.rs` failed before the fix. The mutants are in `mutants/clocks.toml`. The simulator's check of the grace used to allow for the clocks' swings, and now allows nothing.
+It then failed a seed in which only the very first ballot was ripe. No write lies below that unless the disks were upgraded, so the check now starts above it.

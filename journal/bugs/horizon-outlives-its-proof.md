@@ -54,8 +54,8 @@ Those holders count again once a later horizon has passed theirs.
 The tests are in `tests/register/passes/scopes.rs`, and the mutants in `mutants/scopes.toml`. They need the new format, so they were not run before the fix. `the_certificates_of_a_released_store_are_still_passed_on` tests the old note.
 A test had demanded that a horizon from before a swap be refused once the change had ended. It is now `a_horizon_from_before_a_swap_is_taken_during_the_change_and_after_it`.
 
-The directed schedules pass, as do the seeds 7000000 to 7000999, and 7100000 to 7100499 with `--eras`. That is too few to show that the stalls are rarer.
-The script of the first case failed on 0.4.0 and passed three times. That of the second no longer gets to its merge, with or without its trigger, because its old disks are now taken for restored ones.
+The directed schedules pass, as do the seeds 0 to 1999, 7000000 to 7000999, and 7100000 to 7100499 with `--eras`. That is too few to show that the stalls are rarer.
+The script of the first case failed on 0.4.0 and passed three times. That of the third failed at its first reboot, and twice passed all 70. That of the second no longer gets to its merge, with or without its trigger, because its old disks are now taken for restored ones.
 
 ## Cost
 

@@ -18,6 +18,7 @@ use crate::crypto::{Digest, HashDomain, PublicKey, Signed};
 use crate::incarnation::Condition;
 use crate::map::{Epoch, MAX_GROUP, MAX_MATES, NodeId, SlotSet};
 use crate::record::{Fingerprint, Id, Namespace};
+use crate::time::Micros;
 use crate::wire::Cursor;
 
 /// How many keys of a lookup share one digest of the expected answers.
@@ -107,7 +108,7 @@ pub struct Entries {
     pub tops: Vec<(Id, Fingerprint)>,
 }
 
-/// The parts of a report that a session carries once.
+/// What backs a stance. A session carries each of the long parts once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     /// For the member's ceiling.
@@ -118,6 +119,8 @@ pub struct Evidence {
     pub endorsement: Option<Signed<Endorsement>>,
     /// Its slots that are ahead of its stance. Nobody has signed these.
     pub head_starts: Option<HeadStarts>,
+    /// As much of its horizon's clock as its own clock and a writer's have now reached. Every report has it.
+    pub present: Micros,
 }
 
 /// What a member says of itself in one namespace.

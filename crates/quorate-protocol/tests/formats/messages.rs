@@ -68,6 +68,7 @@ fn report() -> Report {
     let evidence = Evidence {
         ceiling: Some(ceiling()),
         certificates,
+        present: horizon.clock,
         endorsement: Some(endorsement()),
         head_starts,
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Report;
 use quorate_protocol::map::NodeId;
@@ -88,10 +88,13 @@ impl World {
             self.servers[&(node.0 as usize)].liar
                 || known.reached_at(node, *ripe).is_some_and(|at| at + grace <= now)
         };
+        // No write is below this, and a namespace that has none claims it with nothing on its disks.
+        let lowest =
+            if self.plan.is_upgraded { Ballot::ZERO } else { Ballot::first_of(Era::FIRST) };
         let mut groups = self.operator.maps.iter().flat_map(|map| map.layout.groups.values());
         if backers.count() <= self.plan.faults.into() {
             Some("is backed by no f+1 watermarks")
-        } else if *ripe > Ballot::ZERO && !groups.any(|members| members.iter().all(has_waited)) {
+        } else if *ripe > lowest && !groups.any(|members| members.iter().all(has_waited)) {
             Some("is ripe before all members have had it for a grace")
         } else if horizon.clock > known.signed_clock.min(EPOCH + now + ahead) {
             Some("is ahead of every writer's clock, or of every server's")

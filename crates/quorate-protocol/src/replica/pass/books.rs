@@ -33,6 +33,8 @@ pub(super) struct Books {
     /// The wall clock at the last poll, and the latest time that a writer has signed since.
     wall: Micros,
     heard_clock: Micros,
+    /// See [`Books::follow_present`].
+    peers_present: Micros,
     /// What the store was last told to drop.
     dead: Dead,
     /// How many commits have begun, and how many have landed.
@@ -66,6 +68,7 @@ impl Books {
             commit_by: Some(0),
             wall: 0,
             heard_clock: 0,
+            peers_present: 0,
             dead: Dead::default(),
             commits: (0, 0),
             unreadable: BTreeMap::new(),
@@ -120,11 +123,26 @@ impl Books {
     }
 
     /// A horizon's clock never falls, and may date from a moment when clocks were ahead. So it only bounds
-    /// the drops, which also wait for the present clocks of the replica and of a writer.
+    /// the drops, which also wait for the present clocks of a writer, and of the replica or f+1 peers.
     fn dead_by(&self, ledger: &Ledger) -> Dead {
-        let Ledger { watermark, horizon, ripe, signed_clock, .. } = *ledger;
+        let Ledger { watermark, horizon, ripe, .. } = *ledger;
         let most = Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() });
-        Dead { clock: most.clock.min(signed_clock).min(self.wall), ..most }
+        Dead { clock: most.clock.min(self.present_by(ledger).max(self.peers_present)), ..most }
+    }
+
+    /// See [`Evidence::present`](crate::formats::pass::Evidence::present). It never repeats what peers have
+    /// said, or a time from the future could keep itself alive among them.
+    pub(super) fn present(&self) -> Micros {
+        self.present_by(&self.durable)
+    }
+
+    fn present_by(&self, ledger: &Ledger) -> Micros {
+        ledger.horizon.clock.min(ledger.signed_clock).min(self.wall)
+    }
+
+    /// Takes the present that f+1 peers show now, so that it drops what they do even if its clock is slow.
+    pub(super) fn follow_present(&mut self, present: Micros) {
+        self.peers_present = present;
     }
 
     /// A hint that these keys are about to be used.

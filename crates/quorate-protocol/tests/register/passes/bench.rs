@@ -38,6 +38,7 @@ pub struct Puppet {
     /// What it sends next.
     pub receipts: Vec<Receipt>,
     pub evidence: Evidence,
+    pub present: Micros,
     /// The batches that it can give.
     pub batches: Vec<CheckedBatch>,
     /// Whether its listings have its tops, and whether they end.
@@ -66,7 +67,7 @@ impl Puppet {
             vec![Report {
                 namespace: NAMESPACE,
                 stance: it.stance,
-                evidence: take(&mut it.evidence),
+                evidence: Evidence { present: it.present, ..take(&mut it.evidence) },
             }]
         };
         let is_page = matches!(request, Request::Open(_) | Request::Pull { .. });
@@ -217,6 +218,7 @@ impl Bench {
             accepted_in: Vec::new(),
             receipts: Vec::new(),
             evidence: Evidence::default(),
+            present: 0,
             batches: Vec::new(),
             lists: true,
             ends_listings: true,

@@ -120,3 +120,15 @@ fn a_stored_claim_waits_for_a_grace_whatever_its_time() {
         assert_eq!(endorsed(&mut bench).unwrap().ripe, ballot(20));
     }
 }
+
+#[test]
+fn a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers() {
+    let mut bench = Bench::new();
+    bench.save(&expiring());
+    bench.show_horizon(PEERS, ballot(11), DEADLINE);
+    for (peer, top) in [(1, rank(&expiring())), (2, Rank::ABSENT)] {
+        bench.peer(peer).present = DEADLINE;
+        bench.run();
+        assert_eq!(bench.top().0, top);
+    }
+}

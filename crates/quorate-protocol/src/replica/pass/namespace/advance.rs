@@ -237,6 +237,8 @@ impl Pass {
         let (horizon, ripe) = attested(view.faults(), &shown);
         self.books.raise_horizon(horizon);
         self.books.raise_ripe(ripe);
+        let presents = shown.iter().map(|&(at, _)| (at, self.sources[at].evidence.present));
+        self.books.follow_present(view.faults().reached_by_honest(presents).unwrap_or_default());
     }
 
     /// Ends a restore once 2f+1 horizons have entered its era. Every quorum then has an honest member that agrees

@@ -29,7 +29,7 @@ impl Pass {
         is_in_page: bool,
     ) {
         let Report { stance, evidence, .. } = report;
-        let Evidence { ceiling, certificates, endorsement, head_starts } = evidence;
+        let Evidence { ceiling, certificates, endorsement, head_starts, present } = evidence;
         head_starts.inspect(|shown| self.hear_head_starts(cx.view, member, shown));
         let shares_history = self.shares_history(&stance);
         let source = &mut self.sources[member];
@@ -40,6 +40,7 @@ impl Pass {
         if shares_history {
             source.claim = source.claim.max(stance.bounds.watermark);
         }
+        source.evidence.present = present;
         source.endorsement = endorsement.or(source.endorsement.take());
         source.evidence.ceiling = ceiling.or(source.evidence.ceiling.take());
         if !certificates.0.is_empty() {

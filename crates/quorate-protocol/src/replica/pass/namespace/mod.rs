@@ -24,7 +24,7 @@ use crate::record::Namespace;
 use crate::time::Micros;
 
 /// What tells one report from another.
-type Shown = (Stance, [Option<Signature>; 2], Vec<(Horizon, Ballot)>, HeadStarts);
+type Shown = (Stance, [Option<Signature>; 2], Vec<(Horizon, Ballot)>, HeadStarts, Micros);
 
 pub(super) struct Pass {
     books: Books,
@@ -177,6 +177,7 @@ impl Pass {
             certificates: self.books.certificates().clone(),
             endorsement: self.endorser.own().cloned(),
             head_starts: Some(self.books.durable().head_starts.clone()),
+            present: self.books.present(),
         };
         Report { namespace: self.books.namespace(), stance: self.stance(view), evidence }
     }
@@ -187,8 +188,13 @@ impl Pass {
         let certificates = self.books.certificates().0.iter();
         let horizons = certificates.map(|it| (it.horizon(), it.ripe())).collect();
         let signatures = [ceiling, self.endorser.own().map(|it| it.signature)];
-        let shown =
-            (self.stance(view), signatures, horizons, self.books.durable().head_starts.clone());
+        let shown = (
+            self.stance(view),
+            signatures,
+            horizons,
+            self.books.durable().head_starts.clone(),
+            self.books.present(),
+        );
         self.last_shown.replace(shown) != self.last_shown
     }
 
