@@ -61,3 +61,5 @@ The simulator could not have found this. Its check `Settled` excused absorbed pu
 A put that arrives during a turn waits for one more. A preempted write whose key has not changed takes one more accept round, and a preempted put reads its parent's value.
 
 The testers' scripts, which run real processes, each failed on 0.4.0. With the fix each passed three times, and so did its control.
+
+On four busy cores with one liar of four, 1,500 clients that put one key took 1.3 and 1.9 s, where 0.4.0 took 1.0 s twice. 5,000 overloaded those cores: 0.4.0 saved 962, and this build none.
