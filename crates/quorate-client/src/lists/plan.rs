@@ -213,8 +213,11 @@ impl Intention {
         let must_spill = is_urgent || self.is_detached || has_gathered;
         if let Some((slot, mut anchor)) = found.clone() {
             let (mut spilled, mut is_short_of_keys) = (list.clone(), false);
+            // A list and its copy may want the same pages. If one took those of the other's plan, that
+            // plan would change at each run.
+            let planned = BTreeSet::from_iter(self.pages.iter().map(|page| page.at(slot)));
             let new = spilled.spill((slot, &mut anchor), (self.seed, now), |page| {
-                let has_key = records.contains_key(&Record::Page(page));
+                let has_key = planned.contains(&page) && records.contains_key(&Record::Page(page));
                 is_short_of_keys |= !has_key;
                 has_key
             });
