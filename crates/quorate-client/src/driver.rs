@@ -89,11 +89,15 @@ pub(crate) fn spawn(
         monitor: Monitor::default(),
         tap,
     };
+    let (preparing, prepared) = std::sync::mpsc::channel::<()>();
     std::thread::Builder::new().name("quorate-client".into()).spawn(|| {
+        quorate_net::prepare_thread();
+        drop(preparing);
         if let Err(error) = driver().run() {
             tracing::error!(%error, "the client stopped, because it can't wait for the network");
         }
     })?;
+    _ = prepared.recv();
     Ok(link)
 }
 

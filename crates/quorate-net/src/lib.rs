@@ -20,4 +20,4 @@ pub use endpoint::{Endpoint, Event, Traffic};
 pub use limits::Limits;
 pub use poller::Waker;
 pub use socket::{listen_address, raise_file_limit};
-pub use tls::twin_tls;
+pub use tls::{prepare_thread, twin_tls};

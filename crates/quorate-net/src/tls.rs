@@ -87,6 +87,12 @@ impl Tls {
     }
 }
 
+/// Sets up this thread's random numbers. AWS-LC aborts a process that is exiting if a thread does so then.
+pub fn prepare_thread() {
+    // A handshake would report the same failure.
+    _ = default_provider().secure_random.fill(&mut [0]);
+}
+
 /// Settings for another `protocol`, for the end that dials and the end that accepts. A handshake
 /// succeeds only if the other end proves that it holds `key` too.
 pub fn twin_tls(
