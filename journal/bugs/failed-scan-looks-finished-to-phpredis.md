@@ -26,4 +26,5 @@ The tester ran about 100 other calls of phpredis against errors, and none shifte
 ## Test and cost
 
 `a_failed_scan_closes_an_unnamed_connection_with_no_reply`, and the mutant `failed-scan-is-answered`.
+The tester's script, changed to catch an exception of the scan, failed on 0.4.0, and passed three times in each of its two forms. With its retries off, phpredis must then be told to connect again.
 Other unnamed callers, such as `redis-cli` without `-3`, lose their connection and must read the cause in the gateway's log.

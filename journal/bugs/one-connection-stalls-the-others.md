@@ -22,6 +22,9 @@ Each of those loops counts the bytes that its commands may go through. Past 4 Mi
 
 Patterns are matched by shift-and, in at most 17 steps for each byte.
 
+Sets that are combined count eightfold. Without that, 4 MiB of intersections took about 200 ms in a debug build.
+
+Running a slow merge on a worker, for a third of its time, was tried and removed. Most such runs were thrown away, and the time that they took made the rest of the pipeline expire.
 Bytes alone lost, since `HINCRBY` is cheap on a large hash, and a hot one must stay merged. Time alone lost, since a busy machine would cut small batches at random. A limit on a pattern's length times the text's would have refused calls that 0.4.0 took.
 
 ## Test and cost

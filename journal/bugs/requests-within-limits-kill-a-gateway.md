@@ -17,6 +17,8 @@ The budget counted requests and replies, and not the work between them.
 
 After the first four fixes, the `EXISTS` case still killed the gateway. With the fifth it peaks at 1,088 MiB.
 
+A charge at first ended with its command. But the client's reads run on after a failure, and the test of `WATCH` passed 1 GiB in 2 of 20 runs. The charge of a `WATCH` or a transaction now ends with its work.
+
 Crowds of 6,000 connections that each built 1 MB by `SETBIT`, plainly or in a script, or 250 KB in an `EXEC`, stayed under 400 MiB. So did 500 `EXEC`s or `MGET`s of 30 MB, and slow scripts on as much took 429 MiB. 6,000 `WATCH`es of those keys took 777 MiB.
 Each ran once, on three busy cores, where the client's own limits refused most calls.
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use quorate_protocol::envelope::Kind;
 use quorate_protocol::error::Reason;
 use quorate_protocol::record::MAX_NAME;
 
@@ -207,6 +208,10 @@ impl Effect {
     pub fn cost(&self, cells: &[Cell], places: &[usize]) -> usize {
         let cost = |cell: &Cell| match self {
             Self::Each(action, _) => action.cost(cell),
+            // Combining sets takes a search for each member.
+            Self::Joint(_) if matches!(cell.kind(), Some(Kind::Set | Kind::SortedSet)) => {
+                8 * cell.size()
+            }
             Self::Joint(_) => cell.size(),
         };
         places.iter().map(|&place| cost(&cells[place])).sum()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::limits::{
     ALLOWANCE, BACKLOG_BYTES, CALL_BYTES, CONNECTION_BYTES, LOOKOUT_BYTES, PIPELINE_BYTES, WORKERS,
@@ -18,7 +18,7 @@ pub(crate) struct Budget {
     used: AtomicUsize,
     limit: usize,
     /// A permit for each byte of [`CALL_BYTES`].
-    calls: [Semaphore; CALL_BYTES.len()],
+    calls: [Arc<Semaphore>; CALL_BYTES.len()],
     /// A permit for each thread that slow runs may take.
     pub(crate) workers: Arc<Semaphore>,
 }
@@ -28,7 +28,7 @@ impl Budget {
         Arc::new(Self {
             used: AtomicUsize::new(0),
             limit,
-            calls: CALL_BYTES.map(|(_, shared)| Semaphore::new(shared)),
+            calls: CALL_BYTES.map(|(_, shared)| Semaphore::new(shared).into()),
             workers: Semaphore::new(WORKERS).into(),
         })
     }
@@ -38,10 +38,10 @@ impl Budget {
     }
 
     /// Waits in line for `bytes` of the calls' memory.
-    pub(crate) async fn charge_call(&self, bytes: usize) -> SemaphorePermit<'_> {
+    pub(crate) async fn charge_call(&self, bytes: usize) -> OwnedSemaphorePermit {
         let class = CALL_BYTES.partition_point(|(largest, _)| *largest < bytes);
         let permits = bytes.min(CALL_BYTES[class].1) as u32;
-        self.calls[class].acquire_many(permits).await.expect("it is never closed")
+        self.calls[class].clone().acquire_many_owned(permits).await.expect("it is never closed")
     }
 
     pub(crate) fn is_scarce(&self) -> bool {

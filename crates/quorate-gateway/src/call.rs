@@ -5,12 +5,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryFutureExt;
 use futures_util::future::{join_all, try_join_all};
+use futures_util::{FutureExt, TryFutureExt};
 use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
 use quorate_protocol::composite::{Keep, Provenance};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::action::convert;
@@ -106,11 +106,12 @@ impl Call {
                 return run_transaction(*transaction, resources, deadline, Box::new(fits)).await;
             }
             Self::Watch(keys) => {
-                let _charge =
-                    charge(resources, keys.iter().map(|it| it.0.len()), 0, latest).await?;
-                let versions =
-                    by(latest, try_join_all(keys.iter().map(|(key, _)| client().watch(key))))
-                        .await??;
+                let charge = charge(resources, keys.iter().map(|it| it.0.len()), 0, latest).await?;
+                // The reads run on after one has failed or the time is up, so their charge must too.
+                let reads = join_all(keys.iter().map(|(key, _)| client().watch(key)));
+                let reads = tokio::spawn(reads.inspect(|_| drop(charge)));
+                let reads = by(latest, reads).await?.map_err(|_| Failure::not_applied(OVERDUE))?;
+                let versions = reads.into_iter().collect::<Result<Vec<_>, _>>()?;
                 keys.iter()
                     .zip(versions)
                     .for_each(|((_, watched), version)| _ = watched.set(version));
@@ -141,7 +142,7 @@ fn charge(
     names: impl IntoIterator<Item = usize>,
     values: usize,
     latest: Instant,
-) -> impl Future<Output = Result<SemaphorePermit<'_>, Failure>> {
+) -> impl Future<Output = Result<OwnedSemaphorePermit, Failure>> {
     let bytes = values + names.into_iter().map(|name| KEY_BYTES + 4 * name).sum::<usize>();
     timeout((latest - Instant::now()) / 2, resources.budget.charge_call(bytes))
         .map_err(|_| Failure { is_overload: true, ..Failure::not_applied(NO_MEMORY) })
@@ -248,13 +249,15 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     + Send
     + 'static,
 ) -> Result<Option<T>, Failure> {
-    let _charge = charge(resources, keys.iter().map(|key| key.name.len()), 0, latest).await?;
+    let charge = charge(resources, keys.iter().map(|key| key.name.len()), 0, latest).await?;
     let reply = Arc::<Mutex<Option<T>>>::default();
     let (own, guest) = (reply.clone(), judge.guest());
     let run = move |context: &mut Context,
                     contents: &mut [_],
                     annotations: &mut [_],
                     written: &mut [_]| {
+        // The client keeps this function for as long as the transaction, even if that is given up.
+        let _charge = &charge;
         guest.iter().for_each(|guest| guest.begin_run());
         function(context, contents, annotations, written).map(|result| {
             guest.iter().for_each(|guest| guest.end_run(result.replies()));

@@ -83,7 +83,10 @@ impl Runner {
             return std::pin::Pin::new(run).output_mut().cloned();
         }
         let (scope, deadline) = (self.scope.clone(), self.deadline);
-        if !scope.transaction.scripts().any(|eval| eval.habits.is_slow.get()) {
+        // A transaction with no script has had its quick run.
+        if scope.transaction.scripts().next().is_some()
+            && !scope.transaction.scripts().any(|eval| eval.habits.is_slow.get())
+        {
             let limits = Limits {
                 deadline,
                 cpu: quick_cpu(&scope),

@@ -77,5 +77,7 @@ fn watches_of_many_keys_take_turns() {
     for reply in peers.iter_mut().map(Peer::reply) {
         assert!(reply == "+OK" || reply.starts_with("-NOTAPPLIED"), "{reply}");
     }
-    assert!(gateway.peak_mebibytes() < 1024);
+    let peak = gateway.peak_mebibytes();
+    println!("the gateway's peak memory was {peak} MiB");
+    assert!(peak < 1024);
 }
