@@ -16,4 +16,4 @@ A timeout for the credential's command lost, since the command may ask a person.
 
 ## Tests and cost
 
-`an_exec_that_a_revocation_cut_short_is_resolved_with_the_new_credential`, `a_paused_scan_goes_on_with_the_new_credential` and `a_credential_command_that_hangs_delays_no_shutdown`. The change to `FLUSHDB` has no test. A paused scan lists its ids again after a renewal.
+`an_exec_that_a_revocation_cut_short_is_resolved_with_the_new_credential`, `a_paused_scan_goes_on_with_the_new_credential` and `a_credential_command_that_hangs_delays_no_shutdown`. The first needs a commit under way at the revocation, so it fails on 0.4.0 only in some runs. The change to `FLUSHDB` has no test. A paused scan lists its ids again after a renewal.

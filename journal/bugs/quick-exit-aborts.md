@@ -6,4 +6,4 @@ A core file showed the client's thread in its first handshake, while the main th
 
 `Client::new` now waits until its thread has drawn a random byte. That moves the generator's set-up from the first call to the opening of the client.
 
-The window is too short for a sure test, so the check was to loop `a_mend_ends_with_its_commands_timeout`. The threads of a listing or a change stream have the same window, if the program exits just as one starts.
+The window is too short for a sure test, so the check was to loop `a_mend_ends_with_its_commands_timeout`, which then aborted in none of 900 runs. The threads of a listing or a change stream have the same window, if the program exits just as one starts.
