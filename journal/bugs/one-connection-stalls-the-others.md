@@ -30,6 +30,7 @@ Bytes alone lost, since `HINCRBY` is cheap on a large hash, and a hot one must s
 ## Test and cost
 
 `others_are_served_throughout_a_slow_pipeline_or_transaction`. A slow transaction reads its keys twice, and a slow pipeline reads its key again after each few milliseconds of work.
+In a debug build on busy cores, 200 pipelined `SINTERCARD`s took 11 to 15 s, and a bystander waited at most 0.05 s. The tester's 1,000 passed three times before sets counted eightfold, with waits of up to 1.27 s, and were not run after.
 
 ## What stays
 
