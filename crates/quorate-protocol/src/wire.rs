@@ -39,7 +39,7 @@ use crate::time::Micros;
 
 /// The one version of the wire that this release speaks, as an application protocol (RFC 7301). A
 /// handshake with any other fails. A release that changes a message raises the number.
-pub const VERSION: &str = "quorate/5";
+pub const VERSION: &str = "quorate/6";
 
 /// The longest message, in bytes.
 pub const MAX_FRAME: usize = 8 << 20;
