@@ -19,6 +19,9 @@ And if two groups held one slot, it merged only from the first.
 
 The last also ends a stall that the same tester found: a salvage beside one intact disk never ended if a server had been replaced within the grace.
 
+The test of the silent server then lost six or seven keys in 2 runs of 20. By reading, members that waited for that server had already merged their empty disks from each other, and raised their watermarks.
+A member that inherited sooner took those as proof that its undecided copies were dead. So a salvage now applies to a member's own group only once that member has inherited. The test then passed 60 runs of 60.
+
 | Option | Why not |
 |---|---|
 | Refuse the salvage | The manual's rescue needs 2f+1 of the old servers, and those that were replaced have erased their keys |

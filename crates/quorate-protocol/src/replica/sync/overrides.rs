@@ -116,11 +116,14 @@ impl<S: Storage> Replica<S> {
         if self.wait().is_none() && self.has_copied() {
             return self.begin_wait();
         }
+        // A watermark from before it has the leftovers would tell its mates that theirs are dead.
+        let is_inheriting = self.is_inheriting();
         for set in &mut self.sets.each {
+            let may_salvage = *is_salvage && (set.duty.role == Role::Heir || !is_inheriting);
             let remedies = [
                 (!declared.is_empty()).then(|| Remedy::Declare(declared.iter().copied().collect())),
                 (*is_vouch && !set.duty.role.is_outside()).then_some(Remedy::Vouch),
-                is_salvage.then_some(Remedy::Salvage),
+                may_salvage.then_some(Remedy::Salvage),
             ];
             remedies.iter().flatten().for_each(|remedy| _ = set.passes.apply_override(remedy));
         }
