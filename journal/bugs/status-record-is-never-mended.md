@@ -15,7 +15,7 @@ So a transaction that was still locking, or had aborted, showed in part, and `re
 The next write still mends the record, which now remembers the ballot of the corrupted write. An earlier attempt is *lost*. A get, an update or a transaction that meets one of its intents fails with `BadRecord`, a backup needs `--skip-unreadable`,
 and `resolve` says that it can't tell. A put or a delete replaces the intent. Keys that were tidied or rolled back are not affected.
 
-An intent whose record has had entries in eight later eras is lost in the same way, since the record no longer knows whether a restore [erased its entry](erased-entry-reads-as-committed.md).
+An intent whose record has had entries in nine later eras is lost in the same way, since the record no longer knows whether a restore [erased its entry](erased-entry-reads-as-committed.md).
 
 Reading the decision off the attempt's other keys was rejected. Only the entry lists them, and later writes may have replaced them all.
 A thief can also write a record that is well formed and false, just as it can overwrite every value. That lies outside the threat model.

@@ -99,8 +99,12 @@ def main() -> None:
             try:
                 check(cluster, replies)
                 # Less than one value fits, and small keys use that up.
-                small = (cluster.attempt("put", f"more{n}", "1") for n in range(len(VALUE) // 400))
-                require(any(put.returncode == 3 for put in small), "the quota is open")
+                values = [VALUE.decode()] + ["1"] * (len(VALUE) // 400)
+                puts = [cluster.attempt("put", f"more{n}", it) for n, it in enumerate(values)]
+                refused = [put.returncode == 3 and "quota" in put.stderr for put in puts]
+                require(refused[0] and any(refused[1:]), "the quota is open")
+                failed = [put.returncode != 0 for put in puts]
+                require(failed == refused, "a put failed for another cause")
             finally:
                 stop.set()
         swaps = len(neighbour.result())

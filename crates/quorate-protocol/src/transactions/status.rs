@@ -174,7 +174,8 @@ impl Status {
     /// Whether it can't tell if the attempt's entry was removed in due course. An intent that such an attempt
     /// has left may stand for either version.
     pub fn is_lost(&self, serial: Serial) -> bool {
-        serial.ballot <= self.forgotten && self.entry(serial).is_none()
+        let is_untracked = self.is_spoiled(serial) || serial.ballot.era < self.forgotten.era;
+        is_untracked && self.entry(serial).is_none()
     }
 
     /// An attempt's state. `None` means that it is *gone*: it has committed, has been rolled back on every key,
@@ -183,7 +184,7 @@ impl Status {
         if self.is_erased(serial) {
             return Some(State::Aborted);
         }
-        let is_recent = serial > self.last_abort && serial.ballot > self.forgotten;
+        let is_recent = serial > self.last_abort && !self.is_lost(serial);
         let unlisted = is_recent.then_some(State::Committed);
         self.entry(serial).map(|entry| entry.state).or(unlisted)
     }

@@ -47,12 +47,14 @@ fn an_entry_that_was_never_added_reads_as_aborted_for_eight_eras() {
         status.remove(serial);
         [1, 2].map(|counter| status.state(Serial { ballot: Ballot::at(Era(1), counter), place: 0 }))
     };
-    for era in 1..=8 {
+    for era in 1..=9 {
         assert_eq!(commit(Ballot::at(Era(era), 1)), [Some(Committed), Some(Aborted)]);
     }
-    assert_eq!(commit(Ballot::at(Era(9), 1)), [None, Some(Aborted)]);
-    let first = Serial { ballot: Ballot::at(Era(1), 1), place: 0 };
-    assert!(status.is_lost(first) && !status.is_spoiled(first));
+    assert_eq!(commit(Ballot::at(Era(10), 1)), [None; 2]);
+    for counter in [1, 2] {
+        let serial = Serial { ballot: Ballot::at(Era(1), counter), place: 0 };
+        assert!(status.is_lost(serial) && !status.is_spoiled(serial));
+    }
 }
 
 #[test]

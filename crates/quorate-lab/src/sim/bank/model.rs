@@ -349,7 +349,6 @@ impl Model {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::formats::ballot::{Ballot, Era};
     use quorate_protocol::transactions::status::{Serial, State};
 
     use quorate_protocol::composite::PATIENCE;
@@ -416,7 +415,7 @@ mod tests {
             model.begin(1, Kind::Update, 60 * SECOND);
             model.drain();
             // One status record, with no abort and no entry.
-            let first = Serial { ballot: Ballot::at(Era::FIRST, 0), place: 0 };
+            let first = Serial { place: 1, ..Serial::default() };
             let found = model.statuses().map(|it| (it.state(first), it.entries().len()));
             assert_eq!(Vec::from_iter(found), [(Some(State::Committed), 0)]);
             assert_eq!(
