@@ -150,9 +150,10 @@ impl Tls {
     }
 }
 
-/// Fails unless `certificate` is valid now.
+/// Fails if `certificate` shows that it is not valid now.
 fn check_dates(certificate: &CertificateDer) -> anyhow::Result<()> {
-    let certificate = CertificateInner::<Raw>::from_der(certificate)?;
+    // Rustls has accepted it, and this parser refuses some private extensions that callers pass over.
+    let Ok(certificate) = CertificateInner::<Raw>::from_der(certificate) else { return Ok(()) };
     let (validity, now) = (certificate.tbs_certificate().validity(), SystemTime::now());
     let (first, last) = (validity.not_before, validity.not_after);
     ensure!(first.to_system_time() <= now, "the certificate is not valid before {first}");

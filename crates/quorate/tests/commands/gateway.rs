@@ -381,6 +381,9 @@ fn a_renewed_certificate_is_served_to_new_connections() {
     fs::write(dev.path("key"), "cut short").unwrap();
     gateway.reload(&dev, "keeping the old TLS certificate");
     assert!(serves("second-name"));
+    issue("third-name -addext 2.25.329800735698586629295641978511506172918=ASN1:NULL");
+    gateway.reload(&dev, " TLS certificate");
+    assert!(serves("third-name"));
 }
 
 #[test]
