@@ -3,7 +3,7 @@ use super::*;
 #[test]
 fn seeds_pass_and_reach_the_rare_paths() {
     let threads = std::thread::available_parallelism().unwrap().get().min(8);
-    let report = run_all(0..2000, Options::default(), threads, 3);
+    let report = run_all(0..2600, Options::default(), threads, 3);
     assert_eq!(report.failures, []);
     for path in [
         "audit: kept",
@@ -79,7 +79,7 @@ fn directed_schedules_pass() {
 #[test]
 fn eras_lock_out_the_thief_and_lose_nothing() {
     let threads = std::thread::available_parallelism().unwrap().get().min(8);
-    let report = run_all(0..600, Options { eras: true, ..Options::default() }, threads, 3);
+    let report = run_all(0..1200, Options { eras: true, ..Options::default() }, threads, 3);
     assert_eq!(report.failures, []);
     for path in [
         "bank: a restore may have erased a write",
