@@ -3,25 +3,37 @@
 This is the current list, for anyone who tests Quorate. Each bug has a file in [bugs](bugs). A letter and a number name a bug that independent testers, all models, found in 0.2.0. Where its
 script still fails, or only a part of it is fixed, it is below. The scripts are [expected to fail](../tests/known-issues/README.md).
 
+## Lost data, wrong answers and security
+
+| | Bug | Shown by | Tried so far |
+|---|---|---|---|
+| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
+| Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
+| Late write | While a watermark is stuck, `restore --overwrite` goes on after 30 s, and a dead client's unfinished write can appear afterwards | No test | [unfinished-write-outlives-a-restore](bugs/unfinished-write-outlives-a-restore.md) |
+| Undeclared keys | After `UNKNOWN`, a script does not settle the keys that it has not declared | No test | [reading-script-fails-every-watch](bugs/reading-script-fails-every-watch.md) |
+| K19 | A liar can plant the writes of a credential that has expired, or whose sessions alone were ended, until `revoke` or `rotate` voids it | [known_issue_an_expired_writer_plants_a_write_through_a_liar](../crates/quorate-client/tests/library/rotation.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md) |
+
 ## Stalls and limits that don't hold
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| Stalled merges | After several faults around a change of the map, a merge can stall for good. About one simulated seed in 2,800 fails, from this or other stalls. | [known_issue_a_lost_disk_cannot_merge_slots_whose_restore_was_unfinished_when_they_moved](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_newcomer_that_has_got_past_the_old_group_cannot_merge_from_it_again](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [simulator-on-ballots](simulator-on-ballots.md#what-fails) |
-| Lost disks beside liars | If f honest members lose their disks while f liars are merging too, the group can stay without a quorum. | The stage `storm` of [the promises](../tests/promises/run), in some runs | Nothing. See [lost-disks-wait-beside-merging-liars](bugs/lost-disks-wait-beside-merging-liars.md) |
+| Stalled merges | After several faults around a change of the map, a merge can stall for good, as when at most f members have a horizon whose signers nobody else knows. About one simulated seed in 1,000 stalls, from this or from causes that nobody has traced | No test | [horizon-outlives-its-proof](bugs/horizon-outlives-its-proof.md), [merges-stall-around-a-move](bugs/merges-stall-around-a-move.md) |
+| Refused restore | A liar that claims a horizon makes `cluster restore` name it and refuse | No test of the refusal as a bug | [restore-blames-honest-copies](bugs/restore-blames-honest-copies.md) |
+| Newest commits | A disk counts as lost if its newest segment is damaged in a commit's header or notes, or in several records of one commit. On more than f members that needs `salvage` | No test | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
+| Gateway's memory | It has several bounds, whose sum is over 4 GiB | No test | [requests-within-limits-kill-a-gateway](bugs/requests-within-limits-kill-a-gateway.md) |
+| Workers | One connection can take all of a gateway's workers, and many slow connections add up on the client's thread | No test | [one-connection-stalls-the-others](bugs/one-connection-stalls-the-others.md) |
+| Pipelined payments | On scarce CPU, 4 to 12% of pipelined payments to separate merchants get `NOTAPPLIED` | No test | [crowd-stops-a-list](bugs/crowd-stops-a-list.md) |
+| Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | No test | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
+| Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. `import --from`, `get --json` and the library's scans hold a list whole, and the first can't read a Redis at its `maxmemory` | No test | [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Idle cursor | A change stream can be refused as too old when keys move from a group that has had no writer for a grace. | [known_issue_a_fresh_cursor_is_refused_once_an_idle_groups_slots_join_a_busy_ones](../crates/quorate-lab/tests/cluster/changes.rs) | [live-stream-is-refused-at-a-move](bugs/live-stream-is-refused-at-a-move.md) |
-| Large gets | Hundreds of simultaneous gets of large values fetch several copies of each, and some can time out. | [known_issue_a_burst_of_large_gets_fetches_several_copies_of_each](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [burst-of-large-gets-times-out](bugs/burst-of-large-gets-times-out.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update that loses a race just before its key moves to another group ends as unknown. | [known_issue_an_update_that_lost_before_a_move_does_not_learn_so](../crates/quorate-lab/src/sim/directed.rs) | Nothing. New owners do not take over the kept headers that a trail needs |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Kept value | An update that keeps a key's value no longer ends its own client's put of unknown outcome. | [known_issue_an_update_that_keeps_the_value_does_not_end_its_clients_unknown_put](../crates/quorate-client/tests/library/unknown.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Past the quota | A write that begins below a quota may pass it. | [known_issue_a_put_that_begins_below_the_quota_may_pass_it](../crates/quorate/tests/commands/space.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| D5 | A listing gives up a member whose page outlasts the timeout, although the page is arriving. | [known_issue_a_listing_gives_up_members_whose_pages_outlast_its_timeout](../crates/quorate-protocol/src/listing/tests.rs) | [large-values-jam-a-slow-link](bugs/large-values-jam-a-slow-link.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last few megabytes can refuse deletes, at once or after some thousands, until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py), [scattered_deletes_stop_on_nearly_full_disks_of_0_1_0](../tests/known-issues/by-hand/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
-| Repeated tells | A lying server can make a client spend about a microsecond on each copy of a message that it repeats. | [known_issue_repeated_tells_make_a_client_go_over_a_prepare_again](../crates/quorate-protocol/tests/hostile/chatter.rs) | [second-reading-of-fault-tests](second-reading-of-fault-tests.md#what-the-strict-forms-found) |
+| Repeated tells | A lying server can make a client go over a round up to four times for nothing | [known_issue_repeated_tells_make_a_client_go_over_a_prepare_again](../crates/quorate-protocol/tests/hostile/chatter.rs) | [repeated-tells-cost-reviews](bugs/repeated-tells-cost-reviews.md) |
 | Full 0.2.0 disks | A rotation on disks that 0.2.0 filled can stop gets and deletes until they are given space. | [rotation_and_kills_jam_upgraded_full_disks](../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) | [rotation-jams-upgraded-full-disks](bugs/rotation-jams-upgraded-full-disks.md) |
-| Burst at the quota | After a burst of writes has filled a namespace, transactions on values as large as those, or of over about 100 KB, are refused until keys are deleted. | [known_issue_a_burst_leaves_no_room_for_a_status_record_as_large_as_its_writes](../crates/quorate-protocol/tests/hostile/space/shares.rs) | [burst-at-the-quota-stops-transactions](bugs/burst-at-the-quota-stops-transactions.md) |
+| Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-protocol/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as a script or the `EXEC` of a caller that is not named. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 
@@ -41,11 +53,8 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bugs/false-override-loses-writes.md) |
-|  | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md). The test is [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
 | K30 | A liar can force one more merge on a replica that lost its disk during a merge. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K11 | Until `cluster restore` has finished, a liar or a later disk can bring back an erased write on a key that has not been written since. If the restore erased a revocation or a rotation, that write can also replace a later one that an honest member lacks, or while one reboots | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md#through-a-liar). The tests are [known_issue_an_erased_write_returns_on_a_key_that_has_not_been_written_since](../crates/quorate-protocol/tests/hostile/restores.rs) and [known_issue_a_write_of_an_erased_era_replaces_one_that_a_member_has_missed](../crates/quorate-protocol/tests/hostile/restores.rs) |
-| K19 | An expired credential's signatures count until it is revoked, so its holder can plant values through a liar | [revoked-writer-plants-through-a-liar](bugs/revoked-writer-plants-through-a-liar.md) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
@@ -56,7 +65,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
 | B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
 | K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
-| K27 | A stolen writer can corrupt a status record, which can leave in part the uncommitted transactions that it listed | [status-record-is-never-mended](bugs/status-record-is-never-mended.md) |
 |  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
 | D8 | Updates that were accepted before a namespace was full can take it 64 MiB past its quota | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
 | K34 | A hostile writer with no quota can fill the replicas that have room, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
@@ -66,8 +74,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The CPU that a liar's standings cost.
 - A liar that votes but refuses facts to its peers, and so keeps restarted replicas from taking writes. One that trickles bytes, and so slows every large read.
 - Clocks near the year 2106 could use up the eras.
-- A vote may name another incarnation than that of its commit.
-- An unreadable record that is overwritten between two reviews may keep a peer's merges from counting until a restart.
 - Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - Wholly full disks once ignored a peer's copy of a revocation for 33 s.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
@@ -75,12 +81,11 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - When the delay to the servers jumps from 0 to 70 ms, a running gateway fails most pipelines of `MGET`s with over 2,000 keys for tens of seconds.
 - A compare-and-swap of 250 KB on a link of 560 kbit/s with a deep queue ended as unknown after 130 s, with and without the fix of D5.
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
-- One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it.
+- One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it. [A later try](testing-the-fixes-of-0.4.1.md#suspects) did not reproduce it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
 - [Some mutants](mutants-on-ballots.md#still-not-caught) are caught by nothing.
 - A restore forgets the horizons that moved slots had of their own, so its request for consent may miss dropped keys. Past 128 such horizons in a namespace, an undecided key may stall.
-- A restore of only some groups may damage a long list, or show a copy's entries in it. No import of a long list has been killed.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- A change of the map takes two to four times as long as in 0.3.0, and its longest operation ten times as long. [Neither is diagnosed](pipelined-sessions.md).
-- A replica says that it votes while a namespace that waits for a writer is unmerged, so that alone does not show that the next disk may go.
-- A home that is cut off from the servers may fail writes for 4 s.
+- The simulator's crowds of puts failed the check of draining under slower commits, which that plan then lost. A liar's new incarnations may explain it.
+- The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
+- The manual's salvage has no step that repeats lost revocations. At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.

@@ -23,3 +23,10 @@ It also has the locks and status records of a gateway that was killed among 24 t
 that was answered, and those of one that never committed. If it did not, make the archive again.
 
 The script's 40 kills of a 0.2.0 gateway left no sample of increments open, in either of two runs, so that release has no archive of open proposals.
+
+## Releases 0.3.0 and 0.4.0
+
+Each has archives that were killed amid a rotation, the replacement of a server, the addition of a group, and 24 transactions. 0.4.0 has two more. One is the rotated group.
+The other is a group that was restored, dropped 100 keys and then grew, so it has a recovery's era, horizons and their certificates. It also has each kind of collection, a trimmed long list, and a cursor.
+
+A future archive must leave out each store's file `birth`, or its servers will know that they are copies.

@@ -1,0 +1,23 @@
+# What the fixes of 0.4.1 cost
+
+Release 0.4.0 (`ee12be62`) and `a089e9db`, which has most of the fixes, ran alternately, three times each, on a 32-core AMD EPYC machine that ran nothing else. Its host had other tenants, and the second pair of runs waited longest for it.
+Each had f = 3 and three `mixed` liars. No call failed in any run.
+
+```sh
+KEYS=200000 SETTLE=2 DURATION=4 RUNS="get-uniform:library:8192 put-uniform:library:8192 get-put-uniform:gateway:8192" bench/cpu
+CORES=0-7 DURATION=4 VIAS=gateway PARTS=rate RUNS="transfer:512 merchant:512" bench/transfers
+DURATION=1 KEYS=20000 CASES=put-clients bench/hot-keys
+```
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Library gets a CPU-second | 101,479; 88,359; 78,022 | 97,305; 71,553; 96,882 |
+| Library puts a CPU-second | 9,529; 9,638; 9,193 | 11,439; 8,858; 10,586 |
+| Gets and `SET`s through gateways, a CPU-second | 26,060; 27,401; 24,125 | 29,978; 23,722; 31,576 |
+| Transfers a second | 5,589; 4,512; 4,823 | 6,140; 4,354; 5,509 |
+| Payments to one merchant a second | 4,463; 3,315; 3,889 | 4,463; 3,443; 3,761 |
+| Seconds for 5,000 clients to put one key | 0.82; 1.51; 1.37 | 1.18; 1.35; 0.96 |
+| The p99 of that key's gets meanwhile, in ms | 46; 129; 48 | **377; 346**; 56 |
+
+The runs of one build differ by more than the two builds do, so they show neither a gain nor a loss in throughput. In four rows the worst run is the new build's.
+The one clear cost is in the last row: in two runs of three, gets of the hot key had a much longer tail. Nobody has traced that. On four busy cores [the fix of absorption](bugs/absorbed-put-is-lost.md) also slowed a crowd's puts.
