@@ -200,6 +200,8 @@ impl Intention {
             }
         }
         self.slot = list.slot().or(self.slot);
+        // Gathering may empty all of its pages. The slot is still its own, whichever key the anchor names.
+        let is_new_slot = list.slot().is_none();
         let has_gathered = match list.gather_short_runs(pages) {
             Err(error) if error.is_lack_of_pages() => return Ok(None),
             // A lost page must not fail a push.
@@ -207,7 +209,7 @@ impl Intention {
         };
         let mut found = self.slot.and_then(|slot| Some((slot, anchor(records, slot)?)));
         let is_taken = |it: &Anchor| !it.is_empty() && !it.owners.contains(name);
-        if found.take_if(|(_, anchor)| list.slot().is_none() && is_taken(anchor)).is_some() {
+        if found.take_if(|(_, anchor)| is_new_slot && is_taken(anchor)).is_some() {
             self.slot = None;
         }
         let must_spill = is_urgent || self.is_detached || has_gathered;

@@ -1,4 +1,4 @@
-//! Long lists whose heads, anchors and pages are parted by a restore or a kill.
+//! Long lists whose heads, anchors and pages are parted by a restore, a kill or a rename.
 
 use std::fs;
 use std::ops::Range;
@@ -105,4 +105,35 @@ fn a_killed_import_leaves_no_part_of_a_list_and_a_second_run_gives_all() {
     dev.run("import in").ok();
     client.sweep_lists().wait().unwrap();
     assert!(dev.run("export -").json()["list"] == serde_json::json!(elements));
+}
+
+#[test]
+fn a_list_that_was_a_stack_can_be_renamed_and_copied() {
+    let dev = Dev::start("--gateways 0");
+    let items = |count| (0..count).map(|position| element('a', position));
+    let check = |verb: &str, rounds: usize| {
+        let (client, name) =
+            (open(&dev).with_timeout(Duration::from_secs(20)), format!("{verb}{rounds}"));
+        let (list, target) = (List::new(name.clone()), format!("{name}:done"));
+        let trim = |from, to| client.execute(Command::raw(["LTRIM", &name, from, to])).wait();
+        client.execute(list.push_back(items(100))).wait().unwrap();
+        trim("-30", "-1").unwrap();
+        for round in 1..=rounds {
+            // A push that comes soon after a spill leaves its own to the next write.
+            std::thread::sleep(Duration::from_millis(if round < rounds { 300 } else { 0 }));
+            trim("0", "-26").unwrap();
+            client.execute(list.push_back(items(30))).wait().unwrap();
+        }
+        client.execute(Command::raw([verb, &name, &target])).wait().unwrap();
+        let kept = items(75).skip(70).chain((1..rounds).flat_map(|_| items(5))).chain(items(30));
+        for (position, item) in (0..).zip(kept) {
+            let found = client.execute(List::new(target.clone()).get(position)).wait().unwrap();
+            assert_eq!(found, Some(item.into()));
+        }
+    };
+    std::thread::scope(|scope| {
+        for (verb, rounds) in (6..12).flat_map(|it| [("RENAME", it), ("COPY", it)]) {
+            scope.spawn(move || check(verb, rounds));
+        }
+    });
 }
