@@ -176,8 +176,12 @@ impl Action {
                 let is_allowed = guard.allows(cell.deadline(), new);
                 let holds = cell.is_present() && is_allowed;
                 let reply = answer.reply(holds, cell)?;
-                cell.is_written |= has_passed && is_allowed || *expiry == Expiry::Never;
-                cell.was_deleted |= has_passed && is_allowed;
+                // A deadline that only the later time has reached may have passed too.
+                let is_in_doubt = expiry.needs_time()
+                    && new.zip(cell.times).is_some_and(|(new, now)| new <= now.later);
+                let is_delete = (has_passed || is_in_doubt) && is_allowed;
+                cell.is_written |= is_delete || *expiry == Expiry::Never;
+                cell.was_deleted |= is_delete;
                 if holds {
                     expiry.apply(cell);
                 }
@@ -219,5 +223,19 @@ impl Answer {
             Self::Count => Reply::Integer(holds.into()),
             Self::Previous => Reply::optional(before.string()?.cloned()),
         })
+    }
+}
+
+#[test]
+fn a_deadline_that_either_time_has_reached_counts_as_a_delete() {
+    let times = quorate_protocol::client::Times { earlier: 1_000_000, later: 2_000_000 };
+    for (millis, is_delete) in [(500, true), (1500, true), (2500, false)] {
+        for is_present in [false, true] {
+            let value = crate::Value { kind: Kind::String, deadline: None, bytes: Bytes::new() };
+            let mut cell = Cell::new(is_present.then_some(value), Some(times));
+            let (expiry, guard) = (Expiry::At(millis), Guard::default());
+            Action::Expire { expiry, guard, answer: Answer::Status }.apply(&mut cell);
+            assert_eq!(cell.is_written && cell.was_deleted, is_delete, "{millis} {is_present}");
+        }
     }
 }
