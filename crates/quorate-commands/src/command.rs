@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
 use quorate_protocol::error::Reason;
 use quorate_protocol::record::MAX_NAME;
 
@@ -36,6 +35,13 @@ pub(crate) const VALUE: u8 = 4;
 pub(crate) const TIME: u8 = 8;
 /// It has one key, which it takes for a list.
 pub(crate) const LIST: u8 = 16;
+/// It goes through every member of its sources.
+pub(crate) const COMBINE: u8 = 32;
+/// It looks for the members of its smallest source in each of them.
+pub(crate) const INTERSECT: u8 = 64;
+
+/// How many times longer it takes to search for each member of a set than to go through its bytes.
+const SEARCH_COST: usize = 7;
 
 /// Which of a command's arguments are keys.
 #[derive(Clone, Copy, Debug)]
@@ -206,15 +212,27 @@ impl Effect {
 
     /// How many bytes of its keys [running](Self::run) it may have to go through.
     pub fn cost(&self, cells: &[Cell], places: &[usize]) -> usize {
-        let cost = |cell: &Cell| match self {
-            Self::Each(action, _) => action.cost(cell),
-            // Combining sets takes a search for each member.
-            Self::Joint(_) if matches!(cell.kind(), Some(Kind::Set | Kind::SortedSet)) => {
-                8 * cell.size()
-            }
-            Self::Joint(_) => cell.size(),
+        let cells = places.iter().map(|&place| &cells[place]);
+        let flags = match self {
+            Self::Each(action, _) => return cells.map(|cell| action.cost(cell)).sum(),
+            Self::Joint(invocation) => invocation.spec.flags,
         };
-        places.iter().map(|&place| cost(&cells[place])).sum()
+        let sizes = cells.map(Cell::size);
+        let sources = sizes.clone().skip((flags & STORE != 0).into());
+        let searched = match flags & (COMBINE | INTERSECT) {
+            COMBINE => sources.sum(),
+            INTERSECT => sources.len() * sources.min().unwrap_or(0),
+            _ => 0,
+        };
+        sizes.sum::<usize>() + SEARCH_COST * searched
+    }
+
+    /// Whether it writes all of its keys, whatever they hold.
+    pub fn is_blind(&self) -> bool {
+        match self {
+            Self::Each(action, _) => action.is_blind(),
+            Self::Joint(invocation) => invocation.spec.name == "mset",
+        }
     }
 
     /// The memory of the keys that it may change.
@@ -327,5 +345,28 @@ impl Index<usize> for Cells<'_> {
 impl IndexMut<usize> for Cells<'_> {
     fn index_mut(&mut self, position: usize) -> &mut Cell {
         &mut self.all[self.places[position]]
+    }
+}
+
+#[test]
+fn only_the_sets_that_a_command_walks_cost_more_than_their_size() {
+    let effect = |line: &str| {
+        let words = Vec::from_iter(line.split(' ').map(|word| Bytes::from(word.to_owned())));
+        parse(&words, 0).unwrap().effect
+    };
+    let mut cells = vec![Cell::new(None, None); 3];
+    let members = String::from_iter((0..4000).map(|member| format!(" {member}")));
+    effect("SADD small 1").run(&mut cells, &[1]);
+    effect(&format!("SADD large{members}")).run(&mut cells, &[2]);
+    for (line, places, is_costly) in [
+        ("SINTER small large", &[1, 2][..], false),
+        ("ZINTERSTORE out 2 small large", &[0, 1, 2], false),
+        ("SMOVE large small 2", &[2, 1], false),
+        ("RENAME large out", &[2, 0], false),
+        ("SINTERSTORE out large large", &[0, 2, 2], true),
+        ("SUNION small large", &[1, 2], true),
+        ("ZDIFF 2 small large", &[1, 2], true),
+    ] {
+        assert_eq!(effect(line).cost(&cells, places) > 4 * cells[2].size(), is_costly, "{line}");
     }
 }

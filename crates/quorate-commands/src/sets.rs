@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_protocol::envelope::Kind::Set;
 
 use crate::collection::{Collection, by_name};
-use crate::command::{Cells, Outcome, STORE, Spec, VALUE, WRITE};
+use crate::command::{COMBINE, Cells, INTERSECT, Outcome, STORE, Spec, VALUE, WRITE};
 use crate::members::{self, bulk, name, sources};
 use crate::table::{READ, joint, one};
 use crate::words::{count, counted_keys};
@@ -22,13 +22,13 @@ pub(crate) static SPECS: &[Spec] = &[
     one("srandmember", -2, VALUE, |cell, it| members::random(cell, Set, it)),
     one("sscan", -3, VALUE, |cell, it| members::scan(cell, Set, it)),
     joint("smove", 4, WRITE, Keys::Two, shift),
-    joint("sinter", -2, READ, Keys::All, |cells, _| show(cells, intersection)),
-    joint("sunion", -2, READ, Keys::All, |cells, _| show(cells, union)),
-    joint("sdiff", -2, READ, Keys::All, |cells, _| show(cells, difference)),
-    joint("sinterstore", -3, STORE, Keys::All, |cells, _| store(cells, intersection)),
-    joint("sunionstore", -3, STORE, Keys::All, |cells, _| store(cells, union)),
-    joint("sdiffstore", -3, STORE, Keys::All, |cells, _| store(cells, difference)),
-    joint("sintercard", -3, READ, Keys::Movable(counted), count_common),
+    joint("sinter", -2, INTERSECT, Keys::All, |cells, _| show(cells, intersection)),
+    joint("sunion", -2, COMBINE, Keys::All, |cells, _| show(cells, union)),
+    joint("sdiff", -2, COMBINE, Keys::All, |cells, _| show(cells, difference)),
+    joint("sinterstore", -3, STORE | INTERSECT, Keys::All, |cells, _| store(cells, intersection)),
+    joint("sunionstore", -3, STORE | COMBINE, Keys::All, |cells, _| store(cells, union)),
+    joint("sdiffstore", -3, STORE | COMBINE, Keys::All, |cells, _| store(cells, difference)),
+    joint("sintercard", -3, INTERSECT, Keys::Movable(counted), count_common),
 ];
 
 type Combine = for<'a> fn(&[&'a Collection]) -> Vec<&'a [u8]>;

@@ -29,7 +29,7 @@ use crate::steps::Outcome;
 use crate::store::{Done, Failure, Found};
 use crate::transaction::{Halt, Transaction, Watched};
 
-const SETTLES_AT_ONCE: usize = 256;
+pub(crate) const SETTLES_AT_ONCE: usize = 256;
 /// Roughly the memory that a client takes for each key that it is reading or writing.
 const KEY_BYTES: usize = 5 << 10;
 /// How long it waits before it tries again to resolve a transaction.
@@ -163,8 +163,10 @@ pub(crate) async fn run_transaction(
         let names = Vec::from_iter(keys.iter().map(Bytes::len));
         let _charge = charge(resources, names, 0, deadline).await?;
         let client = resources.client_until(deadline);
-        let settles = try_join_all(keys.iter().map(|key| client.settle_content(key).map_ok(drop)));
-        let settled = by(latest(deadline), settles).await?;
+        let transaction = &transaction;
+        let settle =
+            |key| client.settle_content(key).map_ok(move |_| transaction.note_settled(key));
+        let settled = by(latest(deadline), try_join_all(keys.iter().map(settle))).await?;
         settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
     }
     let Some(keys) = transaction.declare() else {

@@ -33,6 +33,7 @@ use crate::order::{Caller, Judge, Received, Sender, Ticket};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::transaction::Settled;
 use crate::window::Window;
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
@@ -65,6 +66,7 @@ pub(crate) struct Lanes<S: Store> {
     /// writes even if it changes nothing, which does, and their next transaction settles them first.
     /// Once it is full, every one does so.
     unsettled: HashSet<u64>,
+    settled: Settled,
     /// The first step of each lane that has nothing in flight, in order.
     idle: VecDeque<StepId>,
     /// The lanes with a write that may yet take effect, and the last step that failed for it. A later
@@ -111,6 +113,7 @@ impl<S: Store> Lanes<S> {
             starting: Vec::new(),
             waiting,
             unsettled,
+            settled: Settled::default(),
             idle,
             fences,
             no_room_before,
@@ -215,6 +218,7 @@ impl<S: Store> Lanes<S> {
         if self.ended.is_empty() {
             return false;
         }
+        self.forget_settled();
         let (now, mut ended) = (Instant::now(), std::mem::take(&mut self.ended));
         for (tag, found) in ended.drain(..) {
             let (id, method) = (tag / METHODS, Method::ALL[(tag % METHODS) as usize]);
@@ -244,6 +248,15 @@ impl<S: Store> Lanes<S> {
         }
         self.ended = ended;
         true
+    }
+
+    /// Call it before a transaction ends, since an unknown outcome leaves its keys unsettled again.
+    fn forget_settled(&mut self) {
+        for key in std::mem::take(&mut *self.settled.lock().expect("never poisoned")) {
+            if self.unsettled.len() < MAX_UNSETTLED {
+                self.unsettled.remove(&self.steps.lane_of(&key));
+            }
+        }
     }
 
     /// Whether an operation of a long pipeline has only waited in the client's queue, until that shed it.
@@ -336,7 +349,8 @@ impl<S: Store> Lanes<S> {
             failure.outcome_unknown &= may_write;
             failure.outcome_unknown
         });
-        let has_settled = outcome.is_ok() && self.unsettled.len() < MAX_UNSETTLED;
+        let has_run = outcome.as_ref().is_ok_and(|reply| !matches!(reply, Reply::Error(_)));
+        let has_settled = has_run && self.unsettled.len() < MAX_UNSETTLED;
         for id in first..end {
             if is_unknown {
                 self.fence(id, id);
@@ -469,6 +483,7 @@ impl<S: Store> Lanes<S> {
                     transaction.order = Some((judge(), received));
                     if !self.unsettled.is_empty() {
                         transaction.settle_first(|key| is_unsettled(self.steps.lane_of(key)));
+                        transaction.settled = Some(self.settled.clone());
                     }
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 } else if let Call::List(listing) = &mut call {

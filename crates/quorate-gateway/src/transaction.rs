@@ -2,7 +2,7 @@
 
 mod packed;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub(crate) enum Halt {
 
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;
+/// The keys that a connection's transactions have settled, until it takes note of them.
+pub(crate) type Settled = Arc<Mutex<Vec<Bytes>>>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Transaction {
@@ -70,6 +72,8 @@ pub(crate) struct Transaction {
     pub(crate) order: Option<(Judge, Received)>,
     /// Present if it runs as a barrier, and so may use keys that it has not declared.
     pub(crate) taken: Option<Taken>,
+    /// Present if its connection has writes of unknown outcome.
+    pub(crate) settled: Option<Settled>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -217,13 +221,29 @@ impl Transaction {
         self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
     }
 
-    /// Has it first settle each key that it may write, and that `is_unsettled`.
+    /// Has it first settle each key that it may write, and that `is_unsettled`. A key that it is sure to
+    /// write needs none, since that write ends the earlier one too.
     pub(crate) fn settle_first(&mut self, is_unsettled: impl Fn(&Bytes) -> bool) {
         self.keys.iter_mut().for_each(|it| it.must_settle = it.may_write && is_unsettled(&it.name));
+        if self.has_watch() {
+            return;
+        }
+        for command in &self.commands {
+            if let Command::Data(places, effect) = command
+                && effect.is_blind()
+            {
+                places.iter().for_each(|&place| self.keys[place].must_settle = false);
+            }
+        }
     }
 
     pub(crate) fn unsettled(&self) -> Vec<Bytes> {
         self.keys.iter().filter(|key| key.must_settle).map(|key| key.name.clone()).collect()
+    }
+
+    /// Tells its connection that a key is settled, whatever becomes of the transaction.
+    pub(crate) fn note_settled(&self, key: &Bytes) {
+        self.settled.iter().for_each(|it| it.lock().expect("never poisoned").push(key.clone()));
     }
 
     /// Returns where the key's version is to go, unless it is watched already.

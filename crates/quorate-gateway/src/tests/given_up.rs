@@ -108,6 +108,32 @@ async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_transaction_that_fails_leaves_fewer_keys_for_the_next_to_settle() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Unknown, Fate::NotApplied, Fate::NotApplied]);
+    for _ in 0..5 {
+        peer.ask("MSETNX a 1 b 1 c 1 d 1 e 1").await;
+        sleep(DEFAULT_TIMEOUT).await;
+    }
+    assert_eq!(gateway.state().unsettled, [0, 5, 3, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_does_not_settle_the_keys_that_it_is_sure_to_write() {
+    for (fate, left) in [(Fate::After(1), 1), (Fate::NotApplied, 3)] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        gateway.script([Fate::Unknown, fate]);
+        for request in ["MSET a 1 b 1 c 1", "MSET a 2 b 2", "MSETNX a 3 b 3 c 3"] {
+            peer.ask(request).await;
+            sleep(DEFAULT_TIMEOUT).await;
+        }
+        assert_eq!(gateway.state().unsettled, [0, 0, left]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();

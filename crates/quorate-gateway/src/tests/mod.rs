@@ -120,6 +120,8 @@ struct State {
     most_mended: usize,
     /// The length of the expired value that each operation reads first.
     expired_bytes: usize,
+    /// How many keys each transaction had to settle. It has the time for two.
+    unsettled: Vec<usize>,
     started: Vec<&'static str>,
 }
 
@@ -219,6 +221,9 @@ impl Queue for Calls {
         let provenance = (bytes_read > 0).then(|| Provenance::of(&answer));
         let written = match &operation {
             Operation::Call(Call::Transact(transaction), _) => {
+                let unsettled = transaction.unsettled();
+                unsettled.iter().take(2).for_each(|key| transaction.note_settled(key));
+                self.0.0.lock().unwrap().unsettled.push(unsettled.len());
                 transaction.keys().cloned().collect()
             }
             Operation::Get | Operation::Read(_) | Operation::Clock | Operation::Call(..) => {

@@ -7,6 +7,7 @@ use quorate_client::Version;
 
 use super::{Command, Key, Transaction};
 use crate::action::Action;
+use crate::call::SETTLES_AT_ONCE;
 use crate::order::{Judge, Reach, Received};
 use crate::reading::Reading;
 use crate::scripts::{PackedEval, Scripts};
@@ -41,8 +42,12 @@ impl<S> Command<S> {
 
 impl Transaction {
     /// It is `None` for one that must run here: a barrier needs its connection's lanes, a slow script would
-    /// hold up the home, and one that locks nothing gains nothing there.
+    /// hold up the home, and one that locks nothing gains nothing there. Nor could a home that runs out of
+    /// time say which of many keys it has settled.
     pub(crate) fn pack(&self) -> Option<Packed> {
+        if self.unsettled().len() > SETTLES_AT_ONCE {
+            return None;
+        }
         let declared = self.declare().filter(|keys| keys.iter().any(|key| key.may_write));
         let keys = self.keys.iter().zip(declared.filter(|_| self.taken.is_none())?);
         let commands = self.commands.iter().map(|it| it.clone().convert(|eval| eval.pack()));
