@@ -6,6 +6,6 @@
 
 **The fix.** The table of commands says which ones combine sets and which intersect them, and only the members that they search for cost more than their bytes.
 
-**What is left.** A command that is truly costly, such as a union of sets of over 512 KiB, still shares the workers with slow scripts. A search of a long list is charged for its head alone, so thousands of `LPOS`es or `LREM`s in a pipeline still delay other connections.
+**What is left.** A command that is truly costly, such as a union of sets of over 512 KiB, still shares the workers with slow scripts.
 
 **The test** is `only_the_sets_that_a_command_walks_cost_more_than_their_size`. The fix costs nothing.
