@@ -85,13 +85,14 @@ impl List {
     }
 
     /// The positions of those at one end. None is over half of them, so an element is seldom rewritten.
+    /// One run is always left, since a short list that has none does not spill.
     fn short_runs(&self, is_last: bool) -> Option<Range<usize>> {
         let parts = self.parts.len();
         self.site(if is_last { parts.checked_sub(1)? } else { 0 })?.per_page(parts)?;
         let mut inwards = directed(is_last, Vec::from_iter(self.placed()).into_iter());
         let (mut window, _) = inwards.next()?;
         let (mut bytes, mut largest, mut chosen) = (0usize, 0, None);
-        for (count, (own, part)) in (1..=JOINED_RUNS.1).zip(inwards) {
+        for (count, (own, part)) in (1..self.runs().count()).take(JOINED_RUNS.1).zip(inwards) {
             let Part::Run(run) = part else { break };
             (bytes, largest) = (bytes.saturating_add(run.bytes()), largest.max(run.bytes()));
             window = window.start.min(own.start)..window.end.max(own.end);

@@ -221,6 +221,21 @@ fn a_growing_stack_keeps_its_head_small() {
 }
 
 #[test]
+fn joining_the_runs_of_a_short_stack_does_not_swell_its_head() {
+    for (shrink, push) in [("ltrim 0 0 -26", "rpush"), ("ltrim 0 25 -1", "lpush")] {
+        let mut store = Store::default();
+        let push = |count| format!("{push} 0{}", format!(" {:0100}", 0).repeat(count));
+        store.say(&push(100));
+        store.say("ltrim 0 0 29");
+        for round in 0..30 {
+            store.say(shrink);
+            store.say(&push(30));
+            assert!(store.head().len() < 2 * PAGE, "{shrink}, round {round}");
+        }
+    }
+}
+
+#[test]
 fn elements_of_very_different_sizes_make_few_runs() {
     let (mut store, mut rng) = (Store::default(), StdRng::seed_from_u64(1));
     for _ in 0..100_000 {
