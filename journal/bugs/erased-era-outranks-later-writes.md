@@ -50,6 +50,7 @@ Both need a group that serves before it knows of the restore. So the step that e
    One honest member that shows more proves that f+1 honest horizons are above every erased write, and no such write can be current again.
 
 So whatever a client sees first of a key stays. A liar can still have an erased write be that first value. Its disk is then just a later copy, and an honest later copy must be taken, since it may have the only trace of a saved write.
+`known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies` shows it.
 
 | Rejected | Why |
 |---|---|
@@ -67,8 +68,8 @@ Rule 2 needs one stored flag. It is the last byte of a namespace's ledger, and a
 
 An operator can forget the mark, or follow the manual of 0.4.0. So a server keeps a file, `birth`, which holds its own birth time. `cp`, `tar` and `rsync` can't keep that time, and a mismatch holds the server as the mark does.
 
-The first version rejected this, since a move to larger disks would stop the group. But one copy among intact peers is only an old disk, which a merge mends. So an unmarked copy releases itself once it has merged and 2f+1 peers say that they are no copies.
-At most f honest members are copies then. f+1 would be too few: one member that has no copy, and a liar, would release the rest. A whole group that moves at once needs its `birth` files deleted.
+The first version rejected this, since a move to larger disks would stop the group. But one copy among intact peers is only an old disk, which a merge mends. So an unmarked copy releases itself once it has merged and f+1 peers show that they have kept their disks.
+[The count was 2f+1 at first](two-old-disks-wait-for-an-operator.md). A whole group that moves at once needs its `birth` files deleted.
 
 | Rejected | Why |
 |---|---|
@@ -77,8 +78,6 @@ At most f honest members are copies then. f+1 would be too few: one member that 
 | Count a missing or damaged `birth` as a copy | Every store of an earlier release lacks it, and two bad sectors would stop a group |
 | Let `vouch` release a copy | `status` advises it for a rebooted group with a dead member, which is how a restored one looks |
 
-A liar that calls itself a copy keeps a moved server waiting, until the operator deletes the file or replaces the liar. By silence it could already stall that server's merge.
-
 What remains is an unmarked copy that keeps birth times or has none: a volume's snapshot, files written over their originals, or a copy that an earlier release made. Its disks, its markers and all that it hears are those of a group after a power cut, which must serve with no operator. The two cases above are then possible, and the threat model says so.
 The client's rule stays, since it still protects the common case there.
 
@@ -86,6 +85,6 @@ The client's rule stays, since it still protects the common case there.
 
 `a_rotation_that_outlives_a_restore_overwrites_no_later_write` runs on real processes, and the mutant is `erased-era-reopens`. `on_unmarked_snapshots_a_write_of_an_erased_era_replaces_none_that_all_members_have` has the liar, and its mutant is `erased-era-replaces-a-later-write`. A client whose clock is slow is preempted once in each new era.
 
-The other tests in `tests/hostile/restores.rs` cover the marks, with seven mutants in `copies.toml`. Two of them were expected to fail. `marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart` and `copied_files_with_their_old_map_take_no_write_until_the_restores_command` run the commands. Older tests of bare copies now delete `birth`, and so test snapshots. The simulator marks half of its restores.
+The other tests in `tests/hostile/restores.rs` cover the marks, with the mutants in `copies.toml`. Two of them were expected to fail. `marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart` and `copied_files_with_their_old_map_take_no_write_until_the_restores_command` run the commands. Older tests of bare copies now delete `birth`, and so test snapshots. The simulator marks half of its restores.
 
-Outside a restore, an answer costs one more test of a flag. In one, readers and listings wait for the comparison of every key, and each key that a writer reads meanwhile costs a write. While a member is declared faulty nobody endorses, so that lasts until it is replaced.
+Outside a restore, an answer costs one more test of a flag. In one, readers and listings wait for the comparison of every key, and each key that a writer reads meanwhile costs a write. While a member is declared faulty nobody endorses, so [that lasts until it is replaced](restore-beside-a-declared-member.md).

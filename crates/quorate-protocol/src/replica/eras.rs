@@ -57,6 +57,11 @@ impl<S: Storage> Replica<S> {
         self.upkeep.unlanded.0.retain(|_, (_, lands_at)| self.counters.commits < *lands_at);
     }
 
+    /// Whether every certificate that it knows is on its disk.
+    pub(super) fn have_eras_landed(&self) -> bool {
+        self.upkeep.unlanded.0.is_empty()
+    }
+
     /// Sends the certificates that a session has not had.
     pub(crate) fn tell_eras(&mut self, session: SessionId, namespace: Namespace) {
         let latest = self.era_summary(namespace);

@@ -176,7 +176,12 @@ impl Group {
 
     /// Restarts a member with its marker, so that it votes at once.
     pub fn restart(&mut self, member: usize) {
-        self.start_again(member, Disk { marker: Some(self.markers[&member]), ..Disk::default() });
+        self.restart_on(member, Origin::Own);
+    }
+
+    pub fn restart_on(&mut self, member: usize, origin: Origin) {
+        let marker = Some(self.markers[&member]);
+        self.start_again(member, Disk { marker, origin, ..Disk::default() });
     }
 
     fn start_again(&mut self, member: usize, disk: Disk) {

@@ -9,7 +9,7 @@ use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
 use quorate_protocol::formats::pass;
 use quorate_protocol::map::{GroupId, SlotSet};
 use quorate_protocol::placement::{proceed, revise};
-use quorate_protocol::replica::Origin;
+use quorate_protocol::replica::{Machine, Origin};
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cursor, Reply, Request};
@@ -134,18 +134,73 @@ fn serves(group: &mut Group, member: usize, era: u32) -> bool {
     write(group, &writer, member, writes::item(id(2), ballot, "probe"))
 }
 
-/// One peer has kept its disk and the liar claims to have, which is not enough.
+fn is_held(group: &Group, member: usize) -> bool {
+    group.replicas[member].status().standing.is_restored
+}
+
 #[test]
-fn an_unmarked_copy_serves_by_itself_only_beside_a_quorum_that_is_no_copy() {
-    for (copies, origin) in
-        [(1, Origin::Copied), (2, Origin::Copied), (4, Origin::Copied), (1, Origin::Restored)]
-    {
+fn an_unmarked_copy_serves_by_itself_only_if_more_than_f_peers_are_no_copies() {
+    use Origin::{Copied, Restored};
+    for (origins, is_released) in [
+        (&[Copied][..], true),
+        (&[Copied; 2], true),
+        (&[Copied, Restored], true),
+        (&[Copied; 3], false),
+        (&[Copied; 4], false),
+        (&[Copied, Restored, Restored], false),
+        (&[Restored], false),
+    ] {
         let mut group = Group::new();
         save(&mut group, 0..4, 1, "copied");
-        (0..copies).for_each(|member| group.reboot_on(member, origin));
+        origins.iter().enumerate().for_each(|(member, origin)| group.reboot_on(member, *origin));
         group.run(LONG_AGO);
-        assert_eq!(serves(&mut group, 0, 1), (copies, origin) == (1, Origin::Copied), "{copies}");
+        assert_eq!(serves(&mut group, 0, 1), is_released, "{origins:?}");
     }
+}
+
+#[test]
+fn a_moved_server_serves_beside_a_dead_peer() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "moved");
+    group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+    group.restart_on(0, Origin::Copied);
+    group.run(LONG_AGO);
+    assert!(serves(&mut group, 0, 1));
+}
+
+/// Member 2 had no copy, and the liar claims to have kept its disk.
+#[test]
+fn a_peer_that_was_rebuilt_from_copies_does_not_release_them() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "copied");
+    (0..2).for_each(|member| group.reboot_on(member, Origin::Copied));
+    group.wipe(2);
+    group.run(LONG_AGO);
+    assert!((0..4).all(|member| group.is_voting(member)));
+    assert!(is_held(&group, 0));
+}
+
+#[test]
+fn released_peers_release_no_copy_that_lacks_the_restores_era() {
+    let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Copied);
+    group.set_script(|_, _, reply| match reply {
+        Reply::Standing(_) => MILLISECOND,
+        _ => NEVER,
+    });
+    for member in 1..4 {
+        let operator = group.call(member, key(OPERATOR).public(), None);
+        group.send(operator, recovery(&group, 0, 3));
+        group.run(5 * MILLISECOND);
+        group.send(operator, Request::Release { request: 1, epoch: group.map.epoch() });
+    }
+    group.run(SECOND);
+    assert!(is_held(&group, 0) && !is_held(&group, 1));
+    group.restart_on(0, Origin::Copied);
+    group.run(SECOND);
+    assert!(is_held(&group, 0));
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(LONG_AGO);
+    assert!(!serves(&mut group, 0, 1) && serves(&mut group, 0, 3));
 }
 
 #[test]
@@ -204,6 +259,14 @@ fn no_erased_write_returns_on_a_key_that_has_only_been_read_since() {
         assert_eq!(wired.perform(1, Operation::Get), copied.map(Into::into));
         assert_eq!(erased.show(wired.group, 3), copied.map(Into::into));
     }
+}
+
+#[test]
+#[should_panic(expected = "the erased write is back")]
+fn known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
+    let (mut group, erased) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    release(&mut group);
+    assert_ne!(erased.show(group, 3), Some("erased".into()), "the erased write is back");
 }
 
 #[test]

@@ -40,7 +40,10 @@ impl Restore {
         ensure!(exists, "the map has no group {group}");
         let statuses = admin.statuses(PATIENCE);
         let members = admin.map().layout.members(group).iter();
-        let waits = members.filter_map(|node| statuses.get(node)?.as_ref().ok()?.wait.as_ref());
+        let reports = Vec::from_iter(members.filter_map(|node| statuses.get(node)?.as_ref().ok()));
+        let has_declared =
+            reports.iter().filter(|it| it.standing.is_overridden).count() > map.faults();
+        let waits = reports.iter().filter_map(|it| it.wait.as_ref());
         ensure!(
             waits.filter(|wait| wait.needs_salvage).count() <= map.faults(),
             "nothing was done, since more than f members count as lost. So do copies from before a reboot \
@@ -82,10 +85,18 @@ impl Restore {
             note(warning);
         }
         let unfinished = admin.await_recovery(&mut inventory, timeout)?;
+        let when = if has_declared {
+            format!(
+                "only once you have replaced the server that was declared faulty, or have brought it back and \
+                 run `quorate undeclare --group {group}`"
+            )
+        } else {
+            "by itself".into()
+        };
         for (namespace, why) in &unfinished {
             note(format_args!(
-                "namespace {namespace} will finish by itself, and its listings and read-only clients wait for that. \
-                 A server says that {why}"
+                "namespace {namespace} will finish {when}. Its listings, backups and read-only clients wait for \
+                 that. A server says that {why}"
             ));
         }
         let count = inventory.namespaces().count();

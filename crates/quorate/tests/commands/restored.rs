@@ -472,6 +472,15 @@ fn servers_whose_files_are_moved_one_at_a_time_need_no_operator() {
 
 #[test]
 fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
+    restore_from_both_sides_of_a_reboot(true);
+}
+
+#[test]
+fn unmarked_copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
+    restore_from_both_sides_of_a_reboot(false);
+}
+
+fn restore_from_both_sides_of_a_reboot(is_marked: bool) {
     let mut dev = Dev::start("--gateways 0");
     put_all(&dev, "copied");
     copy_disks(&mut dev);
@@ -479,7 +488,8 @@ fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
     dev.stop();
     let nodes = dev.manifest().nodes;
     nodes[1..].iter().for_each(restore_disk);
-    nodes.iter().for_each(|node| _ = mark(node).ok());
+    empty(&nodes[0].runtime_dir);
+    nodes.iter().filter(|_| is_marked).for_each(|node| _ = mark(node).ok());
     let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
     let asks =
         |node: &NodeEntry| dev.status_of(&node.name)["advice"].to_string().contains("salvage");
@@ -490,9 +500,18 @@ fn copies_from_both_sides_of_a_reboot_are_restored_after_a_salvage() {
     assert_eq!(count(&dev, "copied"), KEYS);
 }
 
-/// No two copies agree on any key, so a writer must decide them all.
 #[test]
 fn a_client_decides_every_key_of_copies_of_different_ages() {
+    decide_copies_of_different_ages(true);
+}
+
+#[test]
+fn a_client_decides_every_key_of_unmarked_copies_of_different_ages() {
+    decide_copies_of_different_ages(false);
+}
+
+/// No two copies agree on any key, so a writer must decide them all.
+fn decide_copies_of_different_ages(is_marked: bool) {
     let mut dev = Dev::start("--gateways 0");
     let (client, names) = (client(&dev), Vec::from_iter((0..6000).map(|key| format!("key{key}"))));
     for round in 0..4 {
@@ -505,7 +524,9 @@ fn a_client_decides_every_key_of_copies_of_different_ages() {
     }
     crate::rotation::restores::with_each_disk(&mut dev, |node| {
         restore_disk(node);
-        mark(node).ok();
+        if is_marked {
+            mark(node).ok();
+        }
     });
     let put = client.put("another", "key");
     let report = dev.run("--json cluster restore --group 0 --timeout 2m").json();
@@ -534,6 +555,29 @@ fn known_issue_vouching_for_old_disks_loses_a_write() {
     }
     let value = client(&dev).get("k").wait().unwrap();
     assert_eq!(value.as_deref(), Some(&b"saved"[..]), "a saved put is lost");
+}
+
+#[test]
+#[should_panic(expected = "the listing waits")]
+fn known_issue_a_restore_beside_a_declared_member_lists_nothing() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    await_records(&dev, KEYS);
+    dev.stop();
+    let mut nodes = dev.manifest().nodes;
+    let dead = nodes.remove(3).name;
+    nodes.iter().for_each(|node| _ = mark(node).ok());
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    eventually("they have merged", || {
+        dev.run(&format!("declare --group 0 --faulty {dead}"));
+        nodes.iter().all(|node| dev.status_of(&node.name)["state"] == "restored")
+    });
+    eventually("the command names the remedy", || {
+        let ran = dev.run("cluster restore --group 0 --accept-deleted-keys --timeout 2s");
+        ran.code == 0 && ran.stderr.contains("replaced the server that was declared faulty")
+    });
+    assert_eq!(count(&dev, "copied"), KEYS);
+    assert_eq!(dev.run("list").code, 0, "the listing waits");
 }
 
 #[test]

@@ -166,6 +166,8 @@ impl<S: Storage> Replica<S> {
         if std::mem::replace(&mut follower.incarnation, number) != number {
             (follower.fenced, follower.listed) = (None, None);
         }
+        follower.has_lacked_its_disk |=
+            standing.is_restored || standing.condition == Condition::Lost;
         let essence = |it: &Standing| (it.map, it.condition, it.number(peer));
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
             follower.abandon(0);

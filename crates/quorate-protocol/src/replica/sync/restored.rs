@@ -3,6 +3,8 @@
 //! If its whole group runs on copies, the writes that those lack are still validly signed, and may outrank new
 //! ones. The copies' map may be outdated too. Only the operator's restore puts both right.
 
+use super::peers::Follower;
+use crate::incarnation::Condition;
 use crate::map::{Epoch, NodeId};
 use crate::replica::{Origin, Outcome, Output, Replica, SessionId};
 use crate::storage::Storage;
@@ -24,24 +26,28 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// An unmarked copy needs no operator once it has merged, if 2f+1 peers run on their own disks. At most f
-    /// honest members then have copies, so each saved write had an honest holder.
+    /// An unmarked copy needs no operator once it has merged, if f+1 peers have kept their disks. One of those is
+    /// honest, so the group was not restored as a whole, and the copy is only an old disk.
     pub(super) fn review_origin(&mut self) {
-        let is_intact = |peer: &&NodeId| {
-            let follower = self.peers.get(**peer).filter(|it| self.is_current(it));
-            let standing = follower.and_then(|it| it.standing.as_ref());
-            standing.is_some_and(|it| !it.is_restored)
-                || self.peers.overrides.declared.contains(peer)
-        };
-        let has_quorum = |members: &Vec<NodeId>| {
-            members.iter().filter(is_intact).count() >= self.state.map.quorum()
+        let has_witnesses = |members: &Vec<NodeId>| {
+            let followers = members.iter().filter_map(|peer| self.peers.get(*peer));
+            followers.filter(|it| self.is_witness(it)).count() > self.state.map.faults()
         };
         if self.sets.origin == Origin::Copied
             && self.next.is_voting()
-            && self.homes().iter().all(has_quorum)
+            && self.have_eras_landed()
+            && self.homes().iter().all(has_witnesses)
         {
             self.admit_clients();
         }
+    }
+
+    /// A peer that the operator released before this replica started looks as if it had kept its disk. Its facts
+    /// then bring the restore's eras, and it lists them only under the same map.
+    fn is_witness(&self, follower: &Follower) -> bool {
+        self.has_usable_standing(follower)
+            && !follower.has_lacked_its_disk
+            && follower.listed.is_some_and(|listing| listing.condition == Condition::Voting)
     }
 
     fn admit_clients(&mut self) {
