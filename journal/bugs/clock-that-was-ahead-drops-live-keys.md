@@ -42,10 +42,19 @@ The first version also let a member with a slow clock keep a dead key that the o
 Each replica now reports the time up to which its own clock and a writer's let it drop, and takes the time that f+1 peers report. It neither stores that nor passes it on, so it falls when their clocks do.
 `a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers` tests that.
 
+## One machine was still enough
+
+A second independent tester, a model, set all clocks 20 days ahead for 6 s, and then saved keys with ten days to live. Later one machine, with a server and a gateway, was ahead for 6 s. That server dropped them all.
+The horizon no longer bounded anything, and a replica trusted its own clock and one writer's. It now takes the time that f+1 members report, and counts itself as one.
+`one_machines_clock_drops_no_key_under_a_horizon_from_the_future` failed before that change. One of the bench's scripted peers now confirms any time, so the older tests still turn on the member's own clock.
+
+The tester proposed 2f+1 members, or f+1 peers. But beside a liar and one slow clock, the slow member would then drop a key that the other two keep.
+The cost is that a drop waits for one more report, and that a restarted server drops nothing until it has heard f peers.
+
 ## What is left
 
 While a writer and 2f+1 servers are ahead *together*, keys expire by that time, and those servers drop the ones whose writes are ripe. Nothing tells that from time passing.
-The horizon's clock then stays ahead. Until the true time has caught up, a snapshot with an absent key takes a second read, and `resolve` gives up that much sooner than after 30 days.
+The horizon's clock then stays ahead. Until the true time has caught up, a writer and f+1 members that are ahead together, or lie, can drop keys early. Meanwhile a snapshot with an absent key takes a second read, and `resolve` gives up that much sooner than after 30 days.
 
 ## Where else it was looked for
 

@@ -57,6 +57,11 @@ A test had demanded that a horizon from before a swap be refused once the change
 The directed schedules pass, as do the seeds 0 to 1999, 7000000 to 7000999, and 7100000 to 7100499 with `--eras`. That is too few to show that the stalls are rarer.
 The script of the first case failed on 0.4.0 and passed three times. That of the third failed at its first reboot, and twice passed all 70. That of the second no longer gets to its merge, with or without its trigger, because its old disks are now taken for restored ones.
 
+## A restart still lost the proof
+
+An independent tester, a model, restarted the only holder during or after the change, and the stall was back. A new set inherited the certificates in memory, but the commit that deleted the old set's notes stored only its ledger.
+A set now stores the certificates that it starts with, which costs one note for each namespace at a start. The test is `a_horizons_certificate_is_still_on_disk_after_a_change_of_the_map`. Its first version stopped before the switch, where no set is replaced yet.
+
 ## Cost
 
 A certificate grows by 512 bytes, and 36 for each member.

@@ -20,6 +20,11 @@ It covers updates as well as puts.
 
 `an_update_that_keeps_the_value_ends_an_unknown_put_of_its_process`, with the mutants `kept-value-ends-nothing` and `doubts-unshared`.
 
+## Failures before the deadline
+
+An independent tester, a model, found that only a deadline noted the ballot. A put that a quota's refusals had made unknown could still appear after its client's failed comparison.
+A call that fails now notes it too. The test is `a_failed_comparison_ends_a_put_that_refusals_made_unknown`, which failed before.
+
 ## Cost
 
 An update that writes nothing takes one lock and looks in a table that is usually empty. After an unknown outcome, the first such update of that key takes a second round.

@@ -9,6 +9,7 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::horizon::Certificates;
+use quorate_protocol::placement::{proceed, revise};
 use quorate_protocol::replica::{Machine, Tuning};
 use quorate_protocol::status::Cause;
 use quorate_protocol::storage::{Commit, Storage};
@@ -16,7 +17,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::eras::{self, second_era};
-use crate::group::{Group, LONG_AGO, NEVER, id};
+use crate::group::{Group, LONG_AGO, NEVER, id, server};
 use crate::passes::{held, write};
 use crate::wired::Wired;
 use crate::{gains, writes};
@@ -229,4 +230,26 @@ fn the_certificates_of_a_released_store_are_still_passed_on() {
     });
     group.run(2 * SECOND);
     assert!(is_shown.get());
+}
+
+#[test]
+fn a_horizons_certificate_is_still_on_disk_after_a_change_of_the_map() {
+    let mut wired = deleted();
+    run_until_dropped(&mut wired);
+    let (namespace, mut group) = (wired.group.writer(1).namespace, wired.group);
+    group.set_script(|_, _, _| NEVER);
+    group.run(SECOND);
+    let stored = |group: &Group| {
+        let notes = group.disks[0].notes().unwrap().into_iter();
+        let own = notes.filter(|(name, _)| name.ends_with(&namespace.0));
+        Vec::from_iter(own.filter_map(|it| borsh::from_slice::<Certificates>(&it.1).ok()?.0.pop()))
+    };
+    let [certificate] = stored(&group).try_into().unwrap();
+    let body = revise(&group.map, &Vec::from_iter((0..8).map(server))).unwrap().unwrap();
+    gains::install(&mut group, body);
+    let switch = proceed(&group.map).unwrap();
+    gains::install(&mut group, switch);
+    group.restart(0);
+    // One set has the slots that stay, and another those that leave.
+    assert!(stored(&group) == vec![certificate; 2], "{} are left", stored(&group).len());
 }

@@ -3,7 +3,7 @@
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Form};
 use quorate_protocol::time::{MILLISECOND, SECOND};
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Refusal, Reply, Request};
 
 use crate::group::{Group, NEVER, id};
 use crate::passes::write;
@@ -47,4 +47,33 @@ fn a_put_that_a_liar_kept_from_before_the_upgrade_replaces_no_later_write() {
     wired.run(3 * SECOND);
     wired.is_lost = |member, _| member == FAR;
     assert_eq!(wired.perform(1, Operation::Get), Some("later".into()));
+}
+
+#[test]
+fn a_failed_comparison_ends_a_put_that_refusals_made_unknown() {
+    let mut wired = Wired::new();
+    wired.group.set_script(|from, _, _| if from == LIAR { NEVER } else { MILLISECOND });
+    wired.is_lost = |member, request| member != LIAR && matches!(request, Request::Write { .. });
+    let began = wired.group.now;
+    wired.submit(1, Operation::put("stray".into()));
+    wired.run(SECOND / 10);
+    let top = wired.group.disks[LIAR].top(&wired.group.writer(1).key_of(1)).unwrap();
+    wired.is_lost = |_, _| true;
+    while wired.ended.is_empty() {
+        for member in 0..LIAR {
+            for ballot in [Some(top.header().ballot), None] {
+                wired.hear(member, Reply::Declined { id: id(1), ballot, why: Refusal::OverQuota });
+            }
+        }
+        wired.run(MILLISECOND);
+    }
+    assert!(wired.finish(1).is_err() && wired.group.now < began + 4 * SECOND);
+
+    wired.is_lost = |member, _| member == LIAR;
+    (0..LIAR).for_each(|member| wired.restart(member));
+    assert_eq!(wired.perform(1, Operation::update(|_| None)), None);
+    let key = wired.group.writer(1).key_of(1);
+    let tops = wired.group.disks.iter().filter_map(|disk| disk.top(&key));
+    let later = tops.filter(|it| it.header().ballot > top.header().ballot);
+    assert_eq!(later.count(), 3, "the put can still take effect");
 }

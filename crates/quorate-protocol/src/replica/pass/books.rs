@@ -34,7 +34,7 @@ pub(super) struct Books {
     wall: Micros,
     heard_clock: Micros,
     /// See [`Books::follow_present`].
-    peers_present: Micros,
+    group_present: Micros,
     /// What the store was last told to drop.
     dead: Dead,
     /// How many commits have begun, and how many have landed.
@@ -60,15 +60,16 @@ impl Books {
         Self {
             namespace,
             acceptor: Acceptor::new(settings, faults, view.seed, ledger.ceiling, open),
+            // They may come from a set whose notes are being deleted.
+            has_new_certificates: !certificates.0.is_empty(),
             certificates,
-            has_new_certificates: false,
             latest: ledger.clone(),
             in_flight: None,
             durable: ledger,
             commit_by: Some(0),
             wall: 0,
             heard_clock: 0,
-            peers_present: 0,
+            group_present: 0,
             dead: Dead::default(),
             commits: (0, 0),
             unreadable: BTreeMap::new(),
@@ -123,26 +124,22 @@ impl Books {
     }
 
     /// A horizon's clock never falls, and may date from a moment when clocks were ahead. So it only bounds
-    /// the drops, which also wait for the present clocks of a writer, and of the replica or f+1 peers.
+    /// the drops, which also wait for the present clocks of a writer and of f+1 members.
     fn dead_by(&self, ledger: &Ledger) -> Dead {
         let Ledger { watermark, horizon, ripe, .. } = *ledger;
         let most = Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() });
-        Dead { clock: most.clock.min(self.present_by(ledger).max(self.peers_present)), ..most }
+        Dead { clock: most.clock.min(self.group_present), ..most }
     }
 
     /// See [`Evidence::present`](crate::formats::pass::Evidence::present). It never repeats what peers have
     /// said, or a time from the future could keep itself alive among them.
     pub(super) fn present(&self) -> Micros {
-        self.present_by(&self.durable)
+        self.durable.horizon.clock.min(self.durable.signed_clock).min(self.wall)
     }
 
-    fn present_by(&self, ledger: &Ledger) -> Micros {
-        ledger.horizon.clock.min(ledger.signed_clock).min(self.wall)
-    }
-
-    /// Takes the present that f+1 peers show now, so that it drops what they do even if its clock is slow.
+    /// Takes the present that f+1 members show now. Its own clock is only one of those, whether fast or slow.
     pub(super) fn follow_present(&mut self, present: Micros) {
-        self.peers_present = present;
+        self.group_present = present;
     }
 
     /// A hint that these keys are about to be used.

@@ -206,7 +206,7 @@ impl Bench {
             phase: Phase::Serving,
             swapped_in: Vec::new(),
         };
-        let puppet = || Puppet {
+        let puppet = |peer| Puppet {
             stance: Stance {
                 condition: Condition::Voting,
                 bounds: Bounds::default(),
@@ -218,7 +218,8 @@ impl Bench {
             accepted_in: Vec::new(),
             receipts: Vec::new(),
             evidence: Evidence::default(),
-            present: 0,
+            // One peer confirms any time, so the member's own clock decides what is dropped.
+            present: if peer == 1 { Micros::MAX } else { 0 },
             batches: Vec::new(),
             lists: true,
             ends_listings: true,
@@ -236,7 +237,7 @@ impl Bench {
         let mut bench = Self {
             now: 10 * SECOND,
             member: Member::new(node, group, settings, Disk::blank()),
-            peers: PEERS.map(|peer| (peer, puppet())).into(),
+            peers: PEERS.map(|peer| (peer, puppet(peer))).into(),
             orders: Orders::default(),
             has_disk: true,
             offers: Vec::new(),

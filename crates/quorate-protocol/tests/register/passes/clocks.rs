@@ -132,3 +132,17 @@ fn a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers() {
         assert_eq!(bench.top().0, top);
     }
 }
+
+#[test]
+fn one_machines_clock_drops_no_key_under_a_horizon_from_the_future() {
+    let mut bench = Bench::new();
+    bench.each(PEERS, |peer| peer.present = 0);
+    bench.save(&expiring());
+    bench.show_horizon(PEERS, ballot(11), AHEAD);
+    set_clock(&mut bench, AHEAD);
+    sign_clock(&mut bench, AHEAD);
+    assert_eq!(bench.top().0, rank(&expiring()));
+    bench.peer(2).present = DEADLINE;
+    bench.run();
+    assert_eq!(bench.top().0, Rank::ABSENT);
+}

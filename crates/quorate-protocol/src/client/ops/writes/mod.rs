@@ -375,6 +375,7 @@ impl Writes {
     }
 
     fn fail(&mut self, cx: &mut Context<impl Cipher>, cause: &Cause) {
+        self.note_doubt(cx);
         self.end(cx);
         self.merged.drain(..).for_each(|entry| cx.jobs.fail(entry.job, cause.clone()));
     }

@@ -238,6 +238,7 @@ impl Pass {
         self.books.raise_horizon(horizon);
         self.books.raise_ripe(ripe);
         let presents = shown.iter().map(|&(at, _)| (at, self.sources[at].evidence.present));
+        let presents = presents.chain(view.me().map(|me| (me, self.books.present())));
         self.books.follow_present(view.faults().reached_by_honest(presents).unwrap_or_default());
     }
 
