@@ -187,7 +187,9 @@ pub(crate) fn rotate(
     }
     // A rotation that a restore has brought back may have been shared or followed since.
     let is_as_asked = keep.is_empty() || (is_rotating && wanted == members && !is_restored);
-    let is_leaked = is_rotating && !revoked.is_empty();
+    // No charter lists who has the first data key, so only --keep can replace that one.
+    let knows_members = last.keyring.current != Era::FIRST;
+    let is_leaked = (is_rotating || is_restored && knows_members) && !revoked.is_empty();
     // The command may be a mere repeat, from before those were given the key.
     ensure!(
         !is_rotating || left_out.is_empty() || is_leaked || is_restored,

@@ -335,6 +335,30 @@ fn another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation() 
 }
 
 #[test]
+fn a_revoked_thief_loses_the_data_key_that_another_copy_gave_it_after_a_restore() {
+    let mut dev = Dev::start("--gateways 0");
+    ["kept", "thief"].iter().for_each(|it| drop(issue(&dev, it, "writer")));
+    fs::copy(dev.path("cluster/client/dev.owner"), dev.path("second.owner")).unwrap();
+    dev.run("--config kept.toml put key saved").ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    restore_all(&mut dev);
+    let rotate = |options: String| {
+        let report = dev.run(&format!("--json namespace rotate {options}")).json();
+        report["generation"].as_u64().unwrap()
+    };
+    let stolen = rotate(format!("--owner second.owner {KEEP} thief"));
+    assert_eq!(dev.run("--config thief.toml get key").ok(), "saved");
+
+    let mended = rotate(format!("{OWNER} --disks-restored"));
+    assert!(mended > stolen, "the thief has the current data key");
+    dev.run("--config thief.toml get key").fails(2, "revoked");
+    assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
+    assert_eq!(rotate(format!("{OWNER} --disks-restored")), mended);
+}
+
+#[test]
 fn a_restore_needs_consent_while_a_member_is_silent() {
     let dev = Dev::start("--gateways 0");
     dev.run("put key value").ok();
