@@ -1,6 +1,6 @@
 //! Gets the keys that one group's tracker names, as fast as the link carries them, and in bounded memory.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -25,19 +25,33 @@ const MOST_LISTS: usize = 16;
 /// What a get found, and the change that it may be. A hidden key has none.
 pub(super) type Got = Result<(Reading, Option<Spooled>), Error>;
 
+/// The length of a key's record, if a get has read that, and the get's result.
+type Read = (Option<usize>, Result<(Reading, Answer), Error>);
+
 /// The results of some gets, and when they began.
-type Batch = (Vec<(Id, Result<(Reading, Answer), Error>)>, Micros);
+type Batch = (Vec<(Id, Read)>, Micros);
+
+/// The keys whose last gets read their records, and then failed. They may wait for another group, so they are
+/// got again outside the window, one batch at a time.
+#[derive(Default)]
+struct Blocked<'a> {
+    /// The lengths of their records, until the tracker names them again.
+    lengths: BTreeMap<Id, usize>,
+    due: VecDeque<(Id, usize)>,
+    batch: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
+}
 
 pub(super) struct Gets<'a> {
     client: &'a Client,
-    /// Its share of the gets that the client takes.
+    /// Its share of the gets that the client takes. Blocked keys may take a quarter as many again.
     most: usize,
     window: Window,
     /// The length of the longest record lately.
     largest: usize,
-    /// The keys that it has taken from the tracker, and not given back.
+    /// The keys that it has taken from the tracker, and not given back, apart from blocked ones.
     in_flight: usize,
     batches: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
+    blocked: Blocked<'a>,
     /// The long lists that wait for their turn, and those that are being read, each with its size.
     heads: VecDeque<(Id, Reading, Head)>,
     lists: FuturesUnordered<LocalBoxFuture<'a, (Id, Got, usize)>>,
@@ -46,15 +60,27 @@ pub(super) struct Gets<'a> {
 
 impl<'a> Gets<'a> {
     pub(super) fn new(now: Micros, client: &'a Client, groups: usize) -> Self {
-        let most = (client.room().count(0).min(MOST_GETS) / groups).max(1);
+        let most = (client.room().count(0).min(MOST_GETS) * 4 / 5 / groups).max(1);
         let (window, largest) = (Window::new(now, 0), MAX_VALUE);
-        let (in_flight, batches, heads, lists, list_bytes) = Default::default();
-        Self { client, most, window, largest, in_flight, batches, heads, lists, list_bytes }
+        let (in_flight, batches, blocked, heads, lists, list_bytes) = Default::default();
+        Self {
+            client,
+            most,
+            window,
+            largest,
+            in_flight,
+            batches,
+            blocked,
+            heads,
+            lists,
+            list_bytes,
+        }
     }
 
     /// Begins as much as there is room for. Nothing else makes it hold more.
     pub(super) fn begin(&mut self, now: Micros, tracker: &mut Tracker) {
         self.begin_lists();
+        self.begin_blocked(now);
         let room = (self.window.bytes() / self.largest.max(1)).clamp(1, self.most);
         let (share, timeout) = ((room / 4).clamp(1, BATCH), self.client.timeout_micros());
         while self.in_flight + share <= room {
@@ -71,15 +97,39 @@ impl<'a> Gets<'a> {
         }
     }
 
-    fn begin_batch(&mut self, ids: Vec<Id>, now: Micros, time: Micros) {
+    fn begin_batch(&mut self, mut ids: Vec<Id>, now: Micros, time: Micros) {
+        ids.retain(|id| {
+            let blocked = self.blocked.lengths.remove_entry(id);
+            self.blocked.due.extend(blocked);
+            blocked.is_none()
+        });
         if !ids.is_empty() {
             self.in_flight += ids.len();
-            let reads = self.client.spawner().read_changes(now + time, ids.clone());
-            self.batches.push(Box::pin(async move {
-                let reads = reads.await.unwrap_or_else(|error| vec![Err(error); ids.len()]);
-                (ids.into_iter().zip(reads).collect(), now)
-            }));
+            self.batches.push(self.read(ids, now, time));
         }
+    }
+
+    fn begin_blocked(&mut self, now: Micros) {
+        let (mut ids, mut bytes) = (Vec::new(), 0);
+        while self.blocked.batch.is_empty()
+            && bytes < self.window.bytes()
+            && ids.len() < self.most.div_ceil(4).min(BATCH)
+            && let Some((id, length)) = self.blocked.due.pop_front()
+        {
+            ids.push(id);
+            bytes += length;
+        }
+        if !ids.is_empty() {
+            self.blocked.batch.push(self.read(ids, now, self.client.timeout_micros()));
+        }
+    }
+
+    fn read(&self, ids: Vec<Id>, now: Micros, time: Micros) -> LocalBoxFuture<'a, Batch> {
+        let reads = self.client.spawner().read_changes(now + time, ids.clone());
+        Box::pin(async move {
+            let reads = reads.await.unwrap_or_else(|error| vec![(None, Err(error)); ids.len()]);
+            (ids.into_iter().zip(reads).collect(), now)
+        })
     }
 
     fn begin_lists(&mut self) {
@@ -100,10 +150,11 @@ impl<'a> Gets<'a> {
         let mut ended = Vec::new();
         while let Some(Some((reads, began))) = self.batches.next().now_or_never() {
             self.pace(reads.iter().map(|(_, read)| read), began, now);
-            for (id, read) in reads {
-                let got = read.and_then(|(reading, answer)| self.take(id, reading, answer));
-                ended.extend(got.transpose().map(|got| (id, got)));
-            }
+            self.end_batch(reads, &mut ended);
+        }
+        if let Some(Some((reads, _))) = self.blocked.batch.next().now_or_never() {
+            self.in_flight += reads.len();
+            self.end_batch(reads, &mut ended);
         }
         while let Some(Some((id, got, bytes))) = self.lists.next().now_or_never() {
             self.list_bytes -= bytes;
@@ -113,26 +164,30 @@ impl<'a> Gets<'a> {
         ended
     }
 
-    /// A get that ran out of time may have met a value of any size.
-    fn pace<'r>(
-        &mut self,
-        reads: impl Iterator<Item = &'r Result<(Reading, Answer), Error>>,
-        began: Micros,
-        now: Micros,
-    ) {
+    fn end_batch(&mut self, reads: Vec<(Id, Read)>, ended: &mut Vec<(Id, Got)>) {
+        for (id, (length, read)) in reads {
+            self.blocked.lengths.extend(length.filter(|_| read.is_err()).map(|it| (id, it)));
+            let got = read.and_then(|(reading, answer)| self.take(id, reading, answer));
+            ended.extend(got.transpose().map(|got| (id, got)));
+        }
+    }
+
+    /// A get that ran out of time before it had its record may have met a value of any size.
+    fn pace<'r>(&mut self, reads: impl Iterator<Item = &'r Read>, began: Micros, now: Micros) {
         self.largest /= 2;
         for read in reads {
             match read {
-                Ok((_, answer)) => {
+                (_, Ok((_, answer))) => {
                     let bytes = answer.content.as_ref().map_or(0, |content| content.bytes.len());
                     self.largest = self.largest.max(bytes);
                     self.window.ended(began, now, bytes);
                 }
-                Err(error) if error.is_retryable() => {
+                (Some(length), Err(_)) => self.largest = self.largest.max(*length),
+                (None, Err(error)) if error.is_retryable() => {
                     self.largest = MAX_VALUE;
                     self.window.timed_out();
                 }
-                Err(_) => {}
+                (None, Err(_)) => {}
             }
         }
     }

@@ -19,6 +19,7 @@ mod rounds;
 mod scan;
 mod slow_decree;
 mod snapshots;
+mod stalled_streams;
 mod transactions;
 mod undecided_commits;
 mod unknown;

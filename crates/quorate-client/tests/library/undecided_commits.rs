@@ -7,7 +7,7 @@ use quorate_client::keys::{Access, Role};
 use quorate_protocol::composite::Declared;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::envelope::Content;
-use quorate_protocol::record::Fingerprint;
+use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
@@ -44,6 +44,16 @@ fn go_on_without(cluster: &mut TestCluster, crashed: PublicKey, down: usize) {
     }
 }
 
+/// The status record in which `request` commits a new client's transaction on `keys`.
+pub fn committed_record(request: &Request, keys: &[Id]) -> Option<Id> {
+    let Request::Write { batch, .. } = request else { return None };
+    // The record's first write opens the entry, and its second commits it.
+    batch.writes.iter().find_map(|(id, write)| {
+        let has_parent = write.header.trail.iter().any(|it| *it != Fingerprint::ABSENT);
+        (!keys.contains(id) && has_parent && write.header.inherited_origin.is_none()).then_some(*id)
+    })
+}
+
 /// Leaves a crashed transaction that sets `a` and `b` to "new". Only the first server has its commit.
 fn commit_on_one_server(cluster: &mut TestCluster, writer: &Access) {
     let keys = ["a", "b"].map(|name| cluster.client().id(name));
@@ -51,14 +61,10 @@ fn commit_on_one_server(cluster: &mut TestCluster, writer: &Access) {
     for (index, server) in cluster.servers.iter_mut().enumerate() {
         let arrive = arrive.clone();
         let loses = move |request: &Request| {
-            let Request::Write { batch, .. } = request else {
-                return index == 0 && matches!(request, Request::Pass { .. });
-            };
-            // The status record's first write opens the entry, and its second commits it.
-            let is_commit = batch.writes.iter().any(|(id, write)| {
-                let has_parent = write.header.trail.iter().any(|it| *it != Fingerprint::ABSENT);
-                !keys.contains(id) && has_parent && write.header.inherited_origin.is_none()
-            });
+            if matches!(request, Request::Pass { .. }) {
+                return index == 0;
+            }
+            let is_commit = committed_record(request, &keys).is_some();
             if is_commit && index == 0 {
                 _ = arrive.send(());
             }

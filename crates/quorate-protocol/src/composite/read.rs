@@ -78,16 +78,18 @@ async fn finish(handle: &Handle, id: Id, first: Success) -> Result<(Reading, Ans
 }
 
 impl Spawner {
-    /// Gets each of `ids`, for a [stream of changes](crate::changes).
+    /// Gets each of `ids`, for a [stream of changes](crate::changes). A get that has read its key's record gives
+    /// that record's length, even if it then fails, as it can when an intent's status record is out of reach.
+    #[allow(clippy::type_complexity)]
     pub fn read_changes(
         &self,
         deadline: Micros,
         ids: Vec<Id>,
-    ) -> Spawned<Vec<Result<(Reading, Answer), Error>>> {
+    ) -> Spawned<Vec<(Option<usize>, Result<(Reading, Answer), Error>)>> {
         self.run((deadline, Error::NotApplied), async move |handle| {
-            let get = async |id| {
-                let first = handle.start(id, Operation::Get).await?;
-                Box::pin(finish(&handle, id, first)).await
+            let get = async |id| match handle.start(id, Operation::Get).await {
+                Ok(first) => (Some(first.bytes_read()), Box::pin(finish(&handle, id, first)).await),
+                Err(error) => (None, Err(error)),
             };
             Ok(join_all(ids.into_iter().map(get)).await)
         })
