@@ -12,6 +12,7 @@ Waiting for one ballot from the command's clock lost, since writers' clocks may 
 **The cost** is up to about twelve seconds, if the namespace has just been written.
 
 **What is left.** A watermark stands still during an override, and can on full disks. Those are just the times at which a restore is needed, so after 30 seconds the command says so and goes on.
+`known_issue_an_unfinished_write_outlives_a_restore_while_the_watermark_is_stuck` shows the write appear after it has exited with 0.
 
 **The test** is `an_overwriting_restore_outlasts_a_write_that_reached_one_server`.
 

@@ -183,14 +183,19 @@ fn a_put_that_waited_out_its_timeout_for_the_clients_thread_is_not_applied() {
     assert_eq!(client.get("key").wait(), Ok(None));
 }
 
-#[test]
-fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
+/// The key `k` holds "old", and only the first server has a put of "new". The second is down.
+fn with_an_undecided_put() -> TestCluster {
     let mut cluster = TestCluster::start(1);
     cluster.client().put("k", "old").wait().unwrap();
     begin_outage(&mut cluster);
     assert!(fail(&cluster.client(), |client| client.put("k", "new")).is_outcome_unknown());
     run_without(&mut cluster, 1);
+    cluster
+}
 
+#[test]
+fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
+    let cluster = with_an_undecided_put();
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
     let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
     let values =
@@ -203,12 +208,7 @@ fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
 /// Takes a reader's copy while a put of "new" is undecided. Once the copy has read that put, its only holder
 /// stops, and `meanwhile` runs.
 fn copy_around_a_lost_put(meanwhile: impl Fn(&TestCluster)) -> Vec<Vec<u8>> {
-    let mut cluster = TestCluster::start(1);
-    cluster.client().put("k", "old").wait().unwrap();
-    begin_outage(&mut cluster);
-    assert!(fail(&cluster.client(), |client| client.put("k", "new")).is_outcome_unknown());
-    run_without(&mut cluster, 1);
-
+    let mut cluster = with_an_undecided_put();
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
     let mut rounds = 0;
     let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {
@@ -232,4 +232,17 @@ fn a_copy_gives_up_an_undecided_write_that_loses_to_another() {
 fn a_copy_gives_up_an_undecided_write_that_a_quorum_lacks() {
     let get = |cluster: &TestCluster| drop(cluster.client().get("k").wait().unwrap());
     assert_eq!(copy_around_a_lost_put(get), [b"old"]);
+}
+
+#[test]
+#[should_panic(expected = "the copy has a value that its key never held")]
+fn known_issue_a_readers_copy_keeps_an_undecided_write_that_loses_afterwards() {
+    let mut cluster = with_an_undecided_put();
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
+    let Ok(mut cut) = cut.unwrap() else { return };
+    let copied = cut.next().unwrap().unwrap().into_entry().unwrap().value;
+    run_without(&mut cluster, 0);
+    let held = cluster.client().settle("k").wait().unwrap();
+    assert_eq!(held, Some(copied), "the copy has a value that its key never held");
 }

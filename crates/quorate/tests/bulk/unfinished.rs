@@ -17,11 +17,14 @@ use super::{contents, pipes, quorate, succeeds};
 struct Loses {
     writes: bool,
     is_on: Arc<AtomicBool>,
+    /// Has every server lose what its peers ask, so that no watermark moves.
+    is_stuck: Arc<AtomicBool>,
 }
 
 impl Meddler for Loses {
     fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
         match event {
+            Event::Request(_, Request::Pass { .. }) if self.is_stuck.load(SeqCst) => {}
             event if !self.is_on.load(SeqCst) => replica.handle(now, event),
             Event::Request(_, Request::Write { .. }) if self.writes => {}
             Event::Request(_, Request::Pass { .. }) if !self.writes => {}
@@ -34,19 +37,21 @@ impl Meddler for Loses {
     }
 }
 
-#[test]
-fn an_overwriting_restore_outlasts_a_write_that_reached_one_server() {
+/// Restores an empty backup over a write that has reached one server. Returns what its key holds once that
+/// server is back.
+fn restore_over_an_unfinished_write(sticks: bool) -> Option<Vec<u8>> {
     let mut cluster = TestCluster::start(1);
     let here = &cluster.dir.path().to_owned();
     succeeds(pipes::shell(
         &cluster,
         "quorate backup-key key; quorate backup b --recipient key.pub",
     ));
-    let is_lossy = Arc::new(AtomicBool::new(true));
+    let [is_lossy, is_stuck] = [true, false].map(|it| Arc::new(AtomicBool::new(it)));
     for (index, server) in cluster.servers.iter_mut().enumerate() {
-        let is_on = is_lossy.clone();
+        let flags = (is_lossy.clone(), is_stuck.clone());
         server.start(move |replica| {
-            Meddled(replica, Loses { writes: index > 0, is_on: is_on.clone() })
+            let (is_on, is_stuck) = flags.clone();
+            Meddled(replica, Loses { writes: index > 0, is_on, is_stuck })
         });
     }
     cluster.wait_until_voting();
@@ -54,12 +59,24 @@ fn an_overwriting_restore_outlasts_a_write_that_reached_one_server() {
     while !writer.put("order", "1").wait().unwrap_err().is_outcome_unknown() {}
     drop(writer);
     cluster.servers[0].stop();
+    is_stuck.store(sticks, SeqCst);
     is_lossy.store(false, SeqCst);
 
     succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
     cluster.servers[3].stop();
     cluster.servers[0].start(|replica| replica);
-    assert_eq!(cluster.client().get("order").wait(), Ok(None));
+    cluster.client().get("order").wait().unwrap()
+}
+
+#[test]
+fn an_overwriting_restore_outlasts_a_write_that_reached_one_server() {
+    assert_eq!(restore_over_an_unfinished_write(false), None);
+}
+
+#[test]
+#[should_panic(expected = "the write has outlived the restore")]
+fn known_issue_an_unfinished_write_outlives_a_restore_while_the_watermark_is_stuck() {
+    assert_eq!(restore_over_an_unfinished_write(true), None, "the write has outlived the restore");
 }
 
 #[test]
