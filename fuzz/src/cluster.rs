@@ -136,6 +136,7 @@ impl Cluster<'_> {
                 }
                 Output::Admit(..) | Output::Close(_) | Output::Disconnect(_) => {}
                 Output::Damaged(_) | Output::Retired => panic!("a message stopped a replica"),
+                Output::Released => panic!("a replica with no mark was released"),
             }
         }
     }
