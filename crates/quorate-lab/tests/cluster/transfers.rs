@@ -1,6 +1,7 @@
 //! Money is conserved in every snapshot while clients, gateways and replicas are killed.
 
 use std::collections::BTreeSet;
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -106,6 +107,10 @@ fn money_is_conserved_in_every_snapshot() {
             drop((first, second));
             victims.iter().for_each(|name| cluster.revive(name).unwrap());
             cluster.wait_until_voting(PATIENCE).unwrap();
+            // A load generator exits if it can't connect at its start.
+            for gateway in cluster.manifest().gateways {
+                cluster.eventually("it listens", |_| TcpStream::connect(gateway.address).is_ok());
+            }
         }
     });
     audit(&cluster.client());
