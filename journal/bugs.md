@@ -9,7 +9,9 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
-| Late write | While a watermark is stuck, `restore --overwrite` goes on after 30 s, and a dead client's unfinished write can appear afterwards | No test | [unfinished-write-outlives-a-restore](bugs/unfinished-write-outlives-a-restore.md) |
+| Undecided copy | With no writer connected, a reader's backup or export can keep an unfinished write that is later refused, or a transaction that later aborts | [known_issue_a_readers_copy_keeps_an_undecided_write_that_loses_afterwards](../crates/quorate-client/tests/library/unknown.rs) | [copy-holds-a-refused-write](bugs/copy-holds-a-refused-write.md). Failing such a copy has not been tried |
+| Clocks twice ahead | Once the clocks of a writer and 2f+1 servers have been ahead together, a writer and f+1 servers that are ahead again, or lie, can drop keys that expire before that time | No test | [clock-that-was-ahead-drops-live-keys](bugs/clock-that-was-ahead-drops-live-keys.md) |
+| Late write | While a watermark is stuck, `restore --overwrite` goes on after 30 s, and a dead client's unfinished write can appear afterwards | [known_issue_an_unfinished_write_outlives_a_restore_while_the_watermark_is_stuck](../crates/quorate/tests/bulk/unfinished.rs) | [unfinished-write-outlives-a-restore](bugs/unfinished-write-outlives-a-restore.md) |
 | Undeclared keys | After `UNKNOWN`, a script does not settle the keys that it has not declared | No test | [reading-script-fails-every-watch](bugs/reading-script-fails-every-watch.md) |
 | K19 | A liar can plant the writes of a credential that has expired, or whose sessions alone were ended, until `revoke` or `rotate` voids it | [known_issue_an_expired_writer_plants_a_write_through_a_liar](../crates/quorate-client/tests/library/rotation.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md) |
 
@@ -18,6 +20,9 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Stalled merges | After several faults around a change of the map, a merge can stall for good, as when at most f members have a horizon whose signers nobody else knows. About one simulated seed in 1,000 stalls, from this or from causes that nobody has traced | No test | [horizon-outlives-its-proof](bugs/horizon-outlives-its-proof.md), [merges-stall-around-a-move](bugs/merges-stall-around-a-move.md) |
+| Restore beside a declared server | Read-only clients, listings and backups wait until that server is replaced. 0.4.0 served them | [known_issue_a_restore_beside_a_declared_member_lists_nothing](../crates/quorate/tests/commands/restored.rs) | [restore-beside-a-declared-member](bugs/restore-beside-a-declared-member.md) |
+| Searches of lists | Thousands of `LPOS`es or `LREM`s of a long list stall a gateway for seconds | No test | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
+| Many unknown keys | Once a connection has 4,096 keys with an unknown outcome, its large transactions can time out until it reconnects | No test | [large-mset-can-never-be-repeated](bugs/large-mset-can-never-be-repeated.md) |
 | Refused restore | A liar that claims a horizon makes `cluster restore` name it and refuse | No test of the refusal as a bug | [restore-blames-honest-copies](bugs/restore-blames-honest-copies.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's header or notes, or in several records of one commit. On more than f members that needs `salvage` | No test | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
 | Gateway's memory | It has several bounds, whose sum is over 4 GiB | No test | [requests-within-limits-kill-a-gateway](bugs/requests-within-limits-kill-a-gateway.md) |
@@ -39,6 +44,10 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
+- On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
+- Pipelined `ZINCRBY`s of a large sorted set were 2 to 10 times slower than in 0.4.0.
+- `cjson.decode('1.')` and a `gsub` whose replacement ends in `%` fail as the script's own error, so its earlier writes stay. Valkey runs both.
+- A test of a gateway's memory once measured 97 MiB beside other loads, against its limit of 80.
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
 - K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bugs/rotation-outlasts-the-check.md).

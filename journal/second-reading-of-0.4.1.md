@@ -75,3 +75,8 @@ No scenario of `chaos` changed, and no other stage of the promises.
 | [The expired writer](bugs/expired-writer-plants-through-a-liar.md) | It is sound, and its third history rules out waiting. It covers only the time before a quorum's next step. The test plants ten minutes later, so the bug is rightly open, and belongs in the known issues |
 | [The erased era](bugs/erased-era-outranks-later-writes.md), with no marks | It is sound for snapshots. The history with no restore also needs a power cut before the rotation, and a wrong clock, which the threat model allows. Holding every rebooted group would break the fifth promise |
 | The same, with marks | A liar's disk does look like a later copy. But a restore may lose saved writes, so taking it is a choice, and nothing is shown to be impossible. It rightly stays among the limits |
+
+## What was repaired
+
+The lost mutant, the strict bound on repeated tells, the ninth and tenth eras, the check of quotas, the untouched key and the two tests on unmarked copies are all back. The simulator's tests now run 2,600 and 1,200 seeds.
+The manual names the copies that servers can't notice, and the README has the missing known issues. The slower commits of the crowds of puts were not restored, and are a lead in [the list of bugs](bugs.md).

@@ -12,6 +12,18 @@ The testers were models that wrote none of the code. They drove the unchanged pr
 
 The recorded loads did not check scale, secrecy on the wire, limits, quotas, restores of groups or overrides.
 
+## Three testers of the fixes
+
+Each read a part of the changes, and had about 35 minutes. They found 14 bugs, of which the fixes had caused eight.
+
+| Part | Found | What held |
+|---|---|---|
+| The core | Gaps in three fixes: [a clock that is ahead again](bugs/clock-that-was-ahead-drops-live-keys.md), [a proof that a restart lost](bugs/horizon-outlives-its-proof.md), and [a put that a refusal made unknown](bugs/kept-value-leaves-an-unknown-put.md) | 14 recorded loads with about 335,000 successful calls had no wrong answer, with no excuse for absorbed puts. Four had f = 3. Three had servers that garbled their messages |
+| Gateways | Two gaps: [a recent deadline](bugs/recent-deadline-ends-no-write.md) and [searches of a long list](bugs/searches-of-a-long-list-stall-a-gateway.md). Six regressions: [a renamed stack](bugs/former-stack-cannot-be-renamed.md), [a swollen head](bugs/join-swells-a-short-stack.md), [a large `MSET`](bugs/large-mset-can-never-be-repeated.md), two of [intersections](bugs/cheap-intersections-count-as-slow.md), and [a TLS certificate](bugs/reload-takes-an-expired-certificate.md) | Lists that 0.4.0 stored, 2,000 callers on one list, failing homes, and the wallet on stock clients under faults |
+| The operator's tools and the store | A gap: [a thief's key after a restore](bugs/restore-leaves-the-thiefs-key.md). Two regressions: [a starved stream](bugs/stalled-group-starves-a-stream.md) and [a restore beside a declared server](bugs/restore-beside-a-declared-member.md) | Stores, backups and exports of all four releases. Power cuts on ext4, XFS and Btrfs stopped no group |
+
+The searches and the restore beside a declared server are still open. No tester has tried the fixes of the other twelve.
+
 ## Suspects
 
 | Suspect | Result |
