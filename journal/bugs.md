@@ -9,6 +9,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
+| Kept value | After servers have restarted, a put of unknown outcome can appear although its own process has since made an update that wrote nothing | [an_update_that_keeps_the_value_ends_an_unknown_put_of_its_process](../crates/quorate-client/tests/library/unknown.rs), in one of about 20 runs on a very busy machine | [kept-value-leaves-an-unknown-put](bugs/kept-value-leaves-an-unknown-put.md). A doubt ends with the watermark, which may be too soon |
+| Restarted copy | An unmarked copy that restarts forgets which peers were lost, so a rebuilt peer and a liar can release it | No test. A second reader found it | [two-old-disks-wait-for-an-operator](bugs/two-old-disks-wait-for-an-operator.md) |
 | Undecided copy | With no writer connected, a reader's backup or export can keep an unfinished write that is later refused, or a transaction that later aborts | [known_issue_a_readers_copy_keeps_an_undecided_write_that_loses_afterwards](../crates/quorate-client/tests/library/unknown.rs) | [copy-holds-a-refused-write](bugs/copy-holds-a-refused-write.md). Failing such a copy has not been tried |
 | Clocks twice ahead | Once the clocks of a writer and 2f+1 servers have been ahead together, a writer and f+1 servers that are ahead again, or lie, can drop keys that expire before that time | No test | [clock-that-was-ahead-drops-live-keys](bugs/clock-that-was-ahead-drops-live-keys.md) |
 | Late write | While a watermark is stuck, `restore --overwrite` goes on after 30 s, and a dead client's unfinished write can appear afterwards | [known_issue_an_unfinished_write_outlives_a_restore_while_the_watermark_is_stuck](../crates/quorate/tests/bulk/unfinished.rs) | [unfinished-write-outlives-a-restore](bugs/unfinished-write-outlives-a-restore.md) |
@@ -47,7 +49,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
 - Pipelined `ZINCRBY`s of a large sorted set were 2 to 10 times slower than in 0.4.0.
 - `cjson.decode('1.')` and a `gsub` whose replacement ends in `%` fail as the script's own error, so its earlier writes stay. Valkey runs both.
-- A test of a gateway's memory once measured 97 MiB beside other loads, against its limit of 80.
+- On a very busy machine, `a_transaction_that_deletes_large_values_keeps_to_its_connections_memory` measured 82, 92 and 97 MiB, against its limit of 80. That is about one run in ten.
+- There, too, the tests' `Dev::stop` twice found a server's process id still in use. `quorate dev` waits for each child, so the id was probably reused.
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
 - K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bugs/rotation-outlasts-the-check.md).

@@ -80,3 +80,17 @@ No scenario of `chaos` changed, and no other stage of the promises.
 
 The lost mutant, the strict bound on repeated tells, the ninth and tenth eras, the check of quotas, the untouched key and the two tests on unmarked copies are all back. The simulator's tests now run 2,600 and 1,200 seeds.
 The manual names the copies that servers can't notice, and the README has the missing known issues. The slower commits of the crowds of puts were not restored, and are a lead in [the list of bugs](bugs.md).
+
+## The later changes
+
+Another reader, also a model, read the changes from 506262b5 to 9226e0d6.
+
+| Change | Verdict |
+|---|---|
+| `an_unmarked_copy_serves_by_itself_only_if_more_than_f_peers_are_no_copies`, and the threat model's row | Looser in one case, whose old form went against the fifth promise. But more was lost than that needs: after a copy restarts, a rebuilt peer and a liar can release it. That is now an open bug |
+| A restore beside a declared member | Weaker than in 0.4.0, and an open bug |
+| The manual on clocks that are ahead twice, a forgotten mark, copies that go unnoticed and a reader's backup | Weaker in words. Each states a limit that already existed |
+| `money_is_conserved_in_every_snapshot` | As strict. It waits for a revived gateway, and the test was wrong not to |
+| The bench of passes, in which one peer now confirms any time | As strict. A drop needs f+1 clocks, so this keeps the member's own decisive |
+| Extracted helpers, and edited mutants | As strict. No mutant was removed |
+| The repairs above, and the test of a renewed certificate | Stricter |

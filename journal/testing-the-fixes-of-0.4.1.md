@@ -24,6 +24,9 @@ Each read a part of the changes, and had about 35 minutes. They found 14 bugs, o
 
 The searches and the restore beside a declared server are still open. No tester has tried the fixes of the other twelve.
 
+On `9226e0d6`, 40 of the earlier testers' scripts ran once more, and 38 passed. The other two wait for restored copies to vote, which those no longer do before `cluster restore`, so they reach no verdict. Adapted copies of both passed on earlier builds.
+Of 97 new or changed tests of real processes, 93 passed in each of about 20 runs with several times more work than cores. One had a race of its own, and the other three are in [the list of bugs](bugs.md).
+
 ## Suspects
 
 | Suspect | Result |

@@ -91,8 +91,12 @@ fn a_declaration_and_its_end_take_effect_or_fail_whatever_the_clock_showed_befor
     kill(wiped.pid);
     empty(&wiped.data_dir);
     let _back = dev.restart(&wiped);
-    eventually("it waits", || dev.status_of("node-1")["ticket"].is_string());
-    let ticket = dev.status_of("node-1")["ticket"].as_str().unwrap().to_owned();
+    let mut ticket = None;
+    eventually("it waits", || {
+        ticket = dev.status_of("node-1")["ticket"].as_str().map(String::from);
+        ticket.is_some()
+    });
+    let ticket = ticket.unwrap();
     dev.run(&format!("declare node-1 --faulty node-0 --ticket {ticket} --out early")).ok();
     dev.run("cluster deliver early").fails(2, "a later order");
     dev.run("declare node-1 --faulty node-0").ok();
