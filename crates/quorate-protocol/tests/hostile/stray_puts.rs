@@ -5,7 +5,7 @@ use quorate_protocol::formats::ballot::{Ballot, Form};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Refusal, Reply, Request};
 
-use crate::group::{Group, NEVER, id};
+use crate::group::{Group, LONG_AGO, NEVER, id};
 use crate::passes::write;
 use crate::wired::Wired;
 use crate::writes;
@@ -76,4 +76,24 @@ fn a_failed_comparison_ends_a_put_that_refusals_made_unknown() {
     let tops = wired.group.disks.iter().filter_map(|disk| disk.top(&key));
     let later = tops.filter(|it| it.header().ballot > top.header().ballot);
     assert_eq!(later.count(), 3, "the put can still take effect");
+}
+
+/// The put can't be chosen any more, but a later call can still take it as its parent.
+#[test]
+fn a_failed_comparison_ends_an_unknown_put_that_the_watermark_has_passed() {
+    const HOLDER: usize = 0;
+    let mut wired = Wired::new();
+    let is_cut = |from, to| from == HOLDER || to == HOLDER || to == FAR;
+    wired.group.set_script(move |from, to, _| if is_cut(from, to) { NEVER } else { MILLISECOND });
+    wired.is_lost = |member, request| member != HOLDER && matches!(request, Request::Write { .. });
+    wired.submit(1, Operation::put("stray".into()));
+    assert!(wired.finish(1).is_err());
+    wired.is_lost = |member, _| member == HOLDER;
+    wired.run(2 * LONG_AGO);
+    assert_eq!(wired.perform(1, Operation::update(|_| None)), None);
+
+    // Only one of the others has that watermark.
+    wired.is_lost = |member, _| member == 1;
+    let append = |found: Option<&[u8]>| Some([found.unwrap_or_default(), b"+"].concat());
+    assert_eq!(wired.perform(1, Operation::update(append)), None, "the key has come back");
 }

@@ -1,7 +1,7 @@
 //! The writes whose callers have been told that their outcome is unknown.
 //!
 //! An update that keeps its key's value is a read, and ends no earlier write. But a caller expects its own
-//! calls to take effect in order. So while such a write could still be chosen, the update makes an identity write.
+//! calls to take effect in order. So while such a write could still take effect, the update makes an identity write.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -38,24 +38,29 @@ impl Doubts {
     }
 
     /// Whether one of them could still replace a decided `parent`.
+    ///
+    /// A watermark does not rule that out. It shows that a write can't be chosen, but a call whose quorum lacks that
+    /// watermark may still build on the write. Every member has reached a ripe horizon.
     pub(super) fn may_replace(&self, id: &Id, parent: &Parent) -> bool {
         let Highest { of_key, of_any_key } = &*self.lock();
         let doubted = of_key.get(id).map_or(*of_any_key, |own| *own.max(of_any_key));
         let written = parent.write.as_ref().map_or(Ballot::ZERO, |write| write.header().ballot);
-        doubted > written && doubted >= parent.watermark
+        doubted > written && parent.missing_under.is_none_or(|ripe| doubted >= ripe.ballot)
     }
 }
 
 #[test]
-fn a_doubt_outlasts_a_full_table_until_the_watermark_passes_it() {
+fn a_doubt_outlasts_a_full_table_until_a_ripe_horizon_passes_it() {
+    use crate::formats::bounds::Horizon;
+
     let at = |counter| Ballot::at(crate::formats::ballot::Era::FIRST, counter);
-    let absent = |watermark| Parent {
+    let absent = |ripe| Parent {
         ballot: Ballot::MAX,
         write: None,
         is_decided: true,
         is_settled: true,
-        watermark: at(watermark),
-        missing_under: None,
+        watermark: Ballot::MAX,
+        missing_under: Some(Horizon { ballot: at(ripe), clock: 1 }),
     };
     let (doubts, id) = (Doubts::default(), |number: usize| Id((number as u128).to_le_bytes()));
     doubts.add(id(0), at(9));
