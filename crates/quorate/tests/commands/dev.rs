@@ -21,6 +21,7 @@ fn a_cluster_outlives_its_processes() {
     (0..8).for_each(|key| drop(dev.run(&format!("put {key} v{key}")).ok()));
     dev.run("dev --dir cluster").fails(2, "already running");
 
+    assert!(dev.pids().into_iter().all(|pid| dev.runs(pid)) && !dev.runs(std::process::id()));
     dev.pids().into_iter().for_each(kill);
     dev.run("get 0").fails(3, "not applied");
     dev.stop();

@@ -156,7 +156,13 @@ impl Dev {
         let Background(process) = self.process.as_mut().unwrap();
         signal(process.id(), Signal::TERM);
         assert!(process.wait().unwrap().success());
-        assert_eq!(self.pids().into_iter().find(|&pid| is_alive(pid)), None);
+        assert_eq!(self.pids().into_iter().find(|&pid| self.runs(pid)), None);
+    }
+
+    /// Whether one of its processes has this id. A busy machine soon gives a dead one's to another.
+    pub fn runs(&self, pid: u32) -> bool {
+        let own = self.dir().canonicalize().unwrap();
+        fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|dir| dir == own)
     }
 
     /// Sends SIGKILL to `quorate dev` alone.
