@@ -68,8 +68,9 @@ impl Change {
 
 /// A client of one namespace. Clones are cheap, and share one thread and its sessions.
 ///
-/// Each method starts its operation at once, and returns a future of the result. Operations that
-/// overlap are concurrent, even on one key: to order two, await the first.
+/// A method starts its operation at once, and returns a future of the result. Only an `async fn`
+/// waits to be polled, as do a [`multi_get`](Self::multi_get)'s reads past the first 1,024.
+/// Operations that overlap are concurrent, even on one key: to order two, await the first.
 ///
 /// The thread ends once every clone is dropped and the operations in flight have ended.
 #[derive(Clone)]

@@ -7,6 +7,7 @@ use quorate_protocol::transactions::seen::{is_unchanged, was_written};
 
 /// Names one state of one key. Every write gives the key another, even if the value stays the same, and so
 /// does its expiry. A [`settle`](crate::Client::settle) and a rotation of the data key don't.
+/// Nor does a function that leaves a content as it is, since nothing is then written.
 ///
 /// It is valid in every client of the namespace, and can be stored or sent with Borsh. Compare versions
 /// and not their bytes, which differ between reads of an absent key.
