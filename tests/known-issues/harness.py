@@ -1,4 +1,4 @@
-"""Four replicas, set up as docs/deployment.md says, and a Redis client that sends nothing again.
+"""Replicas, set up as docs/deployment.md says, and a Redis client that sends nothing again.
 
 `run` gives each script its own network, processes, mounts and working directory, so nothing here
 looks for a free port or cleans up.
@@ -113,9 +113,9 @@ class Process:
         self.cluster, self.name, self.words = cluster, name, words
         self.start()
 
-    def start(self) -> None:
+    def start(self, *other_command: str) -> None:
         with open(f"{self.name}.log", "ab") as log:
-            command = [str(self.cluster.program), *self.words]
+            command = other_command or (str(self.cluster.program), *self.words)
             self.child = subprocess.Popen(command, stdout=log, stderr=log)
 
     def pause(self) -> None:
@@ -150,6 +150,7 @@ class Gateway(Process):
 class Replica(Process):
     def __init__(self, cluster: "Cluster", name: str, port: int, disk: str | None) -> None:
         self.disk, self.runtime_dir = Path(f"{name}-disk"), Path(f"{name}-run")
+        self.port = port
         self.disk.mkdir()
         if disk:
             mount = ["mount", "-t", "tmpfs", "-o", f"size={disk}", "tmpfs", str(self.disk)]
@@ -172,16 +173,18 @@ class Replica(Process):
 class Cluster:
     """With `disk`, each replica has a disk of that size."""
 
-    def __init__(self, program: Path = QUORATE, disk: str | None = None) -> None:
+    def __init__(
+        self, program: Path = QUORATE, disk: str | None = None, faults: int = 1, groups: int = 1
+    ) -> None:
         self.program = program
-        ports = {f"s{n}": next(PORTS) for n in range(4)}
+        ports = {f"s{n}": next(PORTS) for n in range(groups * (3 * faults + 1))}
         self.run("keygen", "--operator", "operator.key")
         servers = (
             f'[[server]]\nname = "{name}"\nprovider = "{name}"\naddress = "127.0.0.1:{port}"\n'
             f'key = "{self.run("keygen", f"{name}.key")}"\n'
             for name, port in ports.items()
         )
-        Path("servers.toml").write_text("faults = 1\n" + "".join(servers))
+        Path("servers.toml").write_text(f"faults = {faults}\n" + "".join(servers))
         self.run("cluster", "create")
         self.replicas = [Replica(self, name, port, disk) for name, port in ports.items()]
         self.run("namespace", "create", "app.owner")
