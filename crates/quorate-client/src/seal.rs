@@ -124,7 +124,8 @@ impl Cipher for Sealer {
     }
 
     fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes {
-        let mut nonce: [u8; NONCE] = rand::rng().random();
+        // A copy of this process would repeat the numbers of any generator in its memory.
+        let mut nonce: [u8; NONCE] = system_rng().random();
         nonce[..size_of::<Era>()].copy_from_slice(&self.current.0.to_le_bytes());
         self.keys[&self.current].seal(&nonce, &self.context(key, origin), plaintext).into()
     }
@@ -191,6 +192,31 @@ mod tests {
                 assert!(nonces.insert(sealer.seal(&KEY, ORIGIN, b"balance").slice(..NONCE)));
             }
         }
+    }
+
+    #[test]
+    #[expect(unsafe_code, reason = "only a fork copies a process's memory")]
+    fn a_copy_of_the_process_uses_other_nonces() {
+        use std::io::{Read, Write};
+        unsafe extern "C" {
+            fn fork() -> i32;
+            fn _exit(status: i32) -> !;
+        }
+        let secrets = NamespaceSecrets::generate();
+        let mut sealer = Sealer::new(CLUSTER, &secrets, SecretKey::from_seed([1; 32]));
+        let mut nonce = || sealer.seal(&KEY, ORIGIN, b"balance").slice(..NONCE);
+        // This sets up any generator, whose state the copy then has too.
+        nonce();
+        let (mut reader, mut writer) = std::io::pipe().unwrap();
+        // SAFETY: the child takes no lock but the allocator's, which the C library resets.
+        if unsafe { fork() } == 0 {
+            // SAFETY: the child has no harness to return to.
+            unsafe { _exit(writer.write_all(&nonce()).is_err().into()) }
+        }
+        drop(writer);
+        let mut theirs = [0; NONCE];
+        reader.read_exact(&mut theirs).unwrap();
+        assert_ne!(nonce()[..], theirs);
     }
 
     #[test]
