@@ -124,7 +124,7 @@ impl Books {
     }
 
     /// A horizon's clock never falls, and may date from a moment when clocks were ahead. So it only bounds
-    /// the drops, which also wait for the present clocks of a writer and of f+1 members.
+    /// the drops, which also wait for the present clocks of a writer and of 2f+1 members.
     fn dead_by(&self, ledger: &Ledger) -> Dead {
         let Ledger { watermark, horizon, ripe, .. } = *ledger;
         let most = Dead::under(&Bounds { watermark, horizon, ripe, ..Bounds::default() });
@@ -137,7 +137,7 @@ impl Books {
         self.durable.horizon.clock.min(self.durable.signed_clock).min(self.wall)
     }
 
-    /// Takes the present that f+1 members show now. Its own clock is only one of those, whether fast or slow.
+    /// Takes the present that 2f+1 members show now. Its own clock is only one of those, whether fast or slow.
     pub(super) fn follow_present(&mut self, present: Micros) {
         self.group_present = present;
     }

@@ -218,8 +218,8 @@ impl Bench {
             accepted_in: Vec::new(),
             receipts: Vec::new(),
             evidence: Evidence::default(),
-            // One peer confirms any time, so the member's own clock decides what is dropped.
-            present: if peer == 1 { Micros::MAX } else { 0 },
+            // Two peers confirm any time, so the member's own clock decides what is dropped.
+            present: if peer <= 2 { Micros::MAX } else { 0 },
             batches: Vec::new(),
             lists: true,
             ends_listings: true,

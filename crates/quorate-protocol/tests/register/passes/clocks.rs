@@ -122,14 +122,29 @@ fn a_stored_claim_waits_for_a_grace_whatever_its_time() {
 }
 
 #[test]
-fn a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers() {
+fn a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_three_peers() {
     let mut bench = Bench::new();
+    bench.each(PEERS, |peer| peer.present = 0);
     bench.save(&expiring());
     bench.show_horizon(PEERS, ballot(11), DEADLINE);
-    for (peer, top) in [(1, rank(&expiring())), (2, Rank::ABSENT)] {
+    for (peer, top) in [(1, rank(&expiring())), (2, rank(&expiring())), (3, Rank::ABSENT)] {
         bench.peer(peer).present = DEADLINE;
         bench.run();
         assert_eq!(bench.top().0, top);
+    }
+}
+
+/// Each peer either lies, or is ahead together with a writer.
+#[test]
+fn no_2f_members_drop_a_key_under_a_horizon_from_the_future() {
+    for (own, peers) in [(AHEAD, [AHEAD, 0, 0]), (0, [AHEAD, AHEAD, 0])] {
+        let mut bench = Bench::new();
+        PEERS.into_iter().zip(peers).for_each(|(peer, time)| bench.peer(peer).present = time);
+        bench.save(&expiring());
+        bench.show_horizon(PEERS, ballot(11), AHEAD);
+        set_clock(&mut bench, own);
+        sign_clock(&mut bench, AHEAD);
+        assert_eq!(bench.top().0, rank(&expiring()));
     }
 }
 
@@ -142,7 +157,7 @@ fn one_machines_clock_drops_no_key_under_a_horizon_from_the_future() {
     set_clock(&mut bench, AHEAD);
     sign_clock(&mut bench, AHEAD);
     assert_eq!(bench.top().0, rank(&expiring()));
-    bench.peer(2).present = DEADLINE;
+    bench.each([1, 2], |peer| peer.present = DEADLINE);
     bench.run();
     assert_eq!(bench.top().0, Rank::ABSENT);
 }

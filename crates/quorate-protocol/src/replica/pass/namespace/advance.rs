@@ -239,7 +239,7 @@ impl Pass {
         self.books.raise_ripe(ripe);
         let presents = shown.iter().map(|&(at, _)| (at, self.sources[at].evidence.present));
         let presents = presents.chain(view.me().map(|me| (me, self.books.present())));
-        self.books.follow_present(view.faults().reached_by_honest(presents).unwrap_or_default());
+        self.books.follow_present(view.faults().reached_by_quorum(presents).unwrap_or_default());
     }
 
     /// Ends a restore once 2f+1 horizons have entered its era. Every quorum then has an honest member that agrees
