@@ -47,6 +47,9 @@ pub struct Inventory {
     /// The members whose higher horizon, which f or fewer show, passes some watermark. Either they lie, or the
     /// other copies are outdated.
     pub ahead: BTreeSet<NodeId>,
+    /// Whether 2f+1 members that are not ahead have merged, in each namespace in which any is ahead. Every quorum
+    /// then has an honest one of those, which lacks no delete from before the oldest copy.
+    pub outweighs_those_ahead: bool,
     /// Whether any member says that it may have dropped keys.
     pub has_dropped: bool,
 }
@@ -87,6 +90,7 @@ impl Admin {
             silent,
             outdated,
             ahead,
+            outweighs_those_ahead: true,
             has_dropped,
         };
         others.iter().for_each(|namespace| found.add_with_register(*namespace));
@@ -108,7 +112,13 @@ impl Admin {
                 let horizon =
                     Faults(self.map.faults()).reached_by_honest(shown).unwrap_or_default();
                 let harmless = copies().map(|it| it.1.watermark).min().max(Some(horizon));
-                found.ahead.extend(horizons().filter(|it| Some(it.1) > harmless).map(|it| it.0));
+                let ahead = horizons().filter(|it| Some(it.1) > harmless).map(|it| it.0);
+                let ahead = BTreeSet::from_iter(ahead);
+                let others = members.iter().filter(|it| !ahead.contains(it));
+                let merged = others.filter_map(|it| surveys.report(*it, namespace));
+                found.outweighs_those_ahead &= ahead.is_empty()
+                    || merged.filter(|it| it.has_merged).count() >= self.map.quorum();
+                found.ahead.extend(ahead);
                 found
                     .outdated
                     .extend(copies().filter(|it| it.1.watermark < horizon).map(|it| it.0));

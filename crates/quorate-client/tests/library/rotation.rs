@@ -343,15 +343,46 @@ impl Meddler for Boastful {
     }
 }
 
-#[test]
-fn one_members_horizon_makes_no_copy_outdated() {
+/// Says that it has yet to merge.
+struct Unmerged;
+
+impl Meddler for Unmerged {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs {
+            let Output::Reply(_, Reply::Survey { reports, .. }) = output else { continue };
+            reports.iter_mut().for_each(|report| report.has_merged = false);
+        }
+    }
+}
+
+fn beside_a_boaster() -> TestCluster {
     let mut cluster = TestCluster::start(1);
     cluster.servers[0].start(|replica| Meddled(replica, Boastful));
     cluster.wait_until_voting();
     let write = (Id([1; 16]), Ballot::at(Era::FIRST, Now::read().wall));
     plant(&cluster, &cluster.owner.own_access(), write, 4);
+    cluster
+}
+
+fn whole_inventory(cluster: &TestCluster) -> quorate_client::admin::Inventory {
     let mut inventories = (0..10).map(|_| cluster.admin().inventory(0, &[], PATIENCE).unwrap());
-    let inventory = inventories.find(|it| it.silent.is_empty()).unwrap();
+    inventories.find(|it| it.silent.is_empty()).unwrap()
+}
+
+#[test]
+fn one_members_horizon_casts_no_doubt_on_copies_that_have_merged() {
+    let inventory = whole_inventory(&beside_a_boaster());
+    assert_eq!(inventory.outdated, [].into());
+    assert!(inventory.outweighs_those_ahead);
+}
+
+#[test]
+fn one_members_horizon_makes_no_copy_outdated() {
+    let mut cluster = beside_a_boaster();
+    cluster.servers[1].start(|replica| Meddled(replica, Unmerged));
+    let inventory = whole_inventory(&cluster);
+    assert!(!inventory.outweighs_those_ahead);
     assert_eq!(inventory.outdated, [].into());
     assert_eq!(
         inventory.ahead,

@@ -425,6 +425,8 @@ pub struct EraReport {
     pub known: EraSummary,
     /// Whether it votes on all of its slots.
     pub is_voting: bool,
+    /// Whether it has merged all of its slots. A copy that has may still answer no client.
+    pub has_merged: bool,
     /// The lowest watermark and horizon, and the highest ceiling and ripe ballot, of its slots. They are zero if it
     /// does not know the namespace, and absent if its disk is lost.
     pub bounds: Option<Bounds>,

@@ -165,10 +165,13 @@ impl<S: Storage> Replica<S> {
                 Cause::Following(_) | Cause::Lost(_) | Cause::Unclaimed(_) => Holdup::Peers,
             })
         };
+        let is_merging =
+            |set| self.sets[set].bounds(&namespace).is_some() && !self.sets[set].votes(&namespace);
         let unlanded = self.upkeep.unlanded.0.get(&namespace);
         EraReport {
             known: unlanded.map_or(self.era_summary(namespace), |(known, _)| *known),
             is_voting: self.sets.check_votes(&namespace, &owned).is_ok(),
+            has_merged: self.state.is_voting() && !sets().any(is_merging),
             bounds: bounds.filter(|_| self.state.identity.condition != Condition::Lost),
             holdup: sets().filter_map(holdup).max().unwrap_or(Holdup::Peers),
         }

@@ -233,6 +233,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
     let reports = vec![EraReport {
         known: KNOWN,
         is_voting: true,
+        has_merged: true,
         bounds: Some(bounds()),
         holdup: Holdup::Writer(id),
     }];

@@ -14,6 +14,12 @@ use quorate_protocol::time::Now;
 pub(super) struct Held(pub(super) BTreeMap<GroupId, Emergency>);
 
 impl Held {
+    /// The members of a group that are declared faulty, and have not been replaced.
+    pub(super) fn declared(&self, map: &Map, group: GroupId) -> BTreeSet<NodeId> {
+        let absent = self.0.get(&group).into_iter().flat_map(|it| &it.absent);
+        absent.copied().filter(|node| map.nodes.contains_key(node)).collect()
+    }
+
     /// The order that ends the group's emergency.
     pub(super) fn end(
         &self,

@@ -1,17 +1,22 @@
 //! `cluster restore`, which ends the restore of a group's disks.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use quorate_client::admin::Admin;
+use quorate_client::admin::{Admin, Inventory};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Namespace;
 use serde_json::json;
 
-use super::{Home, PATIENCE};
+use super::emergencies::Held;
+use super::{Home, PATIENCE, report_delivery};
 use crate::exit::Exit;
 use crate::output::{note, report};
 use crate::status::names;
+
+const POLL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Restore {
@@ -21,7 +26,8 @@ pub(crate) struct Restore {
     /// A namespace that no server knows, since it was created after the copies were made
     #[arg(long = "namespace", value_name = "ID")]
     namespaces: Vec<Namespace>,
-    /// Go on though a member is silent or its copy is outdated, and accept that deleted keys may return
+    /// Go on though a member is silent, declared faulty or outdated. Deleted keys may return, and the
+    /// writes that only such a member holds are lost
     #[arg(long)]
     accept_deleted_keys: bool,
     /// How long to wait for each step
@@ -41,8 +47,6 @@ impl Restore {
         let statuses = admin.statuses(PATIENCE);
         let members = admin.map().layout.members(group).iter();
         let reports = Vec::from_iter(members.filter_map(|node| statuses.get(node)?.as_ref().ok()));
-        let has_declared =
-            reports.iter().filter(|it| it.standing.is_overridden).count() > map.faults();
         let waits = reports.iter().filter_map(|it| it.wait.as_ref());
         ensure!(
             waits.filter(|wait| wait.needs_salvage).count() <= map.faults(),
@@ -51,18 +55,25 @@ impl Restore {
              salvage --group {group} --accept-loss`, and then run this again"
         );
 
-        let mut inventory = admin.inventory(group, &self.namespaces, timeout)?;
+        let mut inventory = self.take_inventory(&mut admin)?;
+        let silent = Vec::from_iter(inventory.silent.iter().copied());
+        let emergencies = Held(admin.emergencies(&silent, PATIENCE));
+        let declared = emergencies.declared(admin.map(), group);
         let doubts = [
+            (
+                &declared,
+                "was declared faulty, and the restore gives up every write that only it holds. If it has come back \
+                 and caught up, run `quorate undeclare` first",
+            ),
             (&inventory.silent, "did not answer; start every member"),
             (
                 &inventory.outdated,
                 "may have missed deletes that another member has forgotten; wait for it to catch up, or use a later copy",
             ),
             (
-                &inventory.ahead,
-                "claimed to have forgotten deletes that other copies lack, and too few members confirm that. Unless \
-                 that copy is much later than the others, the claim is a lie: put that member back on its copy. \
-                 Otherwise wait for the others to catch up, or use later copies",
+                if inventory.outweighs_those_ahead { &BTreeSet::new() } else { &inventory.ahead },
+                "claimed to have forgotten deletes that other copies lack, and fewer than 2f+1 other members have \
+                 merged; `quorate cluster status` says what they wait for",
             ),
         ];
         for (members, doubt) in doubts {
@@ -74,6 +85,14 @@ impl Restore {
             );
         }
         admin.begin_restore(&mut inventory, &key, timeout)?;
+        if !declared.is_empty() {
+            // Nobody endorses during an emergency, so the restore's era could never complete.
+            let end = Fact::Emergency(emergencies.end(&map, &key, group)?);
+            let told = admin.deliver(&end, PATIENCE);
+            if report_delivery(admin.map(), &told, "ended the declaration").is_none() {
+                return Ok(Exit::Unavailable);
+            }
+        }
         let held = admin.release_members(&mut inventory, timeout)?;
         let held = names(admin.map(), held);
         let warning = format!(
@@ -85,17 +104,9 @@ impl Restore {
             note(warning);
         }
         let unfinished = admin.await_recovery(&mut inventory, timeout)?;
-        let when = if has_declared {
-            format!(
-                "only once you have replaced the server that was declared faulty, or have brought it back and \
-                 run `quorate undeclare --group {group}`"
-            )
-        } else {
-            "by itself".into()
-        };
         for (namespace, why) in &unfinished {
             note(format_args!(
-                "namespace {namespace} will finish {when}. Its listings, backups and read-only clients wait for \
+                "namespace {namespace} will finish by itself. Its listings, backups and read-only clients wait for \
                  that. A server says that {why}"
             ));
         }
@@ -105,5 +116,18 @@ impl Restore {
             json!({ "group": group, "namespaces": count, "unfinished": unfinished, "held": held });
         report(json, value, format_args!("restored group {group} in {count} namespaces"))?;
         Ok(Exit::Success)
+    }
+
+    /// A few members' horizons matter only until the others have merged, so it gives them time for that.
+    fn take_inventory(&self, admin: &mut Admin) -> anyhow::Result<Inventory> {
+        let began = Instant::now();
+        loop {
+            let found = admin.inventory(self.group, &self.namespaces, self.timeout)?;
+            let is_over = self.accept_deleted_keys || began.elapsed() >= self.timeout;
+            if found.outweighs_those_ahead || is_over {
+                return Ok(found);
+            }
+            std::thread::sleep(POLL);
+        }
     }
 }
