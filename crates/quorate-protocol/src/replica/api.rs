@@ -51,7 +51,8 @@ pub enum Origin {
     /// Nothing shows that it is a copy.
     #[default]
     Own,
-    /// Its files have been copied. The operator releases it, or a merge from peers that are no copies does.
+    /// Its files have been copied, or it was filled from copies. The operator releases it, or a merge from peers
+    /// that are no copies does.
     Copied,
     /// The operator has marked it as a copy from which its whole group is being restored, and must release it.
     Restored,

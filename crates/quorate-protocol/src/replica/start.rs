@@ -9,7 +9,7 @@ use super::serve::Serving;
 use super::session::sessions::Sessions;
 use super::state::{Identity, Notes, State};
 use super::sync::peers::Peers;
-use super::{Config, Disk, Marker, Replica, StartError};
+use super::{Config, Disk, Marker, Origin, Replica, StartError};
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Map, MapError};
 use crate::status::Counters;
@@ -98,7 +98,10 @@ impl<S: Storage> Replica<S> {
             state,
             rng,
         };
-        replica.sets.origin = disk.origin;
+        replica.sets.origin = match disk.origin {
+            Origin::Own if notes.is_from_copies => Origin::Copied,
+            origin => origin,
+        };
         replica.restore_facts(notes.facts);
         replica.restore_reservation(notes.reserved);
         if condition != Condition::Voting {

@@ -46,6 +46,8 @@ pub(crate) enum Name {
     Horizon(u16, Namespace),
     /// The certificates of a ledger's horizons. It replaces [`Name::Horizon`].
     Certificates(u16, Namespace),
+    /// Present while the disk counts as a copy because it was filled from copies.
+    FromCopies,
 }
 
 impl Name {
@@ -248,6 +250,7 @@ pub(crate) struct Notes {
     pub(crate) facts: Vec<Fact>,
     pub(crate) leftovers: Option<SlotSet>,
     pub(crate) sets: Option<Vec<StoredSet>>,
+    pub(crate) is_from_copies: bool,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -267,6 +270,7 @@ impl Notes {
                 Name::Reserved => notes.reserved = decode(&value)?,
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Leftovers => notes.leftovers = Some(decode(&value)?),
+                Name::FromCopies => notes.is_from_copies = decode(&value)?,
                 Name::Sets => sets = Some(decode(&value)?),
                 Name::Ledger(set, of) => _ = ledgers.insert((set, of), decode(&value)?),
                 Name::Horizon(set, of) => _ = horizons.insert((set, of), decode(&value)?),

@@ -181,6 +181,36 @@ fn a_peer_that_was_rebuilt_from_copies_does_not_release_them() {
 }
 
 #[test]
+fn no_restart_lets_a_peer_that_was_rebuilt_from_copies_release_them() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "copied");
+    (0..2).for_each(|member| group.reboot_on(member, Origin::Copied));
+    group.wipe(2);
+    group.run(LONG_AGO);
+    for restart in [|_: &mut Group, _| (), Group::restart, Group::reboot] {
+        restart(&mut group, 2);
+        group.restart_on(0, Origin::Copied);
+        group.run(LONG_AGO);
+        assert!((0..3).all(|member| group.is_voting(member)));
+        assert!(!serves(&mut group, 0, 1) && !serves(&mut group, 2, 1));
+    }
+    release(&mut group);
+    group.restart(2);
+    assert!(!is_held(&group, 2), "its release is on its disk");
+}
+
+#[test]
+fn a_peer_that_was_rebuilt_from_intact_disks_releases_a_moved_server() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "moved");
+    group.wipe(2);
+    group.restart_on(0, Origin::Copied);
+    group.set_script(|from, to, _| if (from, to) == (3, 0) { NEVER } else { MILLISECOND });
+    group.run(LONG_AGO);
+    assert!(serves(&mut group, 2, 1) && serves(&mut group, 0, 1));
+}
+
+#[test]
 fn released_peers_release_no_copy_that_lacks_the_restores_era() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Copied);
     group.set_script(|_, _, reply| match reply {

@@ -558,26 +558,47 @@ fn known_issue_vouching_for_old_disks_loses_a_write() {
 }
 
 #[test]
-#[should_panic(expected = "the listing waits")]
-fn known_issue_a_restore_beside_a_declared_member_lists_nothing() {
+fn a_restore_beside_a_declared_member_serves_readers() {
     let mut dev = Dev::start("--gateways 0");
     put_all(&dev, "copied");
     await_records(&dev, KEYS);
     dev.stop();
     let mut nodes = dev.manifest().nodes;
-    let dead = nodes.remove(3).name;
+    let dead = nodes.remove(3);
     nodes.iter().for_each(|node| _ = mark(node).ok());
     let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
     eventually("they have merged", || {
-        dev.run(&format!("declare --group 0 --faulty {dead}"));
+        dev.run(&format!("declare --group 0 --faulty {}", dead.name));
         nodes.iter().all(|node| dev.status_of(&node.name)["state"] == "restored")
     });
-    eventually("the command names the remedy", || {
-        let ran = dev.run("cluster restore --group 0 --accept-deleted-keys --timeout 2s");
-        ran.code == 0 && ran.stderr.contains("replaced the server that was declared faulty")
-    });
+    dev.run("cluster restore --group 0").fails(2, "node-3 was declared faulty");
+    let report = dev.run("--json cluster restore --group 0 --accept-deleted-keys").json();
+    assert_eq!(report["unfinished"], serde_json::json!([]));
+    eventually("it lists", || dev.run("list").code == 0);
     assert_eq!(count(&dev, "copied"), KEYS);
-    assert_eq!(dev.run("list").code, 0, "the listing waits");
+
+    empty(&dead.data_dir);
+    let _back = dev.restart(&dead);
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    assert_eq!(dev.run("list").ok().lines().count(), KEYS);
+}
+
+/// Beside a liar, a new server that passed for intact would release the copies.
+#[test]
+fn a_server_that_joins_unmarked_copies_waits_with_them() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    crate::rotation::restores::with_each_disk(&mut dev, |node| {
+        crate::rotation::restores::copy(node);
+        restore_files(node);
+    });
+    dev.run("dev replace node-3 --dir cluster").ok();
+    for node in dev.manifest().nodes {
+        assert_eq!(dev.status_of(&node.name)["state"], "restored", "{}", node.name);
+    }
+    dev.run("cluster restore --group 0").ok();
+    eventually("all vote", || dev.run("cluster status --strict").code == 0);
+    assert_eq!(count(&dev, "copied"), KEYS);
 }
 
 #[test]

@@ -166,9 +166,7 @@ impl<S: Storage> Replica<S> {
         if std::mem::replace(&mut follower.incarnation, number) != number {
             (follower.fenced, follower.listed) = (None, None);
         }
-        follower.has_lacked_its_disk |=
-            standing.is_restored || standing.condition == Condition::Lost;
-        let essence = |it: &Standing| (it.map, it.condition, it.number(peer));
+        let essence = |it: &Standing| (it.map, it.condition, it.number(peer), it.is_restored);
         if follower.standing.as_deref().map(essence) != Some(essence(&standing)) {
             follower.abandon(0);
         }
@@ -288,8 +286,9 @@ impl<S: Storage> Replica<S> {
         if now < follower.quiet_until {
             return;
         }
-        let (began, condition) = (self.peers.tick(), standing.condition);
-        let new = Listing { began, condition, after: None, covers: None };
+        let (began, condition, is_of_copy) =
+            (self.peers.tick(), standing.condition, standing.is_restored);
+        let new = Listing { began, condition, is_of_copy, after: None, covers: None };
         let (after, since) = (follower.listing.get_or_insert(new).after, &mut follower.since);
         let retries = self.facts.retries();
         if after.is_none() && follower.skipped.take_if(|then| *then != retries).is_some() {

@@ -27,6 +27,8 @@ pub(super) struct Listing {
     pub(super) began: u64,
     /// The peer's condition then.
     pub(super) condition: Condition,
+    /// Whether its disk counted as a copy then.
+    pub(super) is_of_copy: bool,
     /// The last topic that it has taken in.
     pub(super) after: Option<Topic>,
     /// What the peer's first page gave as its latest.
@@ -70,8 +72,6 @@ pub(super) struct Follower {
     pub(super) quiet_until: Micros,
     /// Whether it has listed the peer's facts since this replica started, and while the peer voted.
     pub(super) has_listed_voter: bool,
-    /// Whether the peer has shown itself as lost, or as a copy, since this replica started.
-    pub(super) has_lacked_its_disk: bool,
     /// Set if there was no room for one of those facts: how often the replica had retried by then.
     pub(super) skipped: Option<u64>,
     pub(super) lies: u64,
@@ -103,7 +103,6 @@ impl Follower {
             since: None,
             quiet_until: 0,
             has_listed_voter: false,
-            has_lacked_its_disk: false,
             skipped: None,
             lies: 0,
             last_offence: None,

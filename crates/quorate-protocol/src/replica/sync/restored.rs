@@ -3,9 +3,10 @@
 //! If its whole group runs on copies, the writes that those lack are still validly signed, and may outrank new
 //! ones. The copies' map may be outdated too. Only the operator's restore puts both right.
 
-use super::peers::Follower;
+use super::peers::{Follower, Listing};
 use crate::incarnation::Condition;
 use crate::map::{Epoch, NodeId};
+use crate::replica::state::Name;
 use crate::replica::{Origin, Outcome, Output, Replica, SessionId};
 use crate::storage::Storage;
 use crate::wire::{Refusal, Reply, RequestId};
@@ -26,32 +27,63 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// An unmarked copy needs no operator once it has merged, if f+1 peers have kept their disks. One of those is
-    /// honest, so the group was not restored as a whole, and the copy is only an old disk.
+    /// An unmarked copy needs no operator once it has merged, if f+1 peers are no copies. One of those is honest,
+    /// so the group was not restored as a whole, and the copy is only an old disk.
+    ///
+    /// An empty disk takes its facts from f+1 honest peers that are not lost. If all of those may be copies, it
+    /// becomes one too, in no later commit than that which lets it vote.
     pub(super) fn review_origin(&mut self) {
-        let has_witnesses = |members: &Vec<NodeId>| {
-            let followers = members.iter().filter_map(|peer| self.peers.get(*peer));
-            followers.filter(|it| self.is_witness(it)).count() > self.state.map.faults()
-        };
-        if self.sets.origin == Origin::Copied
-            && self.next.is_voting()
-            && self.have_eras_landed()
-            && self.homes().iter().all(has_witnesses)
-        {
-            self.admit_clients();
+        let has_witnesses = |members: &Vec<NodeId>| self.has_honest(members, Self::is_witness);
+        match self.sets.origin {
+            Origin::Own if self.is_being_filled() && self.has_listed_copies() => {
+                self.sets.origin = Origin::Copied;
+                self.staging.note(self.now.steady, Name::FromCopies.set(&true));
+                self.announce();
+            }
+            Origin::Copied
+                if self.next.is_voting()
+                    && !self.is_being_filled()
+                    && self.have_eras_landed()
+                    && self.homes().iter().all(has_witnesses) =>
+            {
+                self.admit_clients();
+            }
+            _ => {}
         }
     }
 
-    /// A peer that the operator released before this replica started looks as if it had kept its disk. Its facts
-    /// then bring the restore's eras, and it lists them only under the same map.
+    /// Whether it is lost, or is a new server that is taking over its first slots.
+    fn is_being_filled(&self) -> bool {
+        self.state.identity.condition == Condition::Lost
+            || self.state.is_adopting() && self.state.established().count() == 0
+    }
+
+    fn has_listed_copies(&self) -> bool {
+        let map = &self.state.map;
+        let is_copy = |_: &Self, it: &Follower| it.listed.is_some_and(|it| it.is_of_copy);
+        let group = map.layouts().find_map(|layout| layout.group_with(self.state.me?));
+        group.is_some_and(|own| map.layouts().any(|it| self.has_honest(it.members(own), is_copy)))
+    }
+
+    /// Whether f+1 of these members pass `test`.
+    fn has_honest(&self, members: &[NodeId], test: impl Fn(&Self, &Follower) -> bool) -> bool {
+        let followers = members.iter().filter_map(|peer| self.peers.get(*peer));
+        followers.filter(|it| test(self, it)).count() > self.state.map.faults()
+    }
+
+    /// A peer that the operator has released is one too. Its facts then bring the restore's eras, and it lists them
+    /// only under the same map.
     fn is_witness(&self, follower: &Follower) -> bool {
+        let is_of_own_disk = |it: Listing| it.condition == Condition::Voting && !it.is_of_copy;
         self.has_usable_standing(follower)
-            && !follower.has_lacked_its_disk
-            && follower.listed.is_some_and(|listing| listing.condition == Condition::Voting)
+            && follower.standing.as_ref().is_some_and(|it| !it.is_restored)
+            && follower.listed.is_some_and(is_of_own_disk)
     }
 
     fn admit_clients(&mut self) {
         if std::mem::take(&mut self.sets.origin) != Origin::Own {
+            self.staging.note(self.now.steady, Name::FromCopies.delete());
+            self.staging.hurry();
             self.sessions.outputs.push(Output::Released);
             self.announce();
         }
