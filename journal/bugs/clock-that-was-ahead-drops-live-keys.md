@@ -40,7 +40,7 @@ The author first meant to cut the signed time and nothing else. But a replica to
 
 The first version also let a member with a slow clock keep a dead key that the others had dropped, which the author had thought harmless. The simulator showed replicas that never converged.
 Each replica now reports the time up to which its own clock and a writer's let it drop, and takes the time that f+1 peers report. It neither stores that nor passes it on, so it falls when their clocks do.
-`a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_two_peers` tests that.
+`a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_three_peers` tests that.
 
 ## One machine was still enough
 
@@ -54,7 +54,7 @@ The cost is that a drop waits for one more report, and that a restarted server d
 ## What is left
 
 While a writer and 2f+1 servers are ahead *together*, keys expire by that time, and those servers drop the ones whose writes are ripe. Nothing tells that from time passing.
-The horizon's clock then stays ahead. Until the true time has caught up, a writer and f+1 members that are ahead together, or lie, can drop keys early. Meanwhile a snapshot with an absent key takes a second read, and `resolve` gives up that much sooner than after 30 days.
+The horizon's clock then stays ahead. [It no longer lets f+1 members drop keys early](clocks-twice-ahead-drop-live-keys.md). Until the true time has caught up, a snapshot with an absent key takes a second read, and `resolve` gives up that much sooner than after 30 days.
 
 ## Where else it was looked for
 

@@ -87,4 +87,4 @@ The client's rule stays, since it still protects the common case there.
 
 The other tests in `tests/hostile/restores.rs` cover the marks, with the mutants in `copies.toml`. Two of them were expected to fail. `marked_copies_serve_nobody_until_the_restores_command_even_after_a_restart` and `copied_files_with_their_old_map_take_no_write_until_the_restores_command` run the commands. Older tests of bare copies now delete `birth`, and so test snapshots. The simulator marks half of its restores.
 
-Outside a restore, an answer costs one more test of a flag. In one, readers and listings wait for the comparison of every key, and each key that a writer reads meanwhile costs a write. While a member is declared faulty nobody endorses, so [that lasts until it is replaced](restore-beside-a-declared-member.md).
+Outside a restore, an answer costs one more test of a flag. In one, readers and listings wait for the comparison of every key, and each key that a writer reads meanwhile costs a write. While a member is declared faulty nobody endorses, so [the command ends the declaration](restore-beside-a-declared-member.md).

@@ -14,7 +14,7 @@ It compared each watermark with the highest horizon that any one member claimed.
 
 A copy is called outdated only under a horizon that f+1 members show. If a higher one from fewer members passes a watermark, the command names those members, and says that they may be lying.
 
-It still refuses then. Ignoring such a claim was turned down: one honest copy may be much later than the rest, and deleted keys would return with no question asked.
+It still refused then, until [a later fix](liars-horizon-stops-a-restore.md). Ignoring such a claim was turned down: one honest copy may be much later than the rest, and deleted keys would return with no question asked.
 Demanding a certificate was turned down for the same reason, since an honest member that took its horizon from f+1 peers has none.
 A liar gains nothing by the refusal, which it could also cause by staying silent. Either way the command now names it.
 

@@ -28,4 +28,4 @@ A marked server still waits for the operator, whatever its peers say. A member t
 
 Four tests in `tests/hostile/restores.rs` cover the count, the dead peer, the rebuilt peer and the released peers. `copies.toml` has four mutants for them. No test covers the wait for the eras to reach the disk, and the simulator makes no unmarked copy that shows.
 
-The guard against a forgotten mark is weaker. 2f unmarked copies now serve beside one intact member and f liars, which they can't tell from f+1 intact members. A copy that restarts after a peer was rebuilt takes that peer for intact.
+The guard against a forgotten mark is weaker. 2f unmarked copies now serve beside one intact member and f liars, which they can't tell from f+1 intact members. A copy that restarted after a peer was rebuilt took that peer for intact, so [the first condition was replaced](restarted-copy-forgets-lost-peers.md).
