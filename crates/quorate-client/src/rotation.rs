@@ -142,6 +142,12 @@ impl Rotator {
         Ok(self.charter())
     }
 
+    /// Gives the replicas the charter that it was opened with, and waits until 2f+1 voters of every group have that.
+    /// Restored servers take it before they answer any client, so whoever it shuts out never gets in again.
+    pub fn offer_charter(&mut self) -> Result<(), RotationError> {
+        self.deliver().map(drop)
+    }
+
     /// Makes a whole rotation: [`begin`](Self::begin), and then [`finish`](Self::finish).
     pub fn rotate(&mut self, keep: &[PublicKey]) -> Result<(), RotationError> {
         self.latest()?;

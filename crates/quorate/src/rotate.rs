@@ -158,6 +158,9 @@ pub(crate) fn rotate(
     }
     let mut session = Session::open(&owner, target, global)?;
     let recorded = session.rotator.charter().keyring.current;
+    if is_restored {
+        session.run(Rotator::offer_charter)?;
+    }
     let last = session.run(|rotator| rotator.latest().cloned())?;
     session.run(|rotator| rotator.check_unrevoked(&keep))?;
     let (Era(generation), is_rotating) = (last.keyring.current, last.keyring.is_rotating);

@@ -308,6 +308,29 @@ fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
 }
 
 #[test]
+fn an_owner_shuts_a_thief_out_before_the_restored_group_serves() {
+    let mut dev = Dev::start("--gateways 0");
+    issue(&dev, "thief", "writer");
+    dev.run("--config thief.toml put key before").ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+    with_each_disk(&mut dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
+    let repeat = format!("namespace rotate {OWNER} --disks-restored");
+    let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
+    eventually("the thief is refused", || {
+        dev.run("--config thief.toml get key").stderr.contains("revoked")
+    });
+    waiting.kill();
+    end_restore(&dev, 0);
+    dev.run("--config thief.toml put key after").fails(2, "revoked");
+    dev.run(&repeat).ok();
+    assert_eq!(dev.run("get key").ok(), "before");
+}
+
+#[test]
 fn another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation() {
     for rotates in [false, true] {
         let mut dev = Dev::start("--gateways 0");
