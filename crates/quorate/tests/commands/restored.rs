@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use crate::changes::copy_directory;
 use crate::drops::await_records;
-use crate::harness::{Background, Dev, empty, eventually, finish, kill, signal};
+use crate::harness::{Background, Dev, empty, eventually, kill, signal};
 use crate::rotation::restores::{hide_copy, mark, restore_files};
 
 const KEYS: usize = 40;
@@ -102,10 +102,7 @@ fn a_leaving_group_from_before_it_gained_keys_shows_as_lost() {
     // These are the disks that a copy would have had, had it been made before the group was added.
     let first = quorate_files::read_map(&dev.path(FIRST_MAP)).unwrap();
     quorate_files::write_map(&home.map_file(), &first).unwrap();
-    for node in &leaving {
-        [&node.data_dir, &node.runtime_dir].into_iter().for_each(|dir| empty(dir));
-        finish(dev.command("format --config").arg(node.command.last().unwrap()), b"").ok();
-    }
+    leaving.iter().for_each(|node| crate::founding::format_as_new(&dev, node));
     let mut servers = placement::servers(ledger.newest());
     servers.retain(|server| staying.iter().any(|node| node.name == server.name));
     ledger.sign(placement::revise(ledger.newest(), &servers).unwrap().unwrap(), &key).unwrap();
