@@ -64,6 +64,27 @@ The release names the operator's epoch, and a member refuses it under an older m
 
 Rule 2 needs one stored flag. It is the last byte of a namespace's ledger, and a ledger of 0.4.0 that ends before it reads as having none. A first version added a plain field, and the stores of 0.4.0 no longer opened.
 
+### Why the untouched key has no fix
+
+A later attempt looked for a rule that refuses the erased write. Here are two histories of members A, B, C and D, in which B has no copy. A key has the old value V and a later write W.
+
+| | W must stay | W is erased |
+|---|---|---|
+| When W was saved | Before every copy, by A, B and D | After every copy, by A, B and D |
+| The liar | A, which starts on an earlier disk | D, which keeps its disk |
+| What A, C and D show | V, V and W | V, V and W |
+
+The disks are the same byte for byte, and so is every message. In the first history one liar and one lost disk are within the first promise, so W must be kept. It is then kept in the second too.
+Only the time of the copies differs, and W's ballot and votes prove no time, since a writer's clock may be wrong. `a_restore_keeps_a_saved_write_that_only_one_copy_shows` builds those disks.
+
+| Partial fix | Why not |
+|---|---|
+| If every member has a copy, refuse a write that f or fewer hold | It also erases the saved writes of an honest later copy, which are kept today. A merge would have to tell its own tops from those that it has copied, across restarts |
+| Refuse older writes once the members have merged | The liar shows W during the merge instead |
+| The operator gives the time of the copies | A fast clock then loses a write that was saved before them |
+
+What returns is a write that a writer signed, before any client has seen the key, and whatever a client sees first stays.
+
 ## Copies that nobody marked
 
 An operator can forget the mark, or follow the manual of 0.4.0. So a server keeps a file, `birth`, which holds its own birth time. `cp`, `tar` and `rsync` can't keep that time, and a mismatch holds the server as the mark does.

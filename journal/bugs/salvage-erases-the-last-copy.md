@@ -31,6 +31,26 @@ The first replaces a test that had the same set-up and demanded the loss. `a_sal
 
 **What is left.** On real processes, the key came back beside one intact member and one, two or three old copies, and stayed deleted beside two intact members. With three old copies, the intact member lacked it and showed as `stale` until `cluster restore`.
 
+## Why a dropped key can still return
+
+A later attempt wrote the two histories out. A has an old copy with the value V, B and C are empty, and D is the only member that claims to be intact.
+
+| | The key is live | The key was dropped |
+|---|---|---|
+| After A's copy | Another key is deleted and dropped | This key is deleted and dropped |
+| D | Lies, and removes this key from its disk | Is honest |
+| What D shows | No such key, and a real certificate of a horizon above V | The same |
+
+An endorsement names ballots and a time, and no key, so the certificates are alike. Nobody else has anything from after the copy. Whatever the salvage does is wrong in one history, and losing a saved value is the worse error.
+`a_salvage_keeps_a_last_copy_that_one_member_calls_dropped` and `known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped` have the same set-up and opposite verdicts, so one of them must fail.
+
+Only other evidence could help, and it would have to be made before the disks are lost.
+
+| Evidence | Why it was not built |
+|---|---|
+| D keeps each signed delete | That is never dropping a key |
+| Endorsements sign a digest of the keys that were live at the horizon | Members keep only a key's last write, so they can't tell which keys existed at an earlier ballot. It needs a new field for every key in the store |
+
 ## Leftovers
 
 The same tester restored a group from before a grow, emptied three disks of the new group, and had its fourth member lie. After `salvage` every moved key read as absent, and the old owners dropped their copies.

@@ -14,6 +14,7 @@ use quorate_protocol::formats::era::{
     EraCertificate, EraReport, Holdup, Loss, MAX_SURVEYED, Recovery, Remedy,
 };
 use quorate_protocol::map::{GroupId, NodeId};
+use quorate_protocol::quota::{Order, Terms};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::rules::eras::{Eras, era_after};
 use quorate_protocol::rules::quorum::Faults;
@@ -29,6 +30,8 @@ use crate::{Error, Reason};
 const POLL: Duration = Duration::from_millis(50);
 /// How long the last members get to say what their copies hold.
 const GRACE: Duration = Duration::from_secs(2);
+/// How many facts are offered before it waits for the servers' disks.
+const FACTS_AT_ONCE: usize = 256;
 
 /// What the servers hold, before the operator begins a new era.
 #[derive(Clone, Debug)]
@@ -37,6 +40,8 @@ pub struct Inventory {
     namespaces: BTreeMap<Namespace, Eras>,
     /// Those among them that are registers.
     registers: BTreeSet<Namespace>,
+    /// The latest quota or eviction that any server has of each namespace.
+    orders: BTreeMap<Namespace, Signed<Order>>,
     /// Each namespace's lowest watermark in the group.
     floors: BTreeMap<Namespace, Ballot>,
     /// The members of the group that did not answer.
@@ -69,6 +74,14 @@ impl Inventory {
         self.add(namespace.register());
         self.registers.insert(namespace.register());
     }
+
+    /// Servers keep no era of such a namespace.
+    fn remove_evicted(&mut self) {
+        for (namespace, _) in self.orders.iter().filter(|it| it.1.body.terms == Terms::Evicted) {
+            self.namespaces.remove(namespace);
+            self.namespaces.remove(&namespace.register());
+        }
+    }
 }
 
 impl Admin {
@@ -86,6 +99,7 @@ impl Admin {
             group,
             namespaces,
             registers,
+            orders: BTreeMap::new(),
             floors,
             silent,
             outdated,
@@ -95,6 +109,7 @@ impl Admin {
         };
         others.iter().for_each(|namespace| found.add_with_register(*namespace));
         self.list_namespaces(&mut found, timeout)?;
+        found.remove_evicted();
         for some in Vec::from_iter(found.namespaces.keys().copied()).chunks(MAX_SURVEYED) {
             let surveys = self.survey_some(&mut found, (Vec::new(), some), (timeout, GRACE))?;
             // A group that is being removed is only in the previous layout.
@@ -129,7 +144,7 @@ impl Admin {
         Ok(found)
     }
 
-    /// A namespace counts only with the operator's signature, so no liar can invent one.
+    /// A namespace or an order counts only with the operator's signature, so no liar can invent one.
     fn list_namespaces(&mut self, found: &mut Inventory, timeout: Duration) -> Result<(), Error> {
         let (request, map, mut quorate) = (self.next_request(), self.map.clone(), None);
         let (cluster, list) = (map.cluster, |after| Request::Facts { request, after, since: None });
@@ -141,6 +156,13 @@ impl Admin {
                     && credential.admission.is_by(&cluster, &cluster.operator)
                 {
                     found.add_with_register(credential.admission.body.namespace);
+                }
+                if let Fact::Order(order) = fact
+                    && (found.orders.get(&order.body.namespace))
+                        .is_none_or(|known| known.body.rank() < order.body.rank())
+                    && order.is_by(&cluster, &cluster.operator)
+                {
+                    found.orders.insert(order.body.namespace, order.clone());
                 }
             }
             if more { Step::Ask(list(facts.last().map(Fact::topic))) } else { Step::Finish(()) }
@@ -186,7 +208,8 @@ impl Admin {
         Ok(surveys)
     }
 
-    /// Begins the era of a restore in each namespace. It returns once 2f+1 of every group have that on disk.
+    /// Repeats the quotas and evictions, and begins the era of a restore in each namespace. It returns once 2f+1 of
+    /// every group have all that on disk.
     pub fn begin_restore(
         &mut self,
         inventory: &mut Inventory,
@@ -214,6 +237,8 @@ impl Admin {
         remedy: fn(Ballot) -> Remedy,
     ) -> Result<(), RotationError> {
         let clock = self.record_loss(operator, timeout)?;
+        let orders = Vec::from_iter(inventory.orders.values().cloned().map(Fact::Order));
+        orders.chunks(FACTS_AT_ONCE).try_for_each(|some| self.store_facts(some, timeout))?;
         let (cluster, group) = (self.map.cluster, inventory.group);
         for (&namespace, eras) in &mut inventory.namespaces {
             let era = eras.next(clock).ok_or(RotationError::NoEraLeft)?;
@@ -239,15 +264,21 @@ impl Admin {
         let clock = surveys.unique_time(&self.map);
         let era = era_after(surveys.last_loss.unwrap_or_default(), clock);
         let loss = Loss(era.ok_or(RotationError::NoEraLeft)?);
-        let offer = Request::Learn(Fact::Loss(Signed::new(&self.map.cluster, operator, loss)));
-        // A replica gives its status only once the offer is on its disk.
+        let loss = Fact::Loss(Signed::new(&self.map.cluster, operator, loss));
+        self.store_facts(&[loss], timeout)?;
+        Ok(clock)
+    }
+
+    /// Returns once 2f+1 of every group have these on disk.
+    fn store_facts(&mut self, facts: &[Fact], timeout: Duration) -> Result<(), RotationError> {
+        // A replica gives its status only once the offers are on its disk.
         let asked = Cell::new(0);
         let requests = |request| {
             asked.set(request);
-            vec![offer.clone(), Request::Status { request }]
+            facts.iter().cloned().map(Request::Learn).chain([Request::Status { request }]).collect()
         };
         self.ask_quorums(requests, timeout, |_, _, reply| status_in(reply, asked.get()))?;
-        Ok(clock)
+        Ok(())
     }
 
     /// Lets the group's members that have the map and those eras on disk answer clients again. Returns the others.

@@ -2,15 +2,21 @@
 
 use std::ops::Range;
 
+use borsh::from_slice;
 use quorate_protocol::client::Operation;
-use quorate_protocol::crypto::Signed;
+use quorate_protocol::crypto::{Signed, encode};
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::{Bounds, Horizon};
 use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
+use quorate_protocol::formats::head_start::HeadStart;
+use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass;
+use quorate_protocol::incarnation;
 use quorate_protocol::map::{GroupId, SlotSet};
 use quorate_protocol::placement::{proceed, revise};
 use quorate_protocol::replica::{Machine, Origin};
 use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Cursor, Reply, Request};
 
@@ -299,6 +305,85 @@ fn known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
     assert_ne!(erased.show(group, 3), Some("erased".into()), "the erased write is back");
 }
 
+/// These disks have two histories. In one the write was saved before any copy was made, and member 0 hides it.
+/// In the other it came after the copies, and member 3 has kept its disk. So the known issue above has no fix.
+#[test]
+fn a_restore_keeps_a_saved_write_that_only_one_copy_shows() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "old");
+    group.run(LONG_AGO);
+    let mut copies = Vec::from_iter(group.disks.iter().map(|disk| disk.copy()));
+    save(&mut group, 0..4, 1, "saved");
+    (copies[1], copies[3]) = (Default::default(), group.disks[3].copy());
+    group.restore(copies, Origin::Restored);
+    group.run(LONG_AGO);
+    release(&mut group);
+    let writer = group.writer(1);
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.up.speeds[3] = 0;
+    assert_eq!(wired.perform(1, Operation::Get), Some("saved".into()));
+}
+
+/// Member 0 misses a write and a whole era. Then member 1 loses its disk, and member 2 lies with an old one.
+#[test]
+fn a_write_from_before_an_era_that_a_member_has_missed_outlives_a_liar_and_a_lost_disk() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "old");
+    group.run(LONG_AGO);
+    let (old_disk, old_marker) = (group.disks[2].copy(), group.markers[&2]);
+    group.set_script(|from, to, _| if from == 0 || to == 0 { NEVER } else { MILLISECOND });
+    save(&mut group, 1..4, 1, "saved");
+    let thief = group.writer(1).sibling(key(77));
+    eras::revoke_for_good(&mut group, 1..4, &thief);
+    group.disks[2] = old_disk;
+    group.markers.insert(2, old_marker);
+    group.set_script(|_, to, _| if to == 2 { NEVER } else { MILLISECOND });
+    group.restart(2);
+    group.wipe(1);
+    group.run(LONG_AGO);
+    if let Some(wait) = group.replicas[1].status().wait {
+        let remedy = incarnation::Remedy::Declare(vec![group.node(2)]);
+        let body = incarnation::Override { node: group.node(1), ticket: wait.ticket, remedy };
+        let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+        order(&mut group, &Request::Override { request: 1, order: signed });
+        group.run(LONG_AGO);
+    }
+    let writer = group.writer(1);
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.up.speeds[3] = 0;
+    assert_eq!(wired.perform(1, Operation::Get), Some("saved".into()));
+}
+
+#[test]
+fn a_survey_shows_what_moved_slots_have_dropped() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "copied");
+    group.run(LONG_AGO);
+    group.set_script(|_, _, _| NEVER);
+    let is_used = |it: &Ledger| !it.is_unused();
+    let as_ledger = |(name, it): (_, Vec<u8>)| Some((name, from_slice(&it).ok().filter(is_used)?));
+    let (name, mut ledger) =
+        group.disks[0].notes().unwrap().into_iter().find_map(as_ledger).unwrap();
+    let (slots, ripe) = (SlotSet::from_fn(|slot| slot % 2 == 0), ledger.watermark);
+    assert!(ledger.ripe < ripe);
+    let horizon = Horizon { ballot: ripe, clock: SECOND };
+    ledger.set_head_starts([HeadStart { slots, watermark: ripe, horizon, ripe }].into_iter());
+    let notes = vec![(name, Some(encode(&ledger)))];
+    group.disks[0].commit(&Commit { notes, ..Commit::default() });
+    group.restart(0);
+    assert_eq!(surveyed_bounds(&mut group).ripe, ripe);
+}
+
+fn surveyed_bounds(group: &mut Group) -> Bounds {
+    let known = vec![Eras::new(group.writer(1).namespace).summary()];
+    let operator = group.call(0, key(OPERATOR).public(), None);
+    group.send(operator, Request::Survey { request: 1, known });
+    let Some(Reply::Survey { reports, .. }) = group.answers(operator).pop() else {
+        panic!("it gives no report")
+    };
+    reports[0].bounds.unwrap()
+}
+
 #[test]
 fn listings_and_gets_that_write_nothing_return_once_the_era_is_complete() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
@@ -327,12 +412,5 @@ fn listings_and_gets_that_write_nothing_return_once_the_era_is_complete() {
 /// A floor that skipped its copy would be a horizon which its watermark does not back.
 #[test]
 fn a_copy_from_before_a_namespace_began_shows_the_lowest_watermark() {
-    let mut group = Group::new();
-    let known = vec![Eras::new(group.writer(1).namespace).summary()];
-    let operator = group.call(0, key(OPERATOR).public(), None);
-    group.send(operator, Request::Survey { request: 1, known });
-    let Some(Reply::Survey { reports, .. }) = group.answers(operator).pop() else {
-        panic!("it gives no report")
-    };
-    assert_eq!(reports[0].bounds.map(|it| it.watermark), Some(Ballot::ZERO));
+    assert_eq!(surveyed_bounds(&mut Group::new()).watermark, Ballot::ZERO);
 }

@@ -8,6 +8,7 @@ use quorate::operator::{Home, Ledger};
 use quorate_client::admin::Admin;
 use quorate_client::{Certificate, Change, Client};
 use quorate_protocol::placement;
+use quorate_protocol::quota::Terms;
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::process::Signal;
 
@@ -648,4 +649,32 @@ fn a_change_says_that_it_waits_for_a_restore_and_goes_on_after_it() {
     dev.run("cluster restore --group 1").ok();
     dev.run("cluster apply").ok();
     assert_eq!(count(&dev, "copied"), KEYS);
+}
+
+#[test]
+fn a_restored_group_gets_the_quotas_and_evictions_that_another_group_has() {
+    let mut dev = Dev::start("--groups 2 --gateways 0");
+    put_all(&dev, "copied");
+    copy_disks(&mut dev);
+    let listed = dev.run("namespace usage --json").json();
+    let id = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    for (order, terms) in [
+        (format!("quota {id} 100B"), Terms::Quota(100)),
+        (format!("evict {id} --destroy-data"), Terms::Evicted),
+    ] {
+        dev.run(&format!("namespace {order}")).ok();
+        dev.stop();
+        for node in group(&dev, 0) {
+            restore_disk(&node);
+            mark(&node).ok();
+        }
+        dev.resume("");
+        dev.run("cluster restore --group 0").ok();
+        let mut admin = operator_home(&dev.path("cluster")).admin().unwrap();
+        eventually("every server has the order", || {
+            let usages = admin.usage(None, Duration::from_secs(2));
+            let orders = usages.values().flatten().flatten().flat_map(|usage| &usage.order);
+            orders.filter(|order| order.body.terms == terms).count() == 8
+        });
+    }
 }
