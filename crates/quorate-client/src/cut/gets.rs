@@ -16,7 +16,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use super::table::{Review, Writer};
 use super::undecided::Undecided;
 use super::views::{Copy, Row};
-use super::{Patience, failed, share_before};
+use super::{Patience, Settings, failed, share_before};
 use crate::Client;
 use crate::error::{Error, Reason};
 use crate::lanes::{Lanes, RUN};
@@ -58,11 +58,15 @@ pub(super) struct Gets {
 }
 
 impl Gets {
-    pub(super) fn new(client: &Client, spool: Spool, patience: Patience) -> Self {
-        Self {
-            spool,
+    pub(super) fn new(
+        client: &Client,
+        settings: &Settings,
+        patience: Patience,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            spool: Spool::new(&settings.temp_dir)?,
             decisions: Decisions::default(),
-            undecided: Undecided::default(),
+            undecided: Undecided::new(settings.max_ids / 8),
             unreadable: Reason::Malformed,
             lanes: Lanes::to_one_group(client, 1),
             room: client.room().count(0),
@@ -70,7 +74,7 @@ impl Gets {
             delay: DELAY,
             window: Window::new(Now::read().steady, DELAY),
             largest: MAX_VALUE,
-        }
+        })
     }
 
     /// Takes a larger share of a busy cluster, so as to read faster than others write.
@@ -138,7 +142,7 @@ impl Gets {
                         self.window.ended(began, now, found.map_or(0, Vec::len));
                         let (id, row) = &mut batch.rows[place];
                         if let Ok(Success { source: Some(source), .. }) = &read {
-                            self.undecided.note(*id, source);
+                            self.undecided.note(*id, source, &mut self.spool).map_err(failed)?;
                         }
                         has_changed |= self.keep(row, read).map_err(failed)?;
                         in_flight -= 1;

@@ -53,6 +53,11 @@ pub enum Unavailable {
         "writes or transactions end before their decisions can be read; run it nearer to the servers"
     )]
     Undecided,
+    #[error(
+        "a write was left unfinished, and no writer has decided it; start a gateway, or run this with \
+         a writer's credential"
+    )]
+    Unfinished,
 }
 
 /// What a copy may use.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::Times;
+use quorate_protocol::client::{Success, Times};
 use quorate_protocol::envelope::Space;
 use quorate_protocol::listing::{Pass, Witnesses};
 use quorate_protocol::map::{GroupId, Map, SlotSet};
+use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::transactions::status::State;
 
@@ -23,7 +24,6 @@ use crate::Client;
 use crate::error::{Error, Reason};
 use crate::roll::{Roll, Sorted};
 use crate::scan::SLACK;
-use crate::spool::Spool;
 
 /// With more rows at risk than this, a round waits for lists beyond the first 2f+1.
 const FEW_AT_RISK: u64 = 256;
@@ -93,7 +93,7 @@ impl<'a> Rounds<'a> {
             age: Arc::default(),
             time_per_get: LEAST_TIME_PER_GET,
             table: Table::new(&settings.temp_dir, settings.max_ids as u64 / 8),
-            gets: Gets::new(client, Spool::new(&settings.temp_dir)?, patience),
+            gets: Gets::new(client, settings, patience)?,
             times: read_clocks(client),
             timed_at: Instant::now(),
         })
@@ -168,12 +168,19 @@ impl<'a> Rounds<'a> {
                     self.groups.values().for_each(|feeds| feeds.begin(round + 1, is_held));
                     continue;
                 }
-                Ok(false) => {
-                    if self.follow_undecided_writes()? && self.place_open_transactions()? {
-                        break;
+                Ok(false) => match self.follow_undecided_writes()? {
+                    Fate::Kept if self.place_open_transactions()? => break,
+                    Fate::Kept => why = Unavailable::Undecided,
+                    Fate::Doubtful(older) => {
+                        self.take_older(older)?;
+                        why = Unavailable::Undecided;
                     }
-                    why = Unavailable::Undecided;
-                }
+                    Fate::Unfinished => {
+                        // Such a round counts in full, with the part that is added below.
+                        wasted += began.elapsed().saturating_sub(patience / LEAST_SETBACKS);
+                        why = Unavailable::Unfinished;
+                    }
+                },
                 Ok(true) => {}
                 Err(Stop::Moved(map)) => newer_map = Some(map),
                 Err(stop) => return Err(stop),
@@ -208,12 +215,16 @@ impl<'a> Rounds<'a> {
         Ok(())
     }
 
-    /// Ends the hold. Says whether the copy's undecided writes may stay.
-    fn follow_undecided_writes(&mut self) -> io::Result<bool> {
+    /// Ends the hold, and learns what becomes of the copy's undecided writes.
+    fn follow_undecided_writes(&mut self) -> io::Result<Fate> {
         let (at_once, release) =
             (self.gets.at_once(), || self.groups.values().for_each(Feeds::release));
-        let fate = self.gets.undecided.follow(self.client, &self.table, at_once, release)?;
-        let Fate::Doubtful(mut older) = fate else { return Ok(true) };
+        let Gets { undecided, spool, .. } = &mut self.gets;
+        undecided.follow(self.client, (&self.table, spool), at_once, release)
+    }
+
+    /// Replaces copies by what their keys are known to hold.
+    fn take_older(&mut self, mut older: Vec<(Id, Success)>) -> io::Result<()> {
         older.sort_unstable_by_key(|(id, _)| *id);
         let mut corrected = self.table.writer(&self.map)?;
         for (id, read) in older {
@@ -221,8 +232,7 @@ impl<'a> Rounds<'a> {
             self.gets.replace(&mut row, Ok(read))?;
             corrected.push(id, &row)?;
         }
-        self.table.add([corrected])?;
-        Ok(false)
+        self.table.add([corrected])
     }
 
     /// Adds the open transactions that must precede the copy's writes. Says whether it knows of all.

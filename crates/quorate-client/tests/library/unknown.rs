@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorate_client::cut::{Cut, Settings};
+use quorate_client::cut::{Cut, Settings, Unavailable};
 use quorate_client::keys::Role;
 use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
 use quorate_protocol::replica::{Event, Machine, Output};
@@ -193,16 +193,70 @@ fn with_an_undecided_put() -> TestCluster {
     cluster
 }
 
-#[test]
-fn a_readers_copy_needs_no_writer_for_an_unfinished_put() {
-    let cluster = with_an_undecided_put();
+/// The values in a reader's copy. `meanwhile` runs once a second round has read each of its `keys`.
+fn readers_copy(
+    cluster: &mut TestCluster,
+    (keys, settings): (u64, Settings),
+    meanwhile: impl Fn(&mut TestCluster),
+) -> Result<Vec<Vec<u8>>, Unavailable> {
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
-    let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
-    let values =
-        Vec::from_iter(cut.unwrap().unwrap().map(|it| it.unwrap().into_entry().unwrap().value));
-    assert_eq!(values, [b"new"]);
-    let hasty = reader.with_timeout(Duration::from_millis(200));
-    assert!(hasty.get("k").wait().is_err(), "the put is still undecided");
+    reader.get("opens its sessions").wait().unwrap();
+    let mut rounds = 0;
+    let cut = Cut::take(&reader.with_timeout(Duration::from_secs(5)), &settings, |count, _| {
+        rounds += u32::from(count == keys);
+        if count == keys && rounds == 2 {
+            meanwhile(cluster);
+        }
+    });
+    Ok(Vec::from_iter(cut.unwrap()?.map(|it| it.unwrap().into_entry().unwrap().value)))
+}
+
+fn settings() -> Settings {
+    Settings::new(std::env::temp_dir())
+}
+
+#[test]
+fn a_readers_copy_fails_while_no_writer_decides_an_unfinished_put() {
+    let mut cluster = with_an_undecided_put();
+    let hasty = Settings { patience: Duration::from_secs(4), ..settings() };
+    let error = readers_copy(&mut cluster, (1, hasty), |_| {}).unwrap_err();
+    assert!(error.to_string().contains("a writer's credential"), "{error}");
+    run_without(&mut cluster, 0);
+    assert_eq!(cluster.client().settle("k").wait(), Ok(Some("old".into())), "the put has lost");
+}
+
+#[test]
+fn a_readers_copy_keeps_an_unfinished_put_that_a_writer_finishes() {
+    let get = |cluster: &mut TestCluster| drop(cluster.client().get("k").wait().unwrap());
+    assert_eq!(readers_copy(&mut with_an_undecided_put(), (1, settings()), get).unwrap(), [b"new"]);
+}
+
+/// Only the oldest of them loses.
+#[test]
+fn a_copy_follows_more_undecided_writes_than_fit_in_its_memory() {
+    let mut cluster = TestCluster::start(1);
+    begin_outage(&mut cluster);
+    for name in 0..8 {
+        assert!(fail(&cluster.client(), |client| client.put([name], "new")).is_outcome_unknown());
+    }
+    // No watermark moves, so no writer is offered a key.
+    let run_without = |cluster: &mut TestCluster, down: usize| {
+        cluster.servers.iter_mut().for_each(|server| server.stop());
+        for (_, server) in cluster.servers.iter_mut().enumerate().filter(|it| it.0 != down) {
+            server
+                .start(|it| Meddled(it, Loses(|it: &Request| matches!(it, Request::Pass { .. }))));
+        }
+    };
+    run_without(&mut cluster, 1);
+    let copy = readers_copy(&mut cluster, (8, Settings { max_ids: 16, ..settings() }), |cluster| {
+        let client = cluster.client();
+        let settle_others = || (1..8).for_each(|name| drop(client.settle([name]).wait().unwrap()));
+        settle_others();
+        run_without(cluster, 0);
+        settle_others();
+        assert_eq!(cluster.client().settle([0]).wait(), Ok(None));
+    });
+    assert_eq!(copy.unwrap(), [b"new"; 7]);
 }
 
 /// Takes a reader's copy while a put of "new" is undecided. Once the copy has read that put, its only holder
@@ -232,17 +286,4 @@ fn a_copy_gives_up_an_undecided_write_that_loses_to_another() {
 fn a_copy_gives_up_an_undecided_write_that_a_quorum_lacks() {
     let get = |cluster: &TestCluster| drop(cluster.client().get("k").wait().unwrap());
     assert_eq!(copy_around_a_lost_put(get), [b"old"]);
-}
-
-#[test]
-#[should_panic(expected = "the copy has a value that its key never held")]
-fn known_issue_a_readers_copy_keeps_an_undecided_write_that_loses_afterwards() {
-    let mut cluster = with_an_undecided_put();
-    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
-    let cut = Cut::take(&reader, &Settings::new(std::env::temp_dir()), |_, _| {});
-    let Ok(mut cut) = cut.unwrap() else { return };
-    let copied = cut.next().unwrap().unwrap().into_entry().unwrap().value;
-    run_without(&mut cluster, 0);
-    let held = cluster.client().settle("k").wait().unwrap();
-    assert_eq!(held, Some(copied), "the copy has a value that its key never held");
 }
