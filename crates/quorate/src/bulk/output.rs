@@ -1,14 +1,16 @@
 //! The standard output of a stream of changes, which keeps its lines whole.
 
-use std::fs::File;
+use std::fs::{File, FileType};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{ioctl_fionread, retry_on_intr};
 use serde::de::IgnoredAny;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -21,7 +23,7 @@ const START: &[u8] = br#"{"key"#;
 #[derive(Clone)]
 pub(super) struct Output {
     writer: Arc<Mutex<BufWriter<File>>>,
-    is_file: bool,
+    kind: FileType,
 }
 
 impl Output {
@@ -41,7 +43,7 @@ impl Output {
             }
         }
         let writer = Arc::new(Mutex::new(BufWriter::with_capacity(1 << 16, stdout)));
-        let output = Self { writer, is_file: found.is_file() };
+        let output = Self { writer, kind: found.file_type() };
         let (mut signals, own) = (Signals::new([SIGINT, SIGTERM])?, output.clone());
         thread::spawn(move || signals.forever().next().map(|signal| own.stop(signal)));
         Ok(output)
@@ -66,11 +68,28 @@ impl Output {
         self.lock().flush()
     }
 
-    /// Flushes it, and makes a file durable.
+    /// Flushes it. It makes a file durable, and waits until a pipe's reader has taken every line.
     pub(super) fn sync(&self) -> io::Result<()> {
         self.flush()?;
-        if self.is_file { self.lock().get_ref().sync_data() } else { Ok(()) }
+        match self.kind {
+            kind if kind.is_file() => self.lock().get_ref().sync_data(),
+            kind if kind.is_fifo() => wait_until_empty(io::stdout()),
+            _ => Ok(()),
+        }
     }
+}
+
+/// Fails if the pipe's readers have gone, and left bytes in it.
+fn wait_until_empty(pipe: impl AsFd) -> io::Result<()> {
+    let (pause, mut is_closed) = (Timespec { tv_sec: 0, tv_nsec: 5_000_000 }, false);
+    while ioctl_fionread(&pipe)? > 0 {
+        if is_closed {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        let mut watched = [PollFd::new(&pipe, PollFlags::ERR)];
+        is_closed = retry_on_intr(|| poll(&mut watched, Some(&pause)))? > 0;
+    }
+    Ok(())
 }
 
 /// A container's first process can't be ended by a signal's default action.

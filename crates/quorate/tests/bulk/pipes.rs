@@ -199,3 +199,19 @@ fn a_backup_that_is_process_1_stops_on_sigterm() {
     kill_process(Pid::from_raw(child.trim().parse().unwrap()).unwrap(), Signal::TERM).unwrap();
     assert_eq!(parent.wait().unwrap().code(), Some(143));
 }
+
+#[test]
+fn a_stream_saves_no_cursor_past_lines_that_its_reader_never_took() {
+    let cluster = TestCluster::start(1);
+    cluster.client().put("k", "v").wait().unwrap();
+    let follow = |cursor| format!("quorate changes --cursor {cursor} --until-now");
+    let gives_the_key =
+        |cursor| succeeds(shell(&cluster, &follow(cursor))).contains(r#""key":"k""#);
+    // A stream repeats the writes that the watermark has yet to pass.
+    while gives_the_key("other") {
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    // The reader takes one byte, and dies.
+    shell(&cluster, &format!("{} | {{ read -rn 1; sleep 2; }}", follow("c")));
+    assert!(gives_the_key("c"));
+}
