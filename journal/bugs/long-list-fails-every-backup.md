@@ -18,7 +18,10 @@
 | Several lines for one list | Programs that read exports and streams rely on one line for each key |
 
 **The cost.** Such a list is read from its file up to five times, and is put by itself. The place of each page stays in memory, which is a few hundredths of the list.
-`import --from` still holds a whole list, since it reads that from Redis at one instant.
+
+**`import --from`, `get` and `settle` followed later.** For ten million short elements the first took 1.4 GB and the second 1.05 GB, and each now stays under the tests' 400 MB.
+The import had read each key in a transaction, which a Redis at its `maxmemory` refuses. It now [reads the source twice](copies-pass-over-concurrent-writes.md), so it needs none, and can read a list in parts.
+`it_never_holds_all_of_a_long_list` and `no_command_holds_all_of_a_long_list` failed before. The library's scans still give whole values, as their type says.
 
 **A second bug** showed in the code that puts a list. It took any change of the key's version for "the key holds something else", though an expiry, a drop or a delete changes that too.
 `import --keep-changes` would then have left the key out. It now reads the key again, and keeps its draft.

@@ -13,7 +13,7 @@ Files and backups carry deadlines and no lifetimes, so no clock changes those.
 
 **The test** is `it_counts_no_lifetime_from_a_wrong_clock`.
 
-The same tester found that a Redis at its `maxmemory` refuses `MULTI`, which gave an error of 240 kB. That is now one line, which says to raise the limit.
+The same tester found that a Redis at its `maxmemory` refuses `MULTI`, which gave an error of 240 kB. The import [no longer uses `MULTI`](long-list-fails-every-backup.md).
 Reading without `MULTI` could pair a value with another's deadline. The project has no test of this, since Valkey does not refuse.
 
 The tester's script passed three times after the fix, as did its control.

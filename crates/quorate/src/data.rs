@@ -13,7 +13,8 @@ use clap::ArgGroup;
 use clap::builder::TypedValueParser;
 use futures_executor::block_on;
 use quorate_client::collections::Data;
-use quorate_client::{Certificate, Client, Content, Kind, MAX_VALUE};
+use quorate_client::spooled::Whole;
+use quorate_client::{Certificate, Client, Content, Entry, Kind, MAX_VALUE};
 use quorate_protocol::time::Now;
 use serde_json::{Value, json};
 
@@ -162,15 +163,11 @@ impl Command {
                     kind == Kind::String || global.json,
                     "the key holds a {kind}, which --json shows"
                 );
-                return show(whole(&client, &key, content)?, raw, global);
+                return show_whole(&client, &key, content, raw, global);
             }
             Self::Settle { key, raw } => {
                 let key = names::parse(&key);
-                return show(
-                    whole(&client, &key, client.settle_content(&key).wait()?)?,
-                    raw,
-                    global,
-                );
+                return show_whole(&client, &key, client.settle_content(&key).wait()?, raw, global);
             }
             Self::Expire { key, time, never: _ } => {
                 let found = block_on(client.expire(names::parse(&key), time))?;
@@ -217,24 +214,39 @@ fn after_saving(report: anyhow::Result<()>) -> Exit {
     Exit::OutcomeUnknown
 }
 
-/// Reads the key again if it was found to hold a long list.
-fn whole(client: &Client, key: &[u8], found: Option<Content>) -> anyhow::Result<Option<Content>> {
-    let is_head = found.as_ref().and_then(quorate_commands::List::slot_of).is_some();
-    Ok(if is_head { client.get_whole(key).wait()?.0 } else { found })
+/// Reads the rest of a long list, if it has found only the head.
+fn show_whole(
+    client: &Client,
+    key: &[u8],
+    found: Option<Content>,
+    raw: bool,
+    global: &Global,
+) -> anyhow::Result<Exit> {
+    let whole = match found.map(|content| Whole::of_content(key.into(), content)).transpose() {
+        Ok(whole) => whole,
+        Err(head) => client.read_lists(&[head]).next().expect("each head has a result")?,
+    };
+    match whole {
+        Some(Whole::Spooled(list)) => {
+            crate::bulk::write_found_list(&list, &mut io::stdout().lock()).map(|()| Exit::Success)
+        }
+        Some(Whole::InMemory(entry)) => show(Some(entry), raw, global),
+        None => show(None, raw, global),
+    }
 }
 
 /// A collection is shown as it is in an export.
-fn show(content: Option<Content>, raw: bool, global: &Global) -> anyhow::Result<Exit> {
-    let value = match content {
-        Some(Content { kind, bytes, .. }) if kind != Kind::String => {
-            let data = Data::decode(kind, bytes)
+fn show(entry: Option<Entry>, raw: bool, global: &Global) -> anyhow::Result<Exit> {
+    let value = match entry {
+        Some(Entry { kind, value, .. }) if kind != Kind::String => {
+            let data = Data::decode(kind, value)
                 .with_context(|| format!("the key holds a damaged {kind}"))?;
             let mut object = crate::bulk::value_as_json(data);
             object["found"] = true.into();
             say(object)?;
             return Ok(Exit::Success);
         }
-        string => string.map(|content| content.bytes),
+        string => string.map(|entry| entry.value),
     };
     match &value {
         _ if global.json => say(with_value(json!({"found": value.is_some()}), value.as_deref()))?,

@@ -5,6 +5,7 @@ mod copy;
 mod input;
 mod reads;
 mod redis;
+mod reread;
 mod resume;
 mod writer;
 

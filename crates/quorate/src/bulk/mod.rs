@@ -30,7 +30,7 @@ use quorate_client::keys::Access;
 use quorate_client::{Client, ClientConfig};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-pub(crate) use self::lines::value_as_json;
+pub(crate) use self::lines::{value_as_json, write_found_list};
 use crate::cli::Global;
 
 const WRITE_FAILED: &str = "a write failed; run the command again to go on";

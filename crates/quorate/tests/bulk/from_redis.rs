@@ -2,12 +2,18 @@
 
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
 use quorate_client::collections::Data;
+use quorate_protocol::replica::{self, Event, Machine};
+use quorate_protocol::time::Now;
+use quorate_protocol::wire::Request;
+use quorate_replica::Replica;
 use redis::{Connection, cmd, pipe};
 
+use super::cluster::{Meddled, Meddler};
 use super::*;
 
 const PASSWORD: &str = "hunter2";
@@ -106,6 +112,67 @@ fn it_copies_a_list_that_fits_no_record() {
     cmd("RPUSH").arg("long").arg(&elements).exec(&mut source.connection).unwrap();
     succeeds(source.import(&cluster, ""));
     assert!(held(&cluster, "long") == Some((Data::List(elements), None)));
+}
+
+#[test]
+fn it_never_holds_all_of_a_long_list() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    let mut push = cmd("EVAL");
+    push.arg("for n = 1, 10000 do redis.call('RPUSH', 'k', n, unpack(ARGV)) end").arg(0);
+    push.arg(&["a"; 999][..]).exec(&mut source.connection).unwrap();
+    let (here, import) =
+        (cluster.dir.path(), format!("import --from {}&pass={PASSWORD}", source.url));
+    long_lists::succeeds_in_little_memory(&cluster, here, &import);
+    let runs = Vec::from_iter((1..=10_000).map(|n| format!(r#""{n}"{}"#, r#","a""#.repeat(999))));
+    let expected = format!("{{\"found\":true,\"list\":[{}]}}\n", runs.join(","));
+    assert!(succeeds(quorate(&cluster, here, "get k --json")) == expected);
+}
+
+#[test]
+fn it_reads_a_source_that_is_full() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    source.run("SET k v PXAT 9000000000000|CONFIG SET maxmemory 1");
+    succeeds(source.import(&cluster, ""));
+    assert!(matches!(held(&cluster, "k"), Some((Data::String(value), Some(_))) if value == b"v"));
+}
+
+/// Has the source run commands when the first lookup comes, and so after the import has read from it.
+struct Disturbs(Arc<Mutex<(Valkey, Option<&'static str>)>>);
+
+impl Meddler for Disturbs {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if matches!(event, Event::Request(_, Request::Lookup { .. })) {
+            let (source, commands) = &mut *self.0.lock().unwrap();
+            commands.take().into_iter().for_each(|it| source.run(it));
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<replica::Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn it_fails_if_the_source_is_written_meanwhile() {
+    let changes =
+        ["DEL a", "DEL later", "INCR a", "SET new 1", "PERSIST later"].map(|it| (it, true));
+    let others = ["SELECT 1|SET a 2", "DEBUG SLEEP 2"].map(|it| (it, false));
+    for (commands, is_torn) in changes.into_iter().chain(others) {
+        let mut cluster = TestCluster::start(1);
+        let mut source = Valkey::start(cluster.dir.path(), "--enable-debug-command yes");
+        source.run("SET a 1|SET later 1 EX 9000|SET soon 1 EX 2");
+        let import = format!("import --from {}&pass={PASSWORD}", source.url);
+        let shared = Arc::new(Mutex::new((source, Some(commands))));
+        for server in &mut cluster.servers {
+            let shared = shared.clone();
+            server.start(move |replica| Meddled(replica, Disturbs(shared.clone())));
+        }
+        let output = quorate(&cluster, cluster.dir.path(), &import);
+        if is_torn { fails(output, "was written meanwhile") } else { drop(succeeds(output)) }
+    }
 }
 
 #[test]

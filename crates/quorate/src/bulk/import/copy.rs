@@ -2,17 +2,19 @@
 
 use anyhow::{Context, Result, ensure};
 use quorate_client::Client;
-use quorate_client::spooled::Whole;
 use serde_json::json;
 
 use super::batch::Batch;
 use super::reads::read_all;
 use super::redis::{Found, Source};
+use super::reread::FirstReading;
 use super::writer::{Policy, Writer};
 use crate::bulk::Progress;
 use crate::output::{count, note, say};
 
 const READ_FAILED: &str = "can't read from Redis";
+const TORN: &str = "the source was written meanwhile, so the copy may mix two times, and hold keys that \
+    have been deleted. Stop its writers, and import it again into an empty namespace";
 
 pub(super) fn copy(client: &Client, url: &str, policy: Policy, json: bool) -> Result<()> {
     let mut source = Source::connect(url).context(READ_FAILED)?;
@@ -33,7 +35,8 @@ pub(super) fn copy(client: &Client, url: &str, policy: Policy, json: bool) -> Re
             format!("{key}\t{cause}")
         })?)
     });
-    let ended = ended.and_then(|()| {
+    let ended = ended.and_then(|first| {
+        ensure!(first.still_holds(client, &mut source).context(READ_FAILED)?, TORN);
         ensure!(skipped == 0, "skipped {}, which the output lists", count(skipped, "key"));
         Ok(())
     });
@@ -45,13 +48,17 @@ fn put_all(
     source: &mut Source,
     writer: &mut Writer,
     mut skip: impl FnMut(&[u8], &str) -> Result<()>,
-) -> Result<()> {
+) -> Result<FirstReading> {
+    let mut first = FirstReading::default();
     let (progress, mut page, mut seen) = (Progress::new(), Vec::<Found>::new(), 0);
     loop {
         let (batch, goes_on) = Batch::collect(|| {
             loop {
                 match page.pop() {
-                    Some(Ok(entry)) => return Ok(Some((Whole::InMemory(entry), 0))),
+                    Some(Ok(mut entry)) => {
+                        first.note(client, source, &mut entry)?;
+                        return Ok(Some((entry, 0)));
+                    }
                     Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,
                     None => match source.next(client).context(READ_FAILED)? {
                         Some(next) => (seen, page) = (seen + next.len(), next),
@@ -67,7 +74,7 @@ fn put_all(
         writer.put(batch, steps)?;
         progress.show(writer.imported as u64, seen as f64 / source.size as f64);
         if !goes_on? {
-            return Ok(());
+            return Ok(first);
         }
     }
 }

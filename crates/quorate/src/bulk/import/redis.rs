@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use quorate_client::collections::Data;
+use quorate_client::spooled::{Elements, ElementsWriter, Whole};
 use quorate_client::{Client, Content, Entry, MAX_NAME, Reason};
 use quorate_commands::Unstorable;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -11,15 +12,19 @@ use redis::{Cmd, Connection, IntoConnectionInfo, ProtocolVersion, Value, cmd, pi
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const PAGE_KEYS: usize = 1000;
-/// How much of the source's memory is read in one of its transactions, besides one key.
+/// How much of the source's memory is read at once, besides one key. A larger list is read in parts.
 const READ_BYTES: usize = 8 << 20;
+/// About how much of that list one command reads.
+const PART_BYTES: usize = 1 << 20;
+/// What the source gives as the deadline of an absent key.
+const ABSENT: i64 = -2;
 /// A key that takes more of the source's memory can't fit a record, and is not read unless it is a list.
 const LARGEST_USAGE: usize = 128 << 20;
 /// The most that the source's clock may differ, for its deadlines to be taken as they are.
 const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
 
 /// A key, or its name and why it can't be copied.
-pub(super) type Found = Result<Entry, (Vec<u8>, String)>;
+pub(super) type Found = Result<Whole, (Vec<u8>, String)>;
 
 pub(super) struct Source {
     connection: Connection,
@@ -33,7 +38,7 @@ pub(super) struct Source {
     pub(super) others: Vec<String>,
     /// Whether it can tell deadlines by this machine's clock. Otherwise they are worked out from lifetimes,
     /// and so differ a little in each run.
-    tells_deadlines: bool,
+    pub(super) tells_deadlines: bool,
     has_expiring_fields: bool,
 }
 
@@ -99,13 +104,13 @@ impl Source {
         }
         let (mut found, mut wanted, mut bytes) = (Vec::new(), Vec::new(), 0);
         let mut reads = pipe();
-        // The value and its deadline are then of one instant.
-        reads.atomic().ignore_errors();
+        // A source that is full would refuse a transaction.
+        reads.ignore_errors();
         while let Some(key) = self.listed.pop_if(|_| bytes < READ_BYTES) {
             match key.read() {
                 Err(cause) => found.push(Err((key.name, cause))),
                 Ok(read) => {
-                    reads.cmd("TYPE").arg(&key.name).add_command(read);
+                    reads.add_command(read).cmd("TYPE").arg(&key.name);
                     reads
                         .cmd(if self.tells_deadlines { "PEXPIRETIME" } else { "PTTL" })
                         .arg(&key.name);
@@ -117,35 +122,57 @@ impl Source {
         if wanted.is_empty() {
             return Ok(Some(found));
         }
-        let replies: Vec<(String, Value, i64)> = match reads.query(&mut self.connection) {
-            Err(error) if error.to_string().contains("OOM") => {
-                bail!(
-                    "it is full, and then refuses to read a value with its deadline; raise its maxmemory"
-                )
-            }
-            replies => replies?,
-        };
+        let replies: Vec<(Value, String, i64)> = reads.query(&mut self.connection)?;
         ensure!(replies.len() == wanted.len(), "a reply is missing");
         // This fails on a clock that is far from the replicas', even if the source shares it.
         let has_deadline = replies.iter().any(|(.., millis)| *millis >= 0);
         let now = if has_deadline { client.times(&wanted[0].name).wait()?.later } else { 0 };
         let origin = if self.tells_deadlines { 0 } else { now };
-        for (key, (kind, value, millis)) in wanted.into_iter().zip(replies) {
-            let deadline = Micros::try_from(millis).ok().map(|it| it.saturating_mul(MILLISECOND));
-            let content = match &*kind {
-                "none" => continue,
+        for (key, (value, kind, millis)) in wanted.into_iter().zip(replies) {
+            let deadline = Micros::try_from(millis).ok();
+            let deadline = deadline.map(|it| it.saturating_mul(MILLISECOND).saturating_add(origin));
+            let whole = match &*kind {
+                _ if kind == "none" || millis == ABSENT => continue,
                 _ if kind != key.kind => Err("its kind changed while it was read".into()),
-                _ => self.content(&key, value)?,
+                _ if key.is_long_list() => match self
+                    .spool(&key, redis::from_redis_value(value)?)?
+                {
+                    Ok(Some(elements)) => Ok(Whole::spooled(key.name.clone(), deadline, elements)),
+                    Ok(None) => continue,
+                    Err(cause) => Err(cause),
+                },
+                _ => self.content(&key, value)?.map(|Content { kind, bytes, .. }| {
+                    Whole::InMemory(Entry { name: key.name.clone(), kind, value: bytes, deadline })
+                }),
             };
-            found.push(match content {
-                Err(cause) => Err((key.name, cause)),
-                Ok(Content { kind, bytes, .. }) => {
-                    let deadline = deadline.map(|it| it.saturating_add(origin));
-                    Ok(Entry { name: key.name, kind, value: bytes, deadline })
-                }
-            });
+            found.push(whole.map_err(|cause| (key.name, cause)));
         }
         Ok(Some(found))
+    }
+
+    /// Begins another scan, once the last has ended.
+    pub(super) fn rewind(&mut self) {
+        self.cursor = Some(0);
+    }
+
+    /// The elements of a long list, or why they can't be copied. There are none if it has expired meanwhile.
+    fn spool(&mut self, key: &Listed, length: usize) -> Result<Result<Option<Elements>, String>> {
+        let (mut elements, step) =
+            (ElementsWriter::new()?, length / key.usage.div_ceil(PART_BYTES) + 1);
+        for first in (0..length).step_by(step) {
+            let mut read = cmd("LRANGE");
+            read.arg(&key.name).arg(first).arg(first + step - 1);
+            let part: Vec<Vec<u8>> = read.query(&mut self.connection)?;
+            if part.is_empty()
+                && !cmd("EXISTS").arg(&key.name).query::<bool>(&mut self.connection)?
+            {
+                return Ok(Ok(None));
+            }
+            if let Err(error) = part.into_iter().try_for_each(|element| elements.push(element)) {
+                return Ok(Err(error.downcast::<Unstorable>()?.to_string()));
+            }
+        }
+        Ok(Ok(elements.finish()?))
     }
 
     fn list(&mut self, cursor: u64) -> Result<()> {
@@ -193,7 +220,11 @@ impl Source {
 }
 
 impl Listed {
-    /// The command that reads all of it, or why it can't be copied.
+    fn is_long_list(&self) -> bool {
+        self.kind == "list" && self.usage > READ_BYTES
+    }
+
+    /// The command that reads all of it or a long list's length, or why it can't be copied.
     fn read(&self) -> Result<Cmd, String> {
         let (name, rest): (_, &[&str]) = match &*self.kind {
             _ if self.name.len() > MAX_NAME => {
@@ -201,6 +232,7 @@ impl Listed {
             }
             "string" => ("GET", &[]),
             "hash" => ("HGETALL", &[]),
+            "list" if self.is_long_list() => ("LLEN", &[]),
             "list" => ("LRANGE", &["0", "-1"]),
             "set" => ("SMEMBERS", &[]),
             "zset" => ("ZRANGE", &["0", "-1", "WITHSCORES"]),

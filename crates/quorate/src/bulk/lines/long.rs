@@ -6,19 +6,20 @@ use std::io::{self, BufReader, Read, Write};
 
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use quorate_client::spooled::{Elements, ElementsWriter, SpooledList};
+use quorate_client::spooled::{Elements, ElementsWriter};
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value, json};
 
-/// Writes what follows the key in a list's line, as for a short list, but for the closing brace.
-pub(super) fn write(list: &SpooledList, output: &mut impl Write) -> Result<()> {
+/// Writes the `start` of an object and then the list's field, or nothing if the list is damaged.
+pub(super) fn write(elements: &Elements, start: &[u8], output: &mut impl Write) -> Result<()> {
     let mut is_text = true;
-    for portion in list.elements.portions() {
+    for portion in elements.portions() {
         is_text &= portion?.iter().all(|element| str::from_utf8(element).is_ok());
     }
+    output.write_all(start)?;
     let mut before = if is_text { r#","list":["# } else { r#","list_base64":["# };
-    for portion in list.elements.portions() {
+    for portion in elements.portions() {
         let mut text = Vec::new();
         for element in portion? {
             text.extend(std::mem::replace(&mut before, ",").bytes());
@@ -29,8 +30,7 @@ pub(super) fn write(list: &SpooledList, output: &mut impl Write) -> Result<()> {
         }
         output.write_all(&text)?;
     }
-    output.write_all(b"]")?;
-    Ok(list.deadline.map_or(Ok(()), |deadline| write!(output, r#","expires_at_us":{deadline}"#))?)
+    Ok(output.write_all(b"]")?)
 }
 
 /// Parses a line, and spools its list's elements. In the `T`, one empty element stands for them all. It fails

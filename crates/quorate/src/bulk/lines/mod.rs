@@ -13,7 +13,7 @@ use std::io::{self, BufRead, Read, Write};
 use anyhow::{Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_client::collections::Data;
-use quorate_client::spooled::{Elements, Whole};
+use quorate_client::spooled::{Elements, SpooledList, Whole};
 use quorate_client::{Content, Entry, MAX_NAME, MAX_VALUE, Reason};
 use serde::{Deserialize, Serialize};
 
@@ -226,6 +226,12 @@ pub(crate) fn value_as_json(data: Data) -> serde_json::Value {
     serde_json::json!(Line::of(data))
 }
 
+/// Writes the line that `get --json` prints for a list.
+pub(crate) fn write_found_list(list: &SpooledList, output: &mut impl Write) -> Result<()> {
+    long::write(&list.elements, br#"{"found":true"#, output)?;
+    Ok(output.write_all(CLOSE)?)
+}
+
 /// Writes one line, with its newline. A collection has been checked for damage.
 pub(super) fn write(entry: &Whole, output: &mut impl Write) -> Result<()> {
     write_open(entry, output)?;
@@ -242,8 +248,10 @@ fn write_open(entry: &Whole, output: &mut impl Write) -> Result<()> {
         }
     };
     let line = line.with_key(entry.name()).into_bytes();
-    output.write_all(line.strip_suffix(CLOSE).expect("a line is an object"))?;
-    if let Whole::Spooled(list) = entry { long::write(list, output) } else { Ok(()) }
+    let start = line.strip_suffix(CLOSE).expect("a line is an object");
+    let Whole::Spooled(list) = entry else { return Ok(output.write_all(start)?) };
+    long::write(&list.elements, start, output)?;
+    Ok(list.deadline.map_or(Ok(()), |deadline| write!(output, r#","expires_at_us":{deadline}"#))?)
 }
 
 /// A line that has only a key.
