@@ -16,7 +16,8 @@ pub fn after(request: &Request) -> Vec<Request> {
         let headers = Ask::Headers { from: Fingerprint::ABSENT, until: ballot };
         let read = Ask::Read { round: Round(REQUEST), wants_value: true };
         let asks = [Ask::Watch(ballot), Ask::HandBack(Recall(0)), headers, read];
-        asks.map(|ask| Request::Ask(KEY.id, ask)).into()
+        let asks = asks.map(|ask| Request::Ask(KEY.id, ask));
+        asks.into_iter().chain([Request::Hurry(ballot)]).collect()
     };
     match request {
         Request::Hello { .. } => vec![Request::Clock { request: REQUEST }],

@@ -1,9 +1,9 @@
 # An expired writer can plant values through a liar
 
-This is open. [The design of eras](../eras.md#what-is-left) admitted it. A part is shown below to be impossible. The rest is not, and its fixes were weighed only on paper.
+This is partly fixed. [The design of eras](../eras.md#what-is-left) admitted it. A part is shown below to be impossible.
 
-**How it shows.** In `known_issue_an_expired_writer_plants_a_write_through_a_liar`, a liar takes a write from a credential that expired ten minutes ago. With one honest member down, a get finds it.
-`a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off` shows the same for a credential whose sessions alone were ended, as `Owner::revoke` and releases before 0.4.0 do.
+**How it showed.** A liar took a write from a credential that had expired ten minutes before. With one honest member down, a get found it.
+So it did for a credential whose sessions alone were ended, as `Owner::revoke` and releases before 0.4.0 do.
 
 **The cause.** All three end sessions at honest servers. Only a charter voids signatures, and only the owner can sign one.
 
@@ -21,9 +21,31 @@ Take members A to D, and a credential that ends at time T. A get just after T he
 The get has the same messages in both. It must return the write in the first, so it does in the second. Waiting for B is no way out, since in a third history B is the liar and never answers.
 So while a write is saved by one round of votes, no expiry or single message ends a signature's force. Some later step of a quorum must, and until then one write of each key can be planted.
 
-## What is not shown to be impossible
+## The fix
 
-That step need not wait for the owner, as it does now.
+That argument assumes that the get must end. The fix lets it wait for B. If a signer's credential has ended, a client takes its undecided write only from f+1 holders (`client/ops/signers.rs`).
+A saved write has that many honest holders, and a signature decides only whether a write is authentic, never which is current. So no saved write is passed over. Nothing new is stored.
+
+The first form of the fix left replicas as they were, and its test failed once on a busy machine. Repair accepts any batch for which a peer shows a receipt, so a quarter of a second later every member held the write.
+A replica now casts no such vote for an ended signer, and the tests give repair time.
+
+| Detail | Why |
+|---|---|
+| Replicas tell each client of the revocations that no charter lists, up to 4,096 | The liar would not. Each proves itself, so it can't invent one |
+| An expiry counts after a minute, by the client's clock | Servers end a busy writer's sessions at slightly different moments, which splits its writes. Repair and other writers need time to finish those |
+| The rule ends once a charter voids the signer | That era completes only when every earlier write is decided. It also gives the owner a way to free a key that waits |
+| It does not hold under an override | One member may then have a write's last copy |
+| A copy counts as a holder | Restores and switches turn accepts into copies, and old disks have many expired signers |
+
+**The cost** is availability. If such a writer left a write on f members or fewer, and nobody decided it in time, its key waits while another member is silent. Two such writes of one key on different members can block it with no fault.
+A `revoke` or a rotation frees it, and so does a put unless the write may be a lock. A session of a namespace with unlisted revocations begins with 112 B for each.
+
+**The tests** are `an_expired_writer_plants_nothing_through_a_liar` and `a_writer_whose_sessions_alone_were_ended_plants_nothing`, which failed before, and two beside them for saved writes and for freeing a key.
+
+## What is left
+
+A liar can still plant a write in that minute, while a charter that voids the signer is being completed, under an override, or by having a merging member copy it. A member that has not heard of a revocation is a second holder too.
+`known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar` shows the first. These options were weighed only on paper.
 
 | Option | Why it was not built |
 |---|---|

@@ -27,4 +27,4 @@ A new restore of a million keys took 6.75, 7.83 and 7.50 s before, and 7.36, 7.9
 
 ## What is left
 
-The check is made once. An application that writes to the namespace while a restore runs races its puts, and the manual says so. Creating each key by compare-and-swap would close that, at a third round for every key.
+An application that writes to the namespace while a restore runs races its puts. [A last check](copies-pass-over-concurrent-writes.md) now finds that.

@@ -5,7 +5,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::crypto::{Cluster, Digest, PublicKey, Signed, Statement, Verified};
 use crate::map::NodeId;
 use crate::record::Namespace;
-use crate::time::Micros;
+use crate::time::{Micros, SECOND};
+
+/// For so long after an expiry, repair and other writers can finish the writes that it cut short.
+const TIME_TO_FINISH: Micros = 60 * SECOND;
 
 /// The operator's statement that a namespace exists.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +43,7 @@ pub struct Grant {
     pub holder: PublicKey,
     /// What it may do.
     pub role: Role,
-    /// When its sessions end, on the wall clock. Its signatures stay valid.
+    /// When its sessions end, on the wall clock. What it has saved stays.
     pub expires: Option<Micros>,
 }
 
@@ -53,6 +56,11 @@ impl Grant {
     /// Whether it has expired at this reading of the wall clock.
     pub fn has_expired(&self, wall: Micros) -> bool {
         self.expires.is_some_and(|expires| expires <= wall)
+    }
+
+    /// Whether it expired so long ago that its signature alone should make no write take effect.
+    pub fn has_ended(&self, wall: Micros) -> bool {
+        self.has_expired(wall.saturating_sub(TIME_TO_FINISH))
     }
 }
 
@@ -113,7 +121,7 @@ pub enum Caller {
     Client(Holder),
 }
 
-/// An owner's statement that a key's sessions end. Its signatures stay valid.
+/// An owner's statement that a key's sessions end. What it has saved stays.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revocation(pub Holder);
 

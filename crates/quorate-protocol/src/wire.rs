@@ -158,6 +158,9 @@ pub enum Request {
     /// Only a live session shows that those are not an earlier restore's. Answered by [`Reply::Done`], unless the
     /// replica's map is older than `epoch`.
     Release { request: RequestId, epoch: Epoch },
+    /// From a writer: asks for a horizon at this ballot with no grace, which ends the unfinished writes below it.
+    /// It has no reply, and is ignored until the replica's watermark has got there.
+    Hurry(Ballot),
 }
 
 impl Request {
@@ -172,6 +175,7 @@ impl Request {
             | Self::Ask(..)
             | Self::Votes(_)
             | Self::Ping
+            | Self::Hurry(_)
             | Self::Sync => None,
             Self::Lookup { request, .. }
             | Self::Write { request, .. }
@@ -352,6 +356,10 @@ pub enum Reply {
     NewFacts,
     /// Precedes each page of a list, and each survey.
     Loss(Signed<Loss>),
+    /// To a client, as its session begins and when there are more: the revocations that no charter lists.
+    Revocations(
+        #[borsh(deserialize_with = "bounded::list::<MAX_MEMBERS, _>")] Vec<Signed<Revocation>>,
+    ),
 }
 
 impl Reply {
@@ -396,6 +404,7 @@ impl Reply {
             | Self::WantVotes(_)
             | Self::Offer(_)
             | Self::WantClock
+            | Self::Revocations(_)
             | Self::Draft(_)
             | Self::NewFacts
             | Self::Loss(_)

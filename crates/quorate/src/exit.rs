@@ -20,7 +20,7 @@ impl Exit {
     pub(crate) fn of(error: &anyhow::Error) -> Self {
         use quorate_client::rotation::RotationError;
         use quorate_client::{Cause, Error, Reason};
-        if error.is::<quorate_client::cut::Unavailable>() {
+        if error.is::<quorate_client::cut::Unavailable>() || error.is::<crate::bulk::Stuck>() {
             return Self::Unavailable;
         }
         let cause = match error.downcast_ref::<RotationError>() {

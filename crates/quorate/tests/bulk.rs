@@ -321,7 +321,7 @@ fn an_interrupted_backup_starts_anew_and_restores_into_a_new_cluster() {
 
     new.client().put("user/1", "newer").wait().unwrap();
     fails(quorate(&new, here, restore), "--overwrite");
-    succeeds(quorate(&new, here, &format!("{restore} --overwrite")));
+    succeeds(quorate(&new, here, &format!("{restore} --overwrite --allow-other-namespace")));
     assert!(contents(&new) == expected);
 }
 

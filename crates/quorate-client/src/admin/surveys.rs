@@ -4,7 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorate_protocol::crypto::Verified;
+use quorate_protocol::credential::{Holder, Revocation};
+use quorate_protocol::crypto::{PublicKey, Verified};
 use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::formats::era::{EraCertificate, EraReport, EraSummary, Holdup};
 use quorate_protocol::map::{GroupId, Map, NodeId};
@@ -121,13 +122,39 @@ impl Client {
     /// Blocks this thread for the era of the last restore or salvage that may have erased its writes.
     #[doc(hidden)]
     pub fn last_recovery(&self) -> Result<Option<Era>, RotationError> {
-        let mut admin = Admin::as_client(self.map(), self.access())?;
+        let (eras, last_loss) =
+            self.survey_eras(&mut Admin::as_client(self.map(), self.access())?)?;
+        Ok(eras.last_recovery().max(last_loss))
+    }
+
+    /// Blocks this thread to learn whether its namespace's owner has revoked `key`.
+    #[doc(hidden)]
+    pub fn is_revoked(&self, key: PublicKey) -> Result<bool, RotationError> {
+        let (access, mut is_revoked) = (self.access(), false);
+        let mut admin = Admin::as_client(self.map(), access)?;
+        if self.survey_eras(&mut admin)?.0.charter().has_revoked(&key) {
+            return Ok(true);
+        }
+        let wanted = Revocation(Holder { namespace: self.namespace(), key });
+        let owner = access.credential.admission.body.owner;
+        let ask = |request| vec![Request::Revoked { request, keys: vec![key] }];
+        admin.ask_quorums(ask, Duration::from_micros(self.timeout_micros()), |map, _, reply| {
+            let Reply::Revoked { revocations, .. } = reply else { return None };
+            let shown = revocations.iter().find(|it| it.body == wanted);
+            is_revoked |= shown.is_some_and(|it| it.is_by(&map.cluster, &owner));
+            Some(())
+        })?;
+        Ok(is_revoked)
+    }
+
+    /// Its namespace's certificates, and the last era in which writes may have been lost.
+    fn survey_eras(&self, admin: &mut Admin) -> Result<(Eras, Option<Era>), Error> {
         let mut eras = Eras::new(self.namespace());
         let patience = (Duration::from_micros(self.timeout_micros()), Duration::ZERO);
         let surveys = admin.survey(Vec::new(), vec![eras.summary()], patience)?;
         let own = surveys.certificates.into_iter().filter(|it| it.namespace() == self.namespace());
         own.for_each(|certificate| _ = eras.learn(certificate));
-        Ok(eras.last_recovery().max(surveys.last_loss))
+        Ok((eras, surveys.last_loss))
     }
 }
 

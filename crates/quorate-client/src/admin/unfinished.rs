@@ -1,12 +1,19 @@
-//! Waiting until the writes that others have left unfinished are saved or lost for good.
+//! Ending the writes that others have left unfinished, so that each is saved or lost for good.
+//!
+//! A watermark is not enough for that. A write below it can't be chosen, but a call whose quorum lacks that watermark
+//! may still take the write as its parent. No member agrees with a write that it lacks below its horizon.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::map::{Map, SLOTS};
 use quorate_protocol::rules::eras::Eras;
+use quorate_protocol::rules::quorum::Faults;
+use quorate_protocol::wire::Request;
 
 use super::Admin;
 use crate::Client;
@@ -24,35 +31,58 @@ impl Client {
         }
     }
 
-    /// Blocks this thread until no write that was signed before can still appear. Returns false if that takes
+    /// Blocks this thread until no write that was signed before can still appear. Returns false if a horizon takes
     /// longer than `patience`.
     ///
-    /// 2f+1 members had promised such a write, under their ceilings. So it is enough that the watermarks of
-    /// any 2f+1 reach their own ceilings, and no liar's claim holds up another member.
+    /// Until the first horizon holds, a call can find such a write and repeat it. A second ends those repeats.
     #[doc(hidden)]
-    pub fn outwait_unfinished_writes(&self, patience: Duration) -> Result<bool, RotationError> {
+    pub fn end_unfinished_writes(&self, patience: Duration) -> Result<bool, RotationError> {
         let mut admin = Admin::as_client(self.map(), self.access())?;
-        let (began, namespace) = (Instant::now(), self.namespace());
-        let (mut ceilings, mut passed) = (BTreeMap::new(), BTreeSet::new());
+        Ok(self.pass_ceilings(&mut admin, patience)? && self.pass_ceilings(&mut admin, patience)?)
+    }
+
+    /// Gives 2f+1 members of each group a horizon above every write that was signed before.
+    ///
+    /// 2f+1 members had promised such a write, under their ceilings. So it is enough to reach the ceilings of
+    /// any 2f+1, and no liar's claim holds up the others.
+    fn pass_ceilings(&self, admin: &mut Admin, patience: Duration) -> Result<bool, RotationError> {
+        let (began, namespace, mut ceilings) = (Instant::now(), self.namespace(), BTreeMap::new());
         let timeout = (Duration::from_micros(self.timeout_micros()), Duration::ZERO);
         while began.elapsed() < patience {
             self.invite_offers(admin.map());
             let known = self.eras().map_or(Eras::new(namespace).summary(), |it| it.summary());
             let surveys = admin.survey(Vec::new(), vec![known], timeout)?;
-            let map = admin.map();
-            for &node in map.nodes.keys() {
-                let report = surveys.report(node, &namespace).filter(|it| it.is_voting);
-                let Some(bounds) = report.and_then(|it| it.bounds) else { continue };
-                let ceiling = *ceilings.entry(node).or_insert(bounds.ceiling);
-                // Nothing can be promised under the first ceiling.
-                if ceiling <= bounds.watermark.max(Ballot::first_of(Era::FIRST)) {
-                    passed.insert(node);
+            let (faults, mut is_done) = (Faults(admin.map.faults()), true);
+            for members in admin.map.layout.groups.values() {
+                let bounds =
+                    |node| surveys.report(node, &namespace).filter(|it| it.is_voting)?.bounds;
+                let shown =
+                    || members.iter().enumerate().filter_map(|(at, it)| Some((at, bounds(*it)?)));
+                let first = |(at, it): (usize, Bounds)| {
+                    (at, *ceilings.entry((admin.map.epoch(), members[at])).or_insert(it.ceiling))
+                };
+                let goal =
+                    faults.reached_by_quorum(shown().map(first).map(|(at, it)| (at, Reverse(it))));
+                let horizon =
+                    faults.reached_by_quorum(shown().map(|(at, it)| (at, it.horizon.ballot)));
+                match goal.zip(horizon) {
+                    // Nothing can be promised under the first ceiling.
+                    Some((Reverse(goal), horizon))
+                        if goal <= horizon.max(Ballot::first_of(Era::FIRST)) =>
+                    {
+                        continue;
+                    }
+                    Some((Reverse(goal), _)) => members
+                        .iter()
+                        .for_each(|it| admin.endpoint.send(*it, &Request::Hurry(goal))),
+                    None => {}
                 }
+                is_done = false;
             }
-            let count = |members: &Vec<_>| members.iter().filter(|it| passed.contains(it)).count();
-            if map.layout.groups.values().all(|members| count(members) >= map.quorum()) {
+            if is_done {
                 return Ok(true);
             }
+            admin.endpoint.flush();
             std::thread::sleep(POLL);
         }
         Ok(false)

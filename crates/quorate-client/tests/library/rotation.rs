@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant, SystemTime};
 
-use quorate_client::Options;
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::{Era, Rotator};
+use quorate_client::{Client, Options};
 use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
@@ -145,13 +146,31 @@ fn is_planted(revoke: impl FnOnce(&TestCluster, PublicKey)) -> bool {
         );
     };
     plant(&cluster, "earlier");
+    let running = cluster.client();
+    running.get("opens its sessions").wait().unwrap();
     is_on.store(true, Relaxed);
     revoke(&cluster, thief);
     plant(&cluster, "planted");
+    plant(&cluster, "planted too");
     is_on.store(false, Relaxed);
-    // Every quorum now includes the replica that took it.
+    let new = cluster.client();
+    appears(&mut cluster, &running, "planted") || appears(&mut cluster, &new, "planted too")
+}
+
+/// Whether a get takes the rubbish that only the first server has, while every quorum includes that server.
+fn appears(cluster: &mut TestCluster, client: &Client, name: &str) -> bool {
+    // Repair must not spread it meanwhile.
+    std::thread::sleep(Duration::from_secs(1));
     cluster.servers[1].stop();
-    match cluster.client().get("planted").wait() {
+    let mut found = client.with_timeout(Duration::from_secs(3)).get(name).wait();
+    if found.as_ref().is_err_and(|it| !it.reason().is_unreadable_record()) {
+        // Only a charter lets three members show that the write was never saved.
+        if open(cluster).latest().unwrap().era == Era::FIRST {
+            cluster.servers[1].start(|replica| replica);
+        }
+        found = client.get(name).wait();
+    }
+    match found {
         Ok(None) => false,
         Err(error) if error.reason().is_unreadable_record() => true,
         other => panic!("{other:?}"),
@@ -165,8 +184,12 @@ fn end_sessions(cluster: &TestCluster, thief: PublicKey) {
 
 #[test]
 fn a_revoked_writer_plants_nothing_through_a_replica_that_was_cut_off() {
-    assert!(is_planted(end_sessions), "ending its sessions is not enough");
     assert!(!is_planted(|cluster, thief| open(cluster).revoke(&[thief]).unwrap()));
+}
+
+#[test]
+fn a_writer_whose_sessions_alone_were_ended_plants_nothing() {
+    assert!(!is_planted(end_sessions));
 }
 
 #[test]
@@ -196,18 +219,50 @@ impl Meddler for Backdated {
     }
 }
 
+/// Has the first few `servers` take a write of `k` from a credential that expired so many seconds ago.
+fn plant_expired(seconds: u64, servers: usize) -> (TestCluster, PublicKey) {
+    let mut cluster = TestCluster::start(1);
+    cluster.servers[..servers].iter_mut().for_each(|it| it.start(|it| Meddled(it, Backdated)));
+    cluster.wait_until_voting();
+    let expiry = SystemTime::now() - Duration::from_secs(seconds);
+    let (stolen, id) = (cluster.owner.issue(Role::Writer, Some(expiry)), cluster.client().id("k"));
+    cluster.admin().deliver(&Fact::Writer(stolen.credential.clone().into()), PATIENCE);
+    // The members then follow each other's receipts.
+    std::thread::sleep(Duration::from_secs(2));
+    plant(&cluster, &stolen, (id, Ballot::at(Era::FIRST, Now::read().wall)), servers);
+    (cluster, stolen.key.public())
+}
+
+fn is_planted_after_expiry(seconds: u64, servers: usize) -> bool {
+    let (mut cluster, _) = plant_expired(seconds, servers);
+    let client = cluster.client();
+    appears(&mut cluster, &client, "k")
+}
+
+#[test]
+fn an_expired_writer_plants_nothing_through_a_liar() {
+    assert!(!is_planted_after_expiry(600, 1));
+}
+
+/// Three servers have it, as if it had been saved before the expiry.
+#[test]
+fn an_expired_writers_saved_write_needs_only_two_of_its_holders() {
+    assert!(is_planted_after_expiry(600, 3));
+}
+
+#[test]
+fn a_revocation_frees_a_key_that_an_expired_writer_left_unfinished() {
+    let (mut cluster, expired) = plant_expired(600, 1);
+    cluster.servers[1].stop();
+    cluster.servers[0].start(|replica| replica);
+    open(&cluster).revoke(&[expired]).unwrap();
+    assert!(cluster.client().get("k").wait().unwrap_err().reason().is_unreadable_record());
+}
+
 #[test]
 #[should_panic(expected = "the write was planted")]
-fn known_issue_an_expired_writer_plants_a_write_through_a_liar() {
-    let mut cluster = TestCluster::start(1);
-    let expiry = SystemTime::now() - Duration::from_secs(600);
-    let (stolen, client) = (cluster.owner.issue(Role::Writer, Some(expiry)), cluster.client());
-    cluster.servers[0].start(|replica| Meddled(replica, Backdated));
-    cluster.wait_until_voting();
-    plant(&cluster, &stolen, (client.id("k"), Ballot::at(Era::FIRST, Now::read().wall)), 1);
-    cluster.servers[1].stop();
-    let found = client.get("k").wait();
-    assert!(!found.is_err_and(|it| it.reason().is_unreadable_record()), "the write was planted");
+fn known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar() {
+    assert!(!is_planted_after_expiry(1, 1), "the write was planted");
 }
 
 /// Keeps certificates from clients while it is on, as a slow disk does.

@@ -15,7 +15,7 @@ use super::ops::writes::{Doubts, KeptPromises};
 use super::policy::dispatch::{Queue, Waiting, Work};
 use super::{Cause, Cipher, Counters, Obstacle, Output, Tuning};
 use crate::credential::{Credential, Role};
-use crate::crypto::SecretKey;
+use crate::crypto::{PublicKey, SecretKey};
 use crate::formats::messages::{Ask, Round};
 use crate::map::{GroupId, NodeId};
 use crate::offence::Offence;
@@ -37,6 +37,8 @@ pub(crate) struct Context<C> {
     pub(crate) rng: ChaCha12Rng,
     pub(crate) verifier: Verifier,
     pub(crate) eras: Arc<Eras>,
+    /// The revoked credentials of which replicas have told it.
+    pub(crate) revoked: BTreeSet<PublicKey>,
     /// Whether its cipher has the current data key.
     pub(crate) has_key: bool,
     /// The number of its latest read.

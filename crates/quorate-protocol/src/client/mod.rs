@@ -106,6 +106,7 @@ impl<C: Cipher> Client<C> {
             sent: Default::default(),
             kept: Default::default(),
             doubts: Arc::default(),
+            revoked: Default::default(),
             links: Links::new(map),
             jobs: Jobs::new(),
             outbox: ops::outbox::Outbox::default(),

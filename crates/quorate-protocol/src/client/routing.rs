@@ -52,12 +52,17 @@ impl<C: Cipher> Client<C> {
             _ if !fits => cx.caught_lying(node, Offence::UnfitReply),
             Reply::Denied(why) => cx.links.reset(node, None, Some(Obstacle::Denied(why))),
             Reply::Standing(standing) => cx.links.set_standing(now, node, standing),
-            Reply::Map(_) | Reply::Writer(_) | Reply::Era(_)
+            Reply::Map(_) | Reply::Writer(_) | Reply::Era(_) | Reply::Revocations(_)
                 if session.allowance.is_forging(now) => {}
             Reply::Map(map) => self.offer_map(node, map),
             Reply::Writer(credential) => {
                 let is_own = credential.holder().namespace == cx.credential.holder().namespace;
                 if !is_own || !cx.verifier.learn_writer(&credential) {
+                    cx.caught_lying(node, Offence::ForgedCredential);
+                }
+            }
+            Reply::Revocations(revocations) => {
+                if !cx.learn_revocations(&revocations) {
                     cx.caught_lying(node, Offence::ForgedCredential);
                 }
             }

@@ -184,10 +184,14 @@ impl Known {
         ranks
     }
 
-    fn is_signed(&mut self, cx: &mut impl Context, rank: Rank) -> bool {
+    /// Nothing shows when a signature was made. So if the signer's credential has ended, an honest member must
+    /// have taken the write.
+    fn is_signed(&mut self, cx: &mut impl Context, tally: &Tally, rank: Rank) -> bool {
+        let was_taken = cx.faults().include_honest(holders(tally, rank.fingerprint));
         let mut shown = self.entries.iter_mut().filter(|entry| entry.rank == rank);
         shown.any(|entry| {
-            entry.proof.check(|proof| cx.is_signed(entry.member, &self.key, rank, proof)).is_some()
+            let proof = entry.proof.check(|it| cx.is_signed(entry.member, &self.key, rank, it));
+            proof.is_some_and(|it| was_taken || !cx.has_ended(&it.signer) || cx.is_overridden())
         })
     }
 
@@ -258,7 +262,7 @@ impl Known {
         self.current(cx, tally).into_iter().filter(test).find_map(|rank| {
             let of = rank.fingerprint;
             let is_decided = tally.is_decided(of) || self.certificate(cx, of).is_some();
-            let is_authentic = is_decided || rank.is_absent() || self.is_signed(cx, rank);
+            let is_authentic = is_decided || rank.is_absent() || self.is_signed(cx, tally, rank);
             is_authentic.then_some(Candidate { rank, is_decided })
         })
     }

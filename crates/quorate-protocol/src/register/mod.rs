@@ -25,6 +25,7 @@ pub use get::{Get, GetStep, Read};
 pub use proposer::{Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose, WriteStep};
 pub use votes::VoteCount;
 
+use crate::crypto::PublicKey;
 use crate::formats::ballot::Rank;
 use crate::formats::bounds::Horizon;
 use crate::formats::certificate::Certificate;
@@ -44,6 +45,9 @@ pub trait Context: Mask {
 
     /// Whether a writer whose signature counts in that era signed the write of this rank, which `member` showed.
     fn is_signed(&mut self, member: usize, key: &Key, rank: Rank, proof: &Proof) -> bool;
+
+    /// Whether a writer's credential has expired or been revoked, although no era bounds its signatures.
+    fn has_ended(&self, signer: &PublicKey) -> bool;
 
     /// Whether a certificate that `member` showed verifies, and no restore or salvage can have erased its votes.
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool;

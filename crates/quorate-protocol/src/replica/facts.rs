@@ -30,6 +30,8 @@ pub(crate) struct Upkeep {
     pub(super) unlanded: super::eras::Unlanded,
     /// The holders of revocations that had no room. They are shut out all the same.
     revoked: BTreeMap<Namespace, BTreeSet<PublicKey>>,
+    /// The holders of new revocations, of which clients have yet to be told.
+    pub(super) untold: BTreeMap<Namespace, Vec<PublicKey>>,
     /// Whether it has turned down a fact that it may want now, and when it last went back for such.
     owes_retry: bool,
     retried_at: Option<Micros>,
@@ -140,6 +142,7 @@ impl<S: Storage> Replica<S> {
             Topic::Revoked(holder) => {
                 self.staging.hurry();
                 self.sessions.revoke(holder);
+                self.upkeep.untold.entry(holder.namespace).or_default().push(holder.key);
                 self.trim_revocations(holder.namespace, Some(holder));
             }
             Topic::Order(namespace) => self.apply_order(namespace),

@@ -151,6 +151,7 @@ impl<S: Storage> Replica<S> {
     fn landed(&mut self, stage: Stage) {
         self.counters.commits += 1;
         self.facts_landed();
+        self.tell_new_revocations();
         let acceptances = self.passes_landed();
         self.serving.writes.release(&stage.batches);
         self.vote(acceptances);

@@ -124,6 +124,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("batches", pass(pass::Request::Batches(vec![(namespace, root)]))),
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
+        ("hurry", Request::Hurry(bounds().watermark)),
         ("lock", Request::Lock { request }),
         (
             "reserve",
@@ -279,6 +280,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         ("revoked", Reply::Revoked { request, revocations: vec![revocation()] }),
         ("survey", Reply::Survey { request, clock: 20, reports }),
         ("clock", Reply::Clock { request, time: 20 }),
+        ("revocations", Reply::Revocations(vec![revocation()])),
         ("pong", Reply::Pong),
         ("new-facts", Reply::NewFacts),
         ("loss", Reply::Loss(loss())),

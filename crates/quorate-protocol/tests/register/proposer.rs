@@ -53,6 +53,10 @@ impl Context for Doubter {
         0
     }
 
+    fn has_ended(&self, _: &quorate_protocol::crypto::PublicKey) -> bool {
+        false
+    }
+
     fn is_overridden(&self) -> bool {
         self.is_overridden
     }

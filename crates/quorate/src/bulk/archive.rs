@@ -41,7 +41,7 @@ pub(super) struct Opening {
 pub(super) struct Archive {
     folder: Folder,
     identity: age::pq::Identity,
-    signer: Option<Holder>,
+    pub(super) signer: Option<Holder>,
     /// Present if the backup is incremental.
     current: Option<Current>,
     pub(super) manifest: Manifest,

@@ -18,6 +18,7 @@ mod list;
 mod manifest;
 mod output;
 mod partial;
+mod present;
 mod restore;
 mod source;
 
@@ -31,6 +32,7 @@ use quorate_client::{Client, ClientConfig};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub(crate) use self::lines::{value_as_json, write_found_list};
+pub(crate) use self::restore::Stuck;
 use crate::cli::Global;
 
 const WRITE_FAILED: &str = "a write failed; run the command again to go on";

@@ -9,28 +9,36 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Entry, Loader};
+use quorate_protocol::credential::Holder;
 use quorate_protocol::record::Id;
 use serde_json::json;
 
 use super::archive::{Archive, Opening};
 use super::digest::put_if_holds;
 use super::expired::Expired;
+use super::present::Present;
 use super::source::Reading;
-use super::{Progress, WRITE_FAILED, digest};
+use super::{Progress, WRITE_FAILED};
 use crate::cli::Global;
 use crate::output::{count, note};
 
 /// How long it waits for the pages of deleted lists to be freed.
 const LONGEST_SWEEP: Duration = Duration::from_secs(60);
 
-/// How long it waits for unfinished writes, which takes about ten seconds from the last one.
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// How long it waits for a horizon above the unfinished writes, which takes up to twenty seconds.
+const LONGEST_WAIT: Duration = Duration::from_secs(40);
 
-const STUCK: &str = "the namespace's watermark is stuck, so a write that an application left \
-    unfinished can still appear. `quorate status` says why. Run this again once that has ended";
+/// The servers could not end the namespace's unfinished writes.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the backup's keys are restored, but the namespace's watermark is stuck, so a write that an \
+     application left unfinished can still appear. `quorate status` says why. Run this again once \
+     that has ended"
+)]
+pub(crate) struct Stuck;
 
-/// The most heads of long lists that it keeps.
-const HEADS: usize = 64;
+const DISTURBED: &str = "the backup's keys were put, but the namespace was written meanwhile, and \
+    differs from the backup. Stop its applications, and run this again with --overwrite";
 
 const FOREIGN: &str = "the namespace holds keys or values that are not this backup's. Use a new \
     one, or pass --overwrite to be left with the backup's keys alone, or --merge to keep the other \
@@ -47,6 +55,12 @@ pub(crate) struct Restore {
     /// Replace the keys that the backup has, and keep the others. The result is a mix of two times
     #[arg(long, conflicts_with = "overwrite")]
     merge: bool,
+    /// Let --overwrite or --merge replace keys by those of another namespace's backup
+    #[arg(long)]
+    allow_other_namespace: bool,
+    /// Trust a backup although its signer has been revoked. Whoever has that credential can make one
+    #[arg(long)]
+    allow_revoked: bool,
     #[command(flatten)]
     reading: Reading,
 }
@@ -55,18 +69,16 @@ impl Restore {
     pub(super) fn run(self, client: &Client, global: &Global) -> Result<()> {
         let backup = self.opening.open(global)?;
         let (mut loader, mut summary) = (Loader::new(client), json!({}));
-        let (present, mut has_unreadable) = (self.present(&backup, client)?, false);
+        self.check_signer(&backup, client)?;
+        let (present, mut is_stuck) = (self.present(&backup, client)?, false);
         if self.overwrite {
             let mut kept = Vec::new();
             backup.check(|entry| kept.push(client.id(entry.name())))?;
             kept.sort_unstable();
             // No scan shows a key whose only write is unfinished, so no delete would outrank that.
-            if !client.outwait_unfinished_writes(LONGEST_WAIT)? {
-                note(STUCK);
-            }
+            is_stuck = !client.end_unfinished_writes(LONGEST_WAIT)?;
             // Deleting comes first, since the other keys may be what has filled the quota.
-            let deleted;
-            (deleted, has_unreadable) = delete_others(client, &mut loader, &kept)?;
+            let deleted = delete_others(client, &mut loader, &kept)?;
             note(format_args!("Deleted {} that the backup lacks.", count(deleted, "key")));
             summary["deleted"] = deleted.into();
         } else if self.merge {
@@ -94,12 +106,19 @@ impl Restore {
             loader.drain().context(WRITE_FAILED)?;
             ensure!(!is_refused && loader.take_refused().is_empty(), FOREIGN);
         }
-        drop(progress);
+        drop((progress, present));
         backup.ensure_count(keys)?;
-        if has_unreadable {
-            // Such a record shows no name to delete it by. The puts may have replaced them all.
+        // Its deletes and puts may have removed the cause.
+        if is_stuck && !client.end_unfinished_writes(LONGEST_WAIT)? {
+            return Err(Stuck.into());
+        }
+        if !self.merge {
+            // An unreadable record shows no name to delete it by, so one may be left.
             let mut rest = self.reading.scan(client, &std::env::temp_dir())?;
-            while rest.next().context("the backup's keys are restored")?.is_some() {}
+            let found =
+                Present::read(&backup, client, std::iter::from_fn(|| rest.next().transpose()));
+            let found = found.context("the backup's keys are restored, but not checked")?;
+            ensure!(found.is_all_of(&backup, client)?, DISTURBED);
         }
         expired.report(&mut summary);
         backup.report("Restored", summary, global.json)
@@ -109,13 +128,37 @@ impl Restore {
     /// use, an equal value is no proof of such a put, and only a put outranks an application's write
     /// whose outcome is still unknown.
     fn present(&self, backup: &Archive, client: &Client) -> Result<Option<Present>> {
-        (!self.overwrite && !self.merge).then(|| Present::within(backup, client)).transpose()
+        if self.overwrite || self.merge {
+            return Ok(None);
+        }
+        Present::within(backup, client)?.context(FOREIGN).map(Some)
+    }
+
+    /// Makes the checks of a backup's signer that need the cluster.
+    fn check_signer(&self, backup: &Archive, client: &Client) -> Result<()> {
+        let Some(Holder { namespace, key }) = backup.signer else { return Ok(()) };
+        if namespace == client.namespace() {
+            ensure!(
+                self.allow_revoked || !client.is_revoked(key)?,
+                "the backup's signer, {key}, has been revoked, and whoever has that credential can \
+                 forge a backup. If they could not have written this one, pass --allow-revoked"
+            );
+        } else if (self.overwrite || self.merge) && !self.allow_other_namespace {
+            let refusal = || {
+                format!(
+                    "the backup is of namespace {namespace}, and this is {}, which may hold other \
+                     data. To replace that, pass --allow-other-namespace",
+                    client.namespace()
+                )
+            };
+            Present::within(backup, client).with_context(refusal)?.with_context(refusal)?;
+        }
+        Ok(())
     }
 }
 
-/// Deletes the keys whose ids are not in `kept`, which is sorted. Returns how many there were, and
-/// whether it met an unreadable record.
-fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(usize, bool)> {
+/// Deletes the keys whose ids are not in `kept`, which is sorted. Returns how many there were.
+fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<usize> {
     let (mut scan, mut deleted) = (client.scan().heads_only().skip_unreadable(), 0);
     while let Some(Entry { name, .. }) = scan.wait_next().transpose()? {
         if kept.binary_search(&client.id(&name)).is_err() {
@@ -128,53 +171,5 @@ fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<(u
     let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
     thread::spawn(move || ended.send(sweep.wait()));
     _ = has_ended.recv_timeout(LONGEST_SWEEP);
-    Ok((deleted, scan.skipped() > 0))
-}
-
-/// The entries that a namespace holds, as sorted fingerprints.
-#[derive(Default)]
-struct Present(Vec<Id>);
-
-impl Present {
-    /// Fails unless all that the namespace holds is in the backup too, so that nothing is lost or
-    /// mixed in.
-    fn within(backup: &Archive, client: &Client) -> Result<Self> {
-        let (mut scan, mut present) = (client.scan().heads_only(), Self::default());
-        let mut entries = std::iter::from_fn(|| scan.wait_next()).fuse().peekable();
-        while entries.peek().is_some() {
-            let mut heads = Vec::new();
-            for entry in entries.by_ref().take(HEADS) {
-                match Whole::of(entry?) {
-                    Ok(entry) => present.0.push(Self::fingerprint(client, &entry)?),
-                    Err(head) => heads.push(head),
-                }
-            }
-            for list in client.read_lists(&heads).filter_map(Result::transpose) {
-                present.0.push(Self::fingerprint(client, &list?)?);
-            }
-            ensure!(present.0.len() as u64 <= backup.manifest.keys, FOREIGN);
-        }
-        present.0.sort_unstable();
-        let mut is_foreign = vec![true; present.0.len()];
-        let mut parts = backup.parts();
-        while is_foreign.contains(&true) {
-            for entry in parts.next().context(FOREIGN)?? {
-                if let Some(place) = present.find(client, &entry)? {
-                    is_foreign[place] = false;
-                }
-            }
-        }
-        Ok(present)
-    }
-
-    fn fingerprint(client: &Client, entry: &Whole) -> Result<Id> {
-        Ok(client.id(digest::of_entry(entry)?))
-    }
-
-    fn find(&self, client: &Client, entry: &Whole) -> Result<Option<usize>> {
-        if self.0.is_empty() {
-            return Ok(None);
-        }
-        Ok(self.0.binary_search(&Self::fingerprint(client, entry)?).ok())
-    }
+    Ok(deleted)
 }

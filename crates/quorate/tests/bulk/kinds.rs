@@ -104,7 +104,7 @@ fn every_way_of_copying_a_namespace_keeps_long_lists_whole() {
     succeeds(quorate(&old, here, "backup b --recipient key.pub"));
     let restore = format!("restore b --identity key{}", signer(&old));
     fails(quorate(&new, here, &restore), "not this backup's");
-    succeeds(quorate(&new, here, &format!("{restore} --overwrite")));
+    succeeds(quorate(&new, here, &format!("{restore} --overwrite --allow-other-namespace")));
     new.client().sweep_lists().wait().unwrap();
     assert!(entries(&new) == expected);
 }

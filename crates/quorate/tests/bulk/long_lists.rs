@@ -29,14 +29,17 @@ fn a_list_that_is_longer_than_a_part_is_backed_up_and_restored() {
     client.put_whole("changed", long_list("other")).wait().unwrap();
     let said = succeeds(quorate(&old, here, "backup second --base first --recipient key.pub"));
     assert!(said.contains("It stores 1 key,"), "{said}");
-    let restore = format!("restore second --overwrite --identity key{}", signer(&old));
+    let restore = format!(
+        "restore second --overwrite --allow-other-namespace --identity key{}",
+        signer(&old)
+    );
     succeeds(quorate(&new, here, &restore));
     assert!(contents(&new) == contents(&old));
 }
 
 /// Runs a command, which must succeed within the manual's memory.
 #[track_caller]
-fn succeeds_in_little_memory(cluster: &TestCluster, here: &Path, line: &str) {
+pub fn succeeds_in_little_memory(cluster: &TestCluster, here: &Path, line: &str) {
     let mut job = command(cluster, here, line).stdout(Stdio::null()).spawn().unwrap();
     let mut kilobytes = 0;
     while job.try_wait().unwrap().is_none() {
@@ -65,7 +68,7 @@ fn no_command_holds_all_of_a_long_list() {
         succeeds_in_little_memory(&old, here, line);
     }
     let restore = &*format!("restore b --identity key{}", signer(&old));
-    for line in [restore, restore, "changes --cursor c --until-now", "export out"] {
+    for line in [restore, restore, "changes --cursor c --until-now", "export out", "get k --json"] {
         succeeds_in_little_memory(&new, here, line);
     }
     assert!(fs::read_to_string(here.join("out")).unwrap() == line);

@@ -153,7 +153,7 @@ fn an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting() {
     }
 
     change_all(&new);
-    succeeds(quorate(&new, here, &(restore(&old) + " --overwrite")));
+    succeeds(quorate(&new, here, &(restore(&old) + " --overwrite --allow-other-namespace")));
     assert!(contents(&new) == expected);
 }
 

@@ -1,5 +1,7 @@
 //! Whose backups are trusted, and checking one without a cluster.
 
+use quorate_client::Options;
+use quorate_client::rotation::Rotator;
 use serde_json::Value;
 
 use super::*;
@@ -32,6 +34,52 @@ fn only_a_backup_by_a_trusted_credential_restores() {
 
     succeeds(quorate(&ours, here, &format!("{restore}{}{}", signer(&ours), signer(&theirs))));
     assert!(contents(&ours) == contents(&theirs));
+}
+
+#[test]
+fn another_namespaces_backup_replaces_no_key_unasked() {
+    let (ours, theirs) = (TestCluster::start(1), TestCluster::start(1));
+    let here = ours.dir.path();
+    ours.client().put("balance", "ours").wait().unwrap();
+    theirs.client().put("balance", "theirs").wait().unwrap();
+    succeeds(quorate(&ours, here, "backup-key key"));
+    succeeds(quorate(&theirs, here, BACKUP));
+
+    let restore = format!("restore b --identity key{}{}", signer(&ours), signer(&theirs));
+    for option in ["--overwrite", "--merge"] {
+        fails(quorate(&ours, here, &format!("{restore} {option}")), "--allow-other-namespace");
+        assert_eq!(contents(&ours)[&b"balance"[..]], b"ours");
+    }
+    succeeds(quorate(&ours, here, &format!("{restore} --merge --allow-other-namespace")));
+    assert!(contents(&ours) == contents(&theirs));
+    // Nothing is left to lose.
+    succeeds(quorate(&ours, here, &format!("{restore} --merge")));
+}
+
+#[test]
+fn a_revoked_signers_backup_does_not_restore_unasked() {
+    for has_charter in [false, true] {
+        let cluster = TestCluster::start(1);
+        let (here, thief) = (cluster.dir.path(), use_new_credential(&cluster, Role::Reader));
+        succeeds(quorate(&cluster, here, "backup-key key"));
+        succeeds(quorate(&cluster, here, BACKUP));
+        use_new_credential(&cluster, Role::Writer);
+        let restore = format!("restore b --identity key --signer {thief}");
+        succeeds(quorate(&cluster, here, &restore));
+
+        let (owner, key) = (&cluster.owner, thief.parse().unwrap());
+        if has_charter {
+            let options = Options { timeout: cluster::PATIENCE, ..Options::default() };
+            Rotator::open(owner, cluster.map.clone(), options, None)
+                .unwrap()
+                .revoke(&[key])
+                .unwrap();
+        } else {
+            cluster.admin().deliver(&owner.revoke(key), cluster::PATIENCE);
+        }
+        fails(quorate(&cluster, here, &restore), "has been revoked");
+        succeeds(quorate(&cluster, here, &format!("{restore} --allow-revoked")));
+    }
 }
 
 #[test]

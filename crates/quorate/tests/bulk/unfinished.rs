@@ -1,17 +1,18 @@
 //! Jobs that meet what an earlier writer has left unfinished.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
-use quorate_protocol::wire::Request;
+use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
 
-use super::cluster::{Meddled, Meddler, TestCluster};
-use super::{contents, pipes, quorate, succeeds};
+use super::cluster::{Meddled, Meddler, PATIENCE, TestCluster};
+use super::{command, contents, fails, pipes, quorate, succeeds};
 
 /// Loses writes, or else what its peers ask.
 struct Loses {
@@ -37,9 +38,8 @@ impl Meddler for Loses {
     }
 }
 
-/// Restores an empty backup over a write that has reached one server. Returns what its key holds once that
-/// server is back.
-fn restore_over_an_unfinished_write(sticks: bool) -> Option<Vec<u8>> {
+/// Restores an empty backup over a write that has reached only the first server, which has stopped.
+fn restore_over_an_unfinished_write(sticks: bool) -> (TestCluster, std::process::Output) {
     let mut cluster = TestCluster::start(1);
     let here = &cluster.dir.path().to_owned();
     succeeds(pipes::shell(
@@ -62,21 +62,128 @@ fn restore_over_an_unfinished_write(sticks: bool) -> Option<Vec<u8>> {
     is_stuck.store(sticks, SeqCst);
     is_lossy.store(false, SeqCst);
 
-    succeeds(quorate(&cluster, here, "restore b --identity key --overwrite"));
-    cluster.servers[3].stop();
-    cluster.servers[0].start(|replica| replica);
-    cluster.client().get("order").wait().unwrap()
+    let output = quorate(&cluster, here, "restore b --identity key --overwrite");
+    (cluster, output)
 }
 
 #[test]
 fn an_overwriting_restore_outlasts_a_write_that_reached_one_server() {
-    assert_eq!(restore_over_an_unfinished_write(false), None);
+    let (mut cluster, output) = restore_over_an_unfinished_write(false);
+    succeeds(output);
+    cluster.servers[3].stop();
+    cluster.servers[0].start(|replica| replica);
+    assert_eq!(cluster.client().get("order").wait(), Ok(None));
+}
+
+/// Shows clients no watermark and no horizon, and learns nothing from its peers.
+struct Behind;
+
+impl Meddler for Behind {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        if !matches!(event, Event::PeerReply(_, Reply::Pass { .. })) {
+            replica.handle(now, event);
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        for output in outputs {
+            let Output::Reply(_, Reply::Bounds(sets)) = output else { continue };
+            Arc::make_mut(sets)
+                .iter_mut()
+                .for_each(|(_, it)| (it.watermark, it.horizon) = Default::default());
+        }
+    }
+}
+
+/// The first server is truly behind, and the second lies.
+#[test]
+fn no_liar_brings_back_an_unfinished_write_after_an_overwriting_restore() {
+    let (mut cluster, output) = restore_over_an_unfinished_write(false);
+    succeeds(output);
+    cluster.servers[..2].iter_mut().for_each(|server| server.start(|it| Meddled(it, Behind)));
+    let is_slow = Arc::new(AtomicBool::new(true));
+    let flag = is_slow.clone();
+    cluster.servers[3].start(move |replica| Meddled(replica, Slow(flag.clone())));
+    cluster.wait_until_voting();
+    let client = cluster.client();
+    // It may have to wait for the slow server.
+    _ = client.with_timeout(Duration::from_secs(3)).settle("order").wait();
+    is_slow.store(false, SeqCst);
+    assert_eq!(client.get("order").wait(), Ok(None), "the write has outlived the restore");
+}
+
+/// Answers no read or prepare while its flag is set.
+struct Slow(Arc<AtomicBool>);
+
+impl Meddler for Slow {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        let is_read = matches!(event, Event::Request(_, Request::Lookup { .. } | Request::Ask(..)));
+        if !(is_read && self.0.load(SeqCst)) {
+            replica.handle(now, event);
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
 }
 
 #[test]
-#[should_panic(expected = "the write has outlived the restore")]
-fn known_issue_an_unfinished_write_outlives_a_restore_while_the_watermark_is_stuck() {
-    assert_eq!(restore_over_an_unfinished_write(true), None, "the write has outlived the restore");
+fn an_overwriting_restore_does_not_succeed_while_the_watermark_is_stuck() {
+    let (_, output) = restore_over_an_unfinished_write(true);
+    assert_eq!(output.status.code(), Some(3));
+    fails(output, "can still appear");
+}
+
+/// Reports each write, and loses it, until its flag is cleared. It lets those of `rival` pass.
+struct Gate {
+    is_shut: Arc<AtomicBool>,
+    arrivals: mpsc::Sender<()>,
+    rival: Id,
+}
+
+impl Meddler for Gate {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match &event {
+            Event::Request(_, Request::Write { batch, .. })
+                if self.is_shut.load(SeqCst) && batch.writes[0].0 != self.rival =>
+            {
+                _ = self.arrivals.send(())
+            }
+            _ => replica.handle(now, event),
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn a_restore_fails_if_an_application_writes_meanwhile() {
+    for (name, write) in [("order", "put order 1"), ("a", "put a 2"), ("a", "del a")] {
+        let mut cluster = TestCluster::start(1);
+        let script = "quorate put a 1; quorate put b 1; quorate backup-key key
+            quorate backup b --recipient key.pub; quorate del b";
+        succeeds(pipes::shell(&cluster, script));
+        let (is_shut, (arrivals, arrived)) = (Arc::new(AtomicBool::new(true)), mpsc::channel());
+        let rival = cluster.client().id(name);
+        for server in &mut cluster.servers {
+            let shared = (is_shut.clone(), arrivals.clone());
+            server.start(move |replica| {
+                let (is_shut, arrivals) = shared.clone();
+                Meddled(replica, Gate { is_shut, arrivals, rival })
+            });
+        }
+        let mut restore = command(&cluster, cluster.dir.path(), "restore b --identity key");
+        let restore = std::thread::spawn(move || restore.output().unwrap());
+        arrived.recv_timeout(PATIENCE).unwrap();
+        succeeds(quorate(&cluster, cluster.dir.path(), write));
+        is_shut.store(false, SeqCst);
+        cluster.servers.iter_mut().for_each(|server| server.start(|replica| replica));
+        fails(restore.join().unwrap(), "was written meanwhile");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::certificate::Certificate;
 use crate::client::Cipher;
 use crate::client::context::Context;
 use crate::credential::Holder;
-use crate::crypto::Digest;
+use crate::crypto::{Digest, PublicKey};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, Horizon};
 use crate::formats::messages::Round;
@@ -95,6 +95,10 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
             self.blame(member, Offence::ForgedRecord);
         }
         is_valid
+    }
+
+    fn has_ended(&self, signer: &PublicKey) -> bool {
+        self.cx.has_ended(signer)
     }
 
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool {

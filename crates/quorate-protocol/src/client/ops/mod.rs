@@ -7,7 +7,7 @@
 //! | `writes` | One key's writes, from their queue to their results |
 //! | `outbox`, `batch`, `forwarding` | Writes that share a signature, and their votes |
 //! | `offers` | Deciding the writes that other clients left unfinished |
-//! | `ballots`, `clock`, `eras`, `evidence`, `plaintexts` | What those need to know |
+//! | `ballots`, `clock`, `eras`, `evidence`, `plaintexts`, `signers` | What those need to know |
 //! | `screen` | The checks that every answer passes first |
 //! | `round`, `task` | Who has been asked, and when to stop waiting |
 
@@ -24,5 +24,6 @@ pub(super) mod outbox;
 pub(super) mod plaintexts;
 pub(super) mod round;
 mod screen;
+mod signers;
 pub(super) mod task;
 pub(super) mod writes;

@@ -1,6 +1,7 @@
 //! What goes into the passes and what comes out.
 
 use super::check::Check;
+use crate::credential::Holder;
 use crate::crypto::PublicKey;
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::horizon::{Certificates, Scope};
@@ -43,6 +44,11 @@ pub trait Host {
     /// there, since that may have been saved.
     fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
         self.may_sign(namespace, signer, era)
+    }
+
+    /// Whether a writer's credential has expired or been revoked, so that its batches get no vote.
+    fn has_ended(&self, _: &Holder) -> bool {
+        false
     }
 
     /// Whether a peer says that it votes, though perhaps not in every namespace.

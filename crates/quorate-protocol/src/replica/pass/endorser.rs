@@ -16,7 +16,7 @@ const STEPS: Micros = 8;
 #[derive(Default)]
 pub(super) struct Endorser {
     own: Option<Signed<Endorsement>>,
-    /// The first ballot of the latest hurried era, and until when it waits for all members' claims.
+    /// The highest ballot that an era or a writer has hurried, and until when it waits for all members' claims.
     hurried: (Ballot, Micros),
     /// When it may next ask a writer for the time.
     ask_at: Micros,
@@ -41,6 +41,11 @@ impl Endorser {
         if first > self.hurried.0 {
             self.hurried = (first, now + view.settings.hurried_wait);
         }
+    }
+
+    /// Whether it has yet to endorse the latest hurried ballot.
+    pub(super) fn is_hurrying(&self) -> bool {
+        self.own.as_ref().map_or(Ballot::ZERO, |own| own.body.watermark) < self.hurried.0
     }
 
     pub(super) fn next_wake(&self, now: Micros, view: &View) -> Micros {

@@ -250,6 +250,13 @@ impl Passes {
         }
     }
 
+    /// Has a ballot that its watermark has reached endorsed with no grace, as a writer asks.
+    pub fn hurry(&mut self, now: Micros, namespace: &Namespace, ballot: Ballot) {
+        if let Some(pass) = self.namespaces.get_mut(namespace) {
+            pass.hurry_on_request(now, &self.view, ballot);
+        }
+    }
+
     /// Takes in a restore of its group, whose certificate is on disk or in the next commit.
     pub fn restore(&mut self, namespace: &Namespace, era: Era, floor: Ballot) {
         if self.namespaces.get_mut(namespace).is_some_and(|pass| pass.restore(era, floor)) {

@@ -44,6 +44,15 @@ impl<S: Storage> Replica<S> {
         (limit..=limit + MAX_MEMBERS).contains(&self.facts.counts(namespace).revocations)
     }
 
+    pub(crate) fn is_revoked(&self, holder: &Holder) -> bool {
+        self.facts.contains_key(&Topic::Revoked(*holder))
+            || self.upkeep.is_revoked(holder)
+            || self
+                .verifier
+                .charter(&holder.namespace)
+                .is_some_and(|it| it.has_revoked(&holder.key))
+    }
+
     /// Whether a credential whose signatures are good may have a session.
     pub(crate) fn check_access(&self, credential: &Credential) -> Result<(), Denial> {
         let holder = credential.holder();
@@ -51,13 +60,7 @@ impl<S: Storage> Replica<S> {
             Err(Denial::Evicted)
         } else if credential.grant.body.has_expired(self.now.wall) {
             Err(Denial::Expired)
-        } else if self.facts.contains_key(&Topic::Revoked(holder))
-            || self.upkeep.is_revoked(&holder)
-            || self
-                .verifier
-                .charter(&holder.namespace)
-                .is_some_and(|it| it.has_revoked(&holder.key))
-        {
+        } else if self.is_revoked(&holder) {
             Err(Denial::Revoked)
         } else if self.is_restricted(&holder.namespace) && !self.is_owner_or_member(credential) {
             Err(Denial::Restricted)

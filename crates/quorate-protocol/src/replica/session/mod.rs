@@ -5,5 +5,6 @@ pub(super) mod budget;
 mod holds;
 pub(super) mod inbound;
 pub(super) mod requests;
+mod revocations;
 pub(super) mod round_robin;
 pub(super) mod sessions;

@@ -111,6 +111,7 @@ impl<S: Storage> Replica<S> {
             self.sessions.admit_client(session, holder);
             self.admit_guest(holder.namespace);
             self.tell_eras(session, holder.namespace);
+            self.tell_revocations(session, holder.namespace);
             self.tell_bounds(Account { session, namespace: holder.namespace });
         }
         self.sessions.bring_up_to_date(session);
@@ -177,6 +178,14 @@ impl<S: Storage> Replica<S> {
             }
             Request::Votes(votes) if writes => {
                 self.learn_votes(session, namespace, &votes);
+                Ok(())
+            }
+            Request::Hurry(ballot) if writes => {
+                if self.check_signer(&holder, ballot).is_ok() {
+                    for set in self.sets.ids() {
+                        self.sets[set].hurry(self.now.steady, &namespace, ballot);
+                    }
+                }
                 Ok(())
             }
             Request::Sync => {

@@ -57,6 +57,11 @@ impl<S: Storage> Host for Replica<S> {
             || self.may_sign(namespace, signer, era)
     }
 
+    fn has_ended(&self, writer: &Holder) -> bool {
+        self.is_revoked(writer)
+            || self.verifier.writer(writer).is_some_and(|it| it.grant.body.has_ended(self.now.wall))
+    }
+
     fn is_voting(&self, peer: NodeId) -> bool {
         self.peers.standing(peer).is_some_and(|it| it.is_voting())
     }

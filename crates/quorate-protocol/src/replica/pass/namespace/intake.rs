@@ -100,7 +100,9 @@ impl Pass {
         let may_accept = !missed.is_empty()
             && self.votes(cx.view)
             && cx.host.is_within_quota(&self.books.namespace());
-        if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned() {
+        if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
+            && !cx.host.has_ended(&batch.writer())
+        {
             let wanted = missed.iter().map(|(index, ..)| *index);
             let wanted =
                 wanted.filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();

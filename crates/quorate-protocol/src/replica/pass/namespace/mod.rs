@@ -159,6 +159,13 @@ impl Pass {
         self.endorser.hurry(now, view, first);
     }
 
+    /// It takes one ballot at a time, so that no writer can put off an era's horizon.
+    pub(super) fn hurry_on_request(&mut self, now: Micros, view: &View, ballot: Ballot) {
+        if ballot <= self.books.durable().watermark && !self.endorser.is_hurrying() {
+            self.endorser.hurry(now, view, ballot);
+        }
+    }
+
     pub(super) fn votes(&self, view: &View) -> bool {
         let is_merged =
             !self.books.is_merging() && self.books.durable().condition == Condition::Voting;
