@@ -20,6 +20,7 @@ mod floods;
 mod gains;
 mod group;
 mod holds;
+mod hurries;
 mod incarnations;
 mod lapses;
 mod late;
