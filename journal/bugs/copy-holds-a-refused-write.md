@@ -31,4 +31,4 @@ An attempt to mend those alone kept a lost put in 19 of 20 runs. Removing the ex
 **The tests** begin with `a_copy_gives_up_an_undecided_write` or `a_readers_copy`. `a_readers_copy_fails_while_no_writer_decides_an_unfinished_put` failed before. It replaces a test that required a copy in just that case.
 `a_copy_follows_more_undecided_writes_than_fit_in_its_memory` fails under the mutant `copy-forgets-spilled-writes`.
 
-The tester's script passed three times after the fix, as did its control.
+The tester's script failed on 0.4.0, and passed three times after each fix, as did its control.

@@ -30,5 +30,7 @@ If the watermark is stuck, the command still restores the keys, since those are 
 **The cost** is about twelve seconds for each horizon if the namespace has just been written, and five more while a member is silent. That member compares every key of the namespace when it returns. A stuck watermark costs 80 s.
 
 **The tests** are in `crates/quorate/tests/bulk/unfinished.rs`. `no_liar_brings_back_an_unfinished_write_after_an_overwriting_restore` and `an_overwriting_restore_does_not_succeed_while_the_watermark_is_stuck` failed under the first fix.
+Those of the replica's part are in `hostile/hurries.rs`. They found that a first form ignored a credential which had never written.
 
-The tester's script passed three times after the first fix, as did its control.
+The tester's script failed on 0.4.0, and passed three times after each fix, as did its control.
+The simulator sends no such request. With a trial build whose replicas hurried every watermark, 400 new seeds passed, and so did 200 with `--eras`.

@@ -279,7 +279,7 @@ fn a_key_expires_and_its_deadline_survives_a_rotation_an_export_and_a_backup() {
     let (copy, key) = (dev.path("copy"), dev.path("key"));
     let restore = format!("restore {} --identity {} --overwrite", copy.display(), key.display());
     let signer = dev.path("cluster/client/dev.credential");
-    other.run(&format!("{restore} --signer {}", signer.display())).ok();
+    other.run(&format!("{restore} --allow-other-namespace --signer {}", signer.display())).ok();
     assert_eq!(other.run("export -").ok(), export);
 }
 

@@ -125,6 +125,9 @@ impl Site {
 
     #[track_caller]
     fn check_data(&self) {
+        // Replicas offer it the writes that the release left unfinished, once it has sessions with their group.
+        let writer = self.client("writer.toml");
+        (0..64).for_each(|number| drop(writer.get(format!("unused/{number}")).wait().unwrap()));
         assert_eq!(self.export("reader.toml"), self.expected);
         assert_eq!(self.run("get first/0").ok(), "overwritten");
         for key in self.read("deleted.txt").lines() {

@@ -217,8 +217,13 @@ fn restore_around(dev: &Dev, part: &str, meanwhile: &[&str]) -> (bool, String) {
 /// Leaves a backup with `session` in its first part and two more keys in its second, and a
 /// namespace with `session` alone.
 fn half_restored() -> Dev {
+    half_restored_after("put session s")
+}
+
+fn half_restored_after(put: &str) -> Dev {
     let dev = Dev::start("--gateways 0");
-    let setup = "backup-key key, put session s, backup base --recipient key.pub, put balance 100, \
+    dev.run(put).ok();
+    let setup = "backup-key key, backup base --recipient key.pub, put balance 100, \
         put late 1, backup b --base base --recipient key.pub, del balance, del late";
     setup.split(", ").for_each(|line| _ = dev.run(line).ok());
     dev
@@ -226,8 +231,8 @@ fn half_restored() -> Dev {
 
 #[test]
 fn a_restore_resumes_while_its_keys_expire() {
-    let dev = half_restored();
-    let (succeeded, said) = restore_around(&dev, "b/part-000001.age", &["expire session 1ms"]);
+    let dev = half_restored_after("put session s --ttl 15s");
+    let (succeeded, said) = restore_around(&dev, "b/part-000001.age", &["get session"]);
     assert!(succeeded, "{said}");
     assert_eq!(values(&dev, ["balance", "late"]), ["100", "1"]);
 }

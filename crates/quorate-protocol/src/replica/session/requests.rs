@@ -181,7 +181,8 @@ impl<S: Storage> Replica<S> {
                 Ok(())
             }
             Request::Hurry(ballot) if writes => {
-                if self.check_signer(&holder, ballot).is_ok() {
+                let charter = self.verifier.charter(&namespace);
+                if charter.is_none_or(|it| it.allows(&holder.key, it.era)) {
                     for set in self.sets.ids() {
                         self.sets[set].hurry(self.now.steady, &namespace, ballot);
                     }
