@@ -247,3 +247,30 @@ fn a_tail_in_a_later_era_backs_no_liars_counter() {
     }
     assert_eq!(rig.call.tail(), ballot(60));
 }
+
+/// A member with room for one reply gives the headers, and declines the read that came with them.
+#[test]
+fn a_call_whose_trail_is_gone_ends_though_members_decline_a_read_beside_another_request() {
+    let mut rig = Rig::new(Goal::Update);
+    rig.promise([&stored(5, false); 3], true);
+    rig.offer().unwrap();
+    rig.write();
+    rig.preempt(90);
+    let top = write(key(0), 80, &[stored(70, false).rank().fingerprint], b"value");
+    rig.promise([&top; 3], true);
+    for _ in 0..3 {
+        let steps = std::mem::take(&mut rig.steps);
+        let is_crowded =
+            steps.iter().any(|it| matches!(it, WriteStep::Send(_, Ask::Headers { .. })));
+        for step in steps.into_iter().filter(|_| !is_crowded) {
+            let WriteStep::Send(_, Ask::Read { round, .. }) = step else { continue };
+            (0..3).for_each(|it| rig.tell(it, Tell::Shown(round, shown(&top, State::Final, true))));
+        }
+        rig.call.retry(&mut rig.cx, &mut rig.steps);
+        rig.call.act(&mut rig.cx, &mut rig.steps);
+        if rig.steps.contains(&WriteStep::Done(Outcome::Unknown, None)) {
+            return;
+        }
+    }
+    panic!("the call holds its key until its deadline");
+}

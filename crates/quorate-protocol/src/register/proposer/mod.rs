@@ -488,7 +488,7 @@ impl Proposer {
         {
             return self.end(Outcome::Unknown, None, out);
         }
-        self.recovery.end_trace();
+        self.recovery.retry_trace(cx, out);
         let shown = self.promises.tally().fingerprints();
         let needs_no_parent = self.goal == Goal::Overwrite
             && !self.recovery.is_in_doubt()

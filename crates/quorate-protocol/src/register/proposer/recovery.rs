@@ -24,6 +24,8 @@ struct Trace {
     round: Round,
     later: Tally,
     asked: BTreeSet<Fingerprint>,
+    /// Whether it has repeated its read since it last asked for headers.
+    has_read_again: bool,
 }
 
 /// One of the call's writes, and the headers that lead to it from a descendant.
@@ -109,13 +111,23 @@ impl Recovery {
         (self.since_start, self.trace) = (Tally::new(self.since_start.faults()), None);
     }
 
-    /// Whether 2f+1 members have answered since it began to trace `start`.
+    /// Whether 2f+1 members have answered since it began to trace `start`, and it has nothing to ask again.
     pub(super) fn has_traced(&self, start: Fingerprint) -> bool {
-        self.trace.as_ref().is_some_and(|it| it.start == start && it.later.has_quorum(|_| true))
+        let trace = self.trace.as_ref().filter(|it| it.start == start && !it.has_read_again);
+        trace.is_some_and(|it| it.later.has_quorum(|_| true))
     }
 
-    pub(super) fn end_trace(&mut self) {
-        self.trace = None;
+    /// Repeats the read, and only at the next retry the request for headers. A member that is short of room
+    /// for replies would otherwise decline the same one of them every time.
+    pub(super) fn retry_trace(&mut self, cx: &mut impl Context, out: &mut Vec<WriteStep>) {
+        let Some(trace) = &mut self.trace else { return };
+        trace.has_read_again = !trace.later.has_quorum(|_| true);
+        if trace.has_read_again {
+            let read = Ask::Read { round: cx.next_round(), wants_value: false };
+            out.push(WriteStep::Send(To::All, read));
+        } else {
+            trace.asked.clear();
+        }
     }
 
     /// Follows the trails from `start`, and asks the members for what that lacks.
@@ -141,7 +153,13 @@ impl Recovery {
         let trace = self.trace.get_or_insert_with(|| {
             let round = cx.next_round();
             out.push(WriteStep::Send(To::All, Ask::Read { round, wants_value: false }));
-            Box::new(Trace { start, round, later: none, asked: BTreeSet::new() })
+            Box::new(Trace {
+                start,
+                round,
+                later: none,
+                asked: BTreeSet::new(),
+                has_read_again: false,
+            })
         });
         if let Some(from) = lacking.filter(|from| trace.asked.insert(*from)) {
             let until = self.attempts[0].header().ballot;
