@@ -290,10 +290,10 @@ impl World {
             && (self.plan.overrides_switches || !is_switching);
         // A server that gains slots merges from other groups too.
         let mut groups = self.operator.map().layouts().flat_map(|layout| layout.groups.keys());
+        let gains = is_switching && self.operator.gainers.contains(&node);
         let may_salvage = wait.needs_salvage
-            && groups.all(|&group| {
-                group != server.group && !is_switching || self.has_honest_copies(group)
-            });
+            && groups
+                .all(|&group| group != server.group && !gains || self.has_honest_copies(group));
         drop(groups);
         let remedy = match self.env.below(4) {
             3 if self.nemesis.over && may_salvage => Remedy::Salvage,
@@ -400,8 +400,9 @@ impl World {
             if self.operator.reports.get(&node).is_some_and(|r| r.standing.epoch < map.epoch()) {
                 self.instruct(node, Request::Map(map.signed().clone()));
             }
-            self.tell_emergencies(node);
+            // A replica gives no status right after an emergency, until its next commit has landed.
             self.instruct(node, Request::Status { request: 0 });
+            self.tell_emergencies(node);
         }
     }
 

@@ -168,9 +168,9 @@ impl World {
         if self.owner.is_scheduled {
             let latency = self.plan.weather.latency;
             // After the faults it backs off only to wait or retry. A real rotation does not sleep between keys.
-            let is_working = self.nemesis.over
-                && matches!(&self.owner.stage, Stage::Reencrypting(keys) if keys.first() != self.owner.tried.as_ref())
-                && !self.users[OWNER].runs(Kind::Reencrypt);
+            let has_next = matches!(&self.owner.stage, Stage::Reencrypting(keys) if keys.first() != self.owner.tried.as_ref());
+            let is_working =
+                self.nemesis.over && (has_next || self.users[OWNER].runs(Kind::Reencrypt));
             let back_off = if is_working { 0 } else { self.env.now / 64 };
             let pause = self.env.between(latency, 30 * latency) + back_off;
             self.env.after(pause, Task::Owner);
