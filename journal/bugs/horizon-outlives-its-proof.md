@@ -44,11 +44,6 @@ This counts on at most f faulty members of the old group, for as long as their k
 Ledgers are unchanged. The certificates have a new note. One of 0.4.0 is read with its scope from the map on the same disk, and is deleted when its successor is written.
 If that map no longer has the scope, the horizon stays and spreads by f+1 members, as it did.
 
-## What is left
-
-A horizon with at most f holders still can't spread if 0.4.0 had already lost its scope. Nor can it if at most f of its signers are left and no other honest member holds any certificate of theirs.
-Those holders count again once a later horizon has passed theirs.
-
 ## Tests
 
 The tests are in `tests/register/passes/scopes.rs`, and the mutants in `mutants/scopes.toml`. They need the new format, so they were not run before the fix. `the_certificates_of_a_released_store_are_still_passed_on` tests the old note.
@@ -65,3 +60,28 @@ A set now stores the certificates that it starts with, which costs one note for 
 ## Cost
 
 A certificate grows by 512 bytes, and 36 for each member.
+
+## Signers that nobody else knew
+
+The three rules left a case. If a whole group is replaced or drained, and one successor alone has any certificate of it, the others can't tell those signers from a liar's invention.
+The schedule `horizon-of-a-group-that-has-left` shows it with no liar: a lost disk then never merged.
+
+So there is a fourth rule. A replica believes a scope that a map of the operator's gave to those members, with at least those slots. When a map ends a layout, the replica keeps the one before as a fact (`sync/former.rs`).
+Every merge lists facts first, so whoever can hold a certificate also has the map behind it, and can pass on both.
+
+| Option | Why not |
+|---|---|
+| Remember former groups without their maps, and believe f+1 members | Those members can lose their disks one after another, just as the holders of the horizon can |
+| Have the present group endorse any horizon that a member shows | That takes 2f+1 voters, and the stall may leave none. The ripe part would rest on one member's word |
+| Send the map with each certificate | A page has up to 256 reports, and a map takes over 8 kB |
+| Keep every map for ever | The keys of servers that died years ago could then still sign, and each map lists all earlier ones |
+
+A map is kept for 64 epochs, which is about 21 changes, at 9 kB each for a small cluster. A group has nearly always made a later horizon by then.
+A forgery takes 2f+1 keys of one former group, and a liar in the present one. It could cut a grace short. It could lose no live write, since a replica drops only below its own watermark, and by the present clocks.
+
+`mutants/successors.toml` breaks each part of the rule. `tests/hostile/successors.rs` has the tests of keeping and forging such maps.
+
+## What is left
+
+A horizon with at most f holders still can't spread if 0.4.0 had already lost its scope, or if its group left more than 64 epochs ago and none of the first three rules applies.
+Those holders count again once a later horizon has passed theirs. If a merge needs them sooner, `status` now names them with the cause `unverified`, and `declare` ends the wait. It used to say only that repair waited for them.

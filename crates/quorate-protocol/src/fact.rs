@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::credential::{Admission, Credential, Grant, Holder, Revocation};
-use crate::crypto::Signed;
+use crate::crypto::{Digest, Signed};
 use crate::formats::ballot::Era;
 use crate::formats::era::{EraCertificate, Loss, Recovery, SignedCharter};
 use crate::incarnation::{Emergency, Incarnation};
-use crate::map::{GroupId, NodeId};
+use crate::map::{GroupId, NodeId, SignedMap};
 use crate::quota::Order;
 use crate::record::{Key, Namespace, Version};
 use crate::rotation::Decree;
@@ -39,6 +39,8 @@ pub enum Fact {
     Warrant(Box<Signed<Grant>>, SignedCharter) = 11,
     /// The latest restore or salvage of any group.
     Loss(Signed<Loss>) = 12,
+    /// An earlier map. It shows who could certify a horizon of some slots then.
+    FormerMap(SignedMap) = 13,
 }
 
 /// What a fact is about. A replica keeps one fact on each topic, and lists them in this order.
@@ -56,6 +58,7 @@ pub enum Topic {
     Emergency(GroupId),
     Warrant(Holder),
     Loss,
+    FormerMap(Digest),
 }
 
 impl Topic {
@@ -67,7 +70,7 @@ impl Topic {
     /// The namespace that it concerns, if any.
     pub fn namespace(&self) -> Option<Namespace> {
         match self {
-            Self::Incarnation(_) | Self::Emergency(_) | Self::Loss => None,
+            Self::Incarnation(_) | Self::Emergency(_) | Self::Loss | Self::FormerMap(_) => None,
             Self::Writer(holder) | Self::Revoked(holder) | Self::Warrant(holder) => {
                 Some(holder.namespace)
             }
@@ -101,6 +104,7 @@ impl Fact {
             Self::Order(signed) => Topic::Order(signed.body.namespace),
             Self::Emergency(signed) => Topic::Emergency(signed.body.group),
             Self::Loss(_) => Topic::Loss,
+            Self::FormerMap(signed) => Topic::FormerMap(signed.body.digest()),
             Self::Charter(signed) => Topic::Charter(signed.1.body.namespace),
             Self::Warrant(grant, _) => Topic::Warrant(grant.body.holder()),
             Self::Recovery(signed) => {

@@ -255,6 +255,11 @@ impl MapBody {
         self.history.len() as Epoch + 1
     }
 
+    /// Its hash.
+    pub fn digest(&self) -> Digest {
+        Digest::of(HashDomain::Map, self)
+    }
+
     /// f.
     pub fn faults(&self) -> usize {
         self.faults.into()
@@ -345,7 +350,7 @@ impl Map {
             return Err(MapError::Unsigned);
         }
         signed.body.validate()?;
-        Ok(Self { digest: Digest::of(HashDomain::Map, &signed.body), signed })
+        Ok(Self { digest: signed.body.digest(), signed })
     }
 
     /// Checks that `newer` descends from this map.

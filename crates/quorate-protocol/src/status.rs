@@ -146,6 +146,8 @@ pub enum Cause {
     Unclaimed(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// An override, a salvage or a move forbids endorsements.
     Suspended,
+    /// It needs these members, and can't verify the horizon or the restore that they show.
+    Unverified(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
 }
 
 /// How far a replica has followed one peer.

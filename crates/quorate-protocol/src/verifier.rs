@@ -215,6 +215,9 @@ impl Verifier {
                     && EraCertificate::Charter(signed.clone()).verify(&cluster).is_some()
             }
             Fact::Emergency(signed) => signed.is_by(&cluster, &cluster.operator),
+            Fact::FormerMap(signed) => {
+                signed.body.cluster == cluster && Map::verify(signed.clone()).is_ok()
+            }
             Fact::Loss(signed) => signed.is_by(&cluster, &cluster.operator),
             Fact::Order(signed) => signed.is_by(&cluster, &cluster.operator),
         }

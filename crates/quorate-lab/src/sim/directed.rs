@@ -13,6 +13,7 @@ mod offers;
 mod rebuilds;
 mod restores;
 mod slips;
+mod stalls;
 mod turns;
 mod unknown;
 
@@ -183,6 +184,10 @@ pub const SCHEDULES: &[Schedule] = &[
         drops::liar_wants_a_higher_horizon(world, "false-bounds")
     }),
     on_four("dropped-value-is-shown", drops::liar_shows_a_dropped_value),
+    on_four("horizon-of-a-group-that-has-left", stalls::horizon_of_a_group_that_has_left),
+    on_four("newcomer-is-an-era-ahead", stalls::newcomer_is_an_era_ahead),
+    on_four("key-dies-beside-leftovers", stalls::key_dies_beside_leftovers),
+    on_four("staying-member-is-lost", stalls::staying_member_is_lost_in_a_switch),
     on_four("saved-then-revoked", eras::saved_then_revoked),
     on_seven("fences-forgotten", |world| fences_forgotten(world, Wiped, false)),
     on_seven("fences-outlived", |world| fences_forgotten(world, Wiped, true)),

@@ -33,6 +33,11 @@ impl Scope {
         Digest::of(HashDomain::Scope, self)
     }
 
+    /// Whether it has the members of `other`, and all of its slots.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.members == other.members && self.slots.covers(&other.slots)
+    }
+
     /// How many of its members may lie.
     pub fn faults(&self) -> Faults {
         Faults(self.members.len() / 3)

@@ -162,7 +162,10 @@ impl<S: Storage> Replica<S> {
                 Cause::Full => Holdup::Full,
                 Cause::Comparing => Holdup::Comparing,
                 Cause::Suspended => Holdup::Suspended,
-                Cause::Following(_) | Cause::Lost(_) | Cause::Unclaimed(_) => Holdup::Peers,
+                Cause::Following(_)
+                | Cause::Lost(_)
+                | Cause::Unclaimed(_)
+                | Cause::Unverified(_) => Holdup::Peers,
             })
         };
         let is_merging =

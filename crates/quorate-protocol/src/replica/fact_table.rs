@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use crate::credential::Holder;
-use crate::crypto::PublicKey;
+use crate::crypto::{Digest, PublicKey};
 use crate::fact::{Fact, Topic};
+use crate::map::MapBody;
 use crate::record::Namespace;
 use crate::wire::Cursor;
 
@@ -97,6 +98,13 @@ impl FactTable {
             Topic::Writer(holder) | Topic::Revoked(holder) | Topic::Warrant(holder) => {
                 Some(*holder)
             }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn former_maps(&self) -> impl Iterator<Item = &MapBody> {
+        self.entries.range(Topic::FormerMap(Digest([0; _]))..).map_while(|(_, entry)| match entry {
+            (_, Fact::FormerMap(signed)) => Some(&signed.body),
             _ => None,
         })
     }

@@ -52,6 +52,7 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn learn(&mut self, fact: Fact) -> Result<(), Unlearned> {
         match fact {
             Fact::Incarnation(signed) => self.learn_incarnation(signed),
+            Fact::FormerMap(signed) => self.learn_former_map(signed),
             Fact::Writer(credential) if !self.wants_writer(&credential) => Ok(()),
             Fact::Revoked(revoked) if !self.needs_revocation(&revoked.1.body.0) => Ok(()),
             Fact::Warrant(grant, former) if !self.wants_warrant(grant.body.holder(), &former) => {

@@ -5,12 +5,21 @@ use crate::map::{Map, NodeId};
 
 impl Cause {
     /// Every [label](Cause::label).
-    pub const LABELS: [&str; 7] =
-        ["undecided", "disk_full", "comparing", "following", "lost", "unclaimed", "suspended"];
+    pub const LABELS: [&str; 8] = [
+        "undecided",
+        "disk_full",
+        "comparing",
+        "following",
+        "lost",
+        "unclaimed",
+        "suspended",
+        "unverified",
+    ];
 
     /// Its name in metrics and JSON.
     pub fn label(&self) -> &'static str {
-        let [undecided, full, comparing, following, lost, unclaimed, suspended] = Self::LABELS;
+        let [undecided, full, comparing, following, lost, unclaimed, suspended, unverified] =
+            Self::LABELS;
         match self {
             Self::Undecided(_) => undecided,
             Self::Full => full,
@@ -19,12 +28,13 @@ impl Cause {
             Self::Lost(_) => lost,
             Self::Unclaimed(_) => unclaimed,
             Self::Suspended => suspended,
+            Self::Unverified(_) => unverified,
         }
     }
 
     /// Whether it names this member.
     pub fn names(&self, node: NodeId) -> bool {
-        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) if all.contains(&node))
+        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) | Self::Unverified(all) if all.contains(&node))
     }
 
     /// What `map` calls the members that it names.
@@ -48,6 +58,7 @@ impl Cause {
             Self::Following(_) => format!("repair waits for {servers}"),
             Self::Lost(_) => format!("too many disks are lost: {servers}"),
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
+            Self::Unverified(_) => format!("nothing proves the horizon or the restore shown by {servers}"),
             Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`".into(),
         }
     }

@@ -257,6 +257,7 @@ pub fn facts() -> Vec<Fact> {
             Box::new((credential(Role::Writer).admission, charter())),
         ),
         Fact::Loss(loss()),
+        Fact::FormerMap(map(1).signed().clone()),
     ]
 }
 

@@ -55,6 +55,7 @@ mod slow_clients;
 mod slow_links;
 mod space;
 mod stray_puts;
+mod successors;
 mod swaps;
 mod unreadable_batches;
 mod wired;

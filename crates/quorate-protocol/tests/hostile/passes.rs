@@ -268,3 +268,21 @@ fn known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_i
     group.run(60 * SECOND);
     assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
 }
+
+/// A replica whose horizon keeps moving has a ledger in every commit.
+#[test]
+fn a_ledger_on_its_way_to_the_disk_takes_no_room_from_a_write() {
+    let mut group = Group::with(|tuning| tuning.max_staged_bytes = 64);
+    let writer = group.writer(1);
+    let caller = writer.connect(&mut group, 0);
+    group.send(caller, writer.ceiling(1, 100));
+    group.send(caller, writer.write(put(0, 1)));
+    group.run(SECOND);
+    group.answers(caller);
+    group.commit_time = 100 * MILLISECOND;
+    group.send(caller, writer.ceiling(1, u64::MAX));
+    group.run(10 * MILLISECOND);
+    group.send(caller, writer.write(put(1, 1)));
+    group.run(SECOND);
+    assert_eq!(held(&group, 0, 1), Some(1));
+}

@@ -13,7 +13,7 @@ const DAY: i64 = 86_400 * SECOND as i64;
 
 impl World {
     /// Restarts the servers with this grace, and lets their passes run from now on.
-    fn shorten_grace(&mut self, grace: Micros) {
+    pub(super) fn shorten_grace(&mut self, grace: Micros) {
         let passes = &mut self.plan.replica.passes;
         (passes.grace, passes.acceptor.minimum_lag) = (grace, 100 * MILLISECOND);
         passes.hurried_wait = 0;

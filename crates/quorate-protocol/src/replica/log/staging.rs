@@ -46,6 +46,8 @@ pub(crate) struct Stage {
     /// Where the notes that a later one replaces are in the commit.
     replaceable: BTreeMap<Vec<u8>, usize>,
     bytes: usize,
+    /// Those of them that are ledgers and their certificates.
+    ledger_bytes: usize,
     /// The [`size`] of each namespace's writes. Those from peers count only once it begins.
     sizes: BTreeMap<Namespace, u64>,
     /// When it should go to the disk.
@@ -62,6 +64,7 @@ impl Stage {
             state: None,
             replaceable: BTreeMap::new(),
             bytes: 0,
+            ledger_bytes: 0,
             sizes: BTreeMap::new(),
             due: Micros::MAX,
         }
@@ -111,6 +114,11 @@ impl Staging {
 
     pub(crate) fn bytes(&self) -> usize {
         self.stages().map(|stage| stage.bytes).sum()
+    }
+
+    /// Those of its bytes that no refusal of a request would lessen.
+    pub(crate) fn ledger_bytes(&self) -> usize {
+        self.stages().map(|stage| stage.ledger_bytes).sum()
     }
 
     pub(crate) fn is_disk_full(&self) -> bool {
@@ -184,6 +192,12 @@ impl Staging {
         let length = |note: &Note| note.1.as_ref().map_or(0, Vec::len);
         *bytes = *bytes + length(&note) - length(earlier);
         *earlier = note;
+    }
+
+    /// Adds a ledger, or its certificates, to a commit that is about to begin.
+    pub(crate) fn ledger(&mut self, now: Micros, note: Note) {
+        self.open.ledger_bytes += note.1.as_ref().map_or(0, Vec::len);
+        self.replace_note(now, note);
     }
 
     /// Has the store drop every record of `namespace`, staged ones too.

@@ -186,6 +186,8 @@ pub enum Output {
     Offer(Key),
     /// Ask a writer of the namespace to sign its clock, in a ceiling.
     WantClock(Namespace),
+    /// Send a peer the certificates of the namespace's eras, and its signed ceiling.
+    TellCeiling(NodeId, Namespace),
     /// A peer has sent what no honest one would.
     Offence(NodeId, Offence),
 }

@@ -330,6 +330,7 @@ impl Books {
         let held = self.certificates.0.iter().map(|it| &it.scope);
         mapped().chain(held).any(|it| it.members == certificate.scope.members)
             || mapped().any(|it| certificate.is_witnessed_by(it))
+            || view.former_groups.iter().any(|it| it.covers(&certificate.scope))
     }
 
     /// Takes in a certificate that has been checked, and keeps it for its peers. One of only some of its slots

@@ -57,7 +57,7 @@ use crate::crypto::{Claim, Cluster, SecretKey, Signed};
 use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::bounds::{Bounds, Ceiling};
 use crate::formats::head_start::HeadStarts;
-use crate::formats::horizon::Certificates;
+use crate::formats::horizon::{Certificates, Scope};
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
 use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
@@ -234,6 +234,13 @@ impl Passes {
     pub fn raise_ceiling(&mut self, now: Micros, ceiling: Signed<Ceiling>) {
         if let Some(pass) = self.namespaces.get_mut(&ceiling.body.namespace) {
             pass.books_mut().hear_clock(&ceiling);
+            pass.books_mut().raise_ceiling(now, ceiling);
+        }
+    }
+
+    /// The same for one that a peer has passed on. Its clock may be of any age.
+    pub fn copy_ceiling(&mut self, now: Micros, ceiling: Signed<Ceiling>) {
+        if let Some(pass) = self.namespaces.get_mut(&ceiling.body.namespace) {
             pass.books_mut().raise_ceiling(now, ceiling);
         }
     }
@@ -453,6 +460,18 @@ impl Passes {
         self.start_over();
     }
 
+    /// Says which groups the cluster has had, each with all the slots that it held then.
+    pub fn set_former_groups(&mut self, all: &[Scope]) {
+        let overlaps =
+            |it: &&Scope| it.slots.intersection(&self.view.group().scope.slots).count() > 0;
+        let groups = Vec::from_iter(all.iter().filter(overlaps).cloned());
+        // A session carries each certificate once, and the replica may have passed over theirs.
+        if groups.iter().any(|it| !self.view.former_groups.contains(it)) {
+            self.follower.ask_for_evidence(&self.namespaces);
+        }
+        self.view.former_groups = groups;
+    }
+
     /// Applies an override that the operator has signed for this wait. Returns whether it could.
     pub fn apply_override(&mut self, remedy: &Remedy) -> bool {
         let view = &mut self.view;
@@ -588,6 +607,7 @@ impl Passes {
         if self.review_at <= now.steady {
             self.review_at = now.steady + self.view.settings.lateness;
             self.follow_restores();
+            self.tell_ceilings();
             self.review_damage(host.store());
         }
         let cx = Context { now: now.steady, view: &self.view, host };
@@ -607,6 +627,13 @@ impl Passes {
         let shown = |it: &Pass| Some((it.books().namespace(), it.shown_restore(&self.view)?));
         for (namespace, (era, floor)) in Vec::from_iter(self.namespaces.iter().filter_map(shown)) {
             self.restore(&namespace, era, floor);
+        }
+    }
+
+    fn tell_ceilings(&mut self) {
+        for pass in self.namespaces.iter() {
+            let tell = |peer| Output::TellCeiling(peer, pass.books().namespace());
+            self.outputs.extend(pass.members_behind(&self.view).map(tell));
         }
     }
 

@@ -21,6 +21,8 @@ pub(super) struct View {
     pub(super) seed: u64,
     group: Group,
     scope: Digest,
+    /// The groups that have held any of its slots, by maps that the operator has signed.
+    pub(super) former_groups: Vec<Scope>,
     known: BTreeMap<NodeId, u32>,
     /// Those that the commit in flight makes durable, and those that are.
     in_flight: Option<BTreeMap<NodeId, u32>>,
@@ -64,6 +66,7 @@ impl View {
             seed,
             scope: group.scope.digest(),
             group,
+            former_groups: Vec::new(),
             durable: known.clone(),
             known,
             in_flight: None,
@@ -147,11 +150,6 @@ impl View {
     /// Whether the member's accepts may be those of the next group.
     pub(super) fn is_staying(&self, member: usize) -> bool {
         matches!(&self.group.phase, Phase::Switched { staying } if staying.contains(&self.node_of(member)))
-    }
-
-    /// Whether a scope has the members that it follows, and all of its slots.
-    pub(super) fn is_of_its_members(&self, scope: &Scope) -> bool {
-        scope.members == self.group.scope.members && scope.slots.covers(&self.group.scope.slots)
     }
 
     pub(super) fn may_end_merges(&self) -> bool {

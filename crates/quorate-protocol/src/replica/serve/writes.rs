@@ -38,11 +38,17 @@ impl<S: Storage> Replica<S> {
         self.staging.bytes() + self.serving.writes.unchecked_bytes
     }
 
+    /// Those that count against its bound. Every commit can hold the ledgers of all namespaces, so they could
+    /// keep clients out for good.
+    fn bounded_bytes(&self) -> usize {
+        self.staged_bytes() - self.staging.ledger_bytes()
+    }
+
     /// Whether there is room to stage anything at all. Clients alone can't use it up.
     pub(crate) fn check_room(&self) -> Result<(), Refusal> {
         if self.staging.is_disk_full() {
             Err(Refusal::DiskFull)
-        } else if self.staged_bytes() > 2 * self.tuning.max_staged_bytes {
+        } else if self.bounded_bytes() > 2 * self.tuning.max_staged_bytes {
             Err(Refusal::Overloaded)
         } else {
             Ok(())
@@ -52,7 +58,7 @@ impl<S: Storage> Replica<S> {
     /// Whether `account` may have more bytes wait for the disk.
     fn check_write_budget(&self, account: Account) -> Result<(), Refusal> {
         self.check_room()?;
-        let (total, limit) = (self.staged_bytes(), self.tuning.max_staged_bytes);
+        let (total, limit) = (self.bounded_bytes(), self.tuning.max_staged_bytes);
         let level = Level { total, limit, session_limit: limit / 4 };
         self.serving.writes.budget.has_room(account, level).then_some(()).ok_or(Refusal::Overloaded)
     }

@@ -246,6 +246,7 @@ impl<S: Storage> Replica<S> {
         match (request, peer) {
             (Request::Learn(fact), _) => self.offered(session, fact),
             (Request::Era(certificate), _) => self.offered(session, certificate.into()),
+            (Request::Ceiling(ceiling), Some(peer)) => self.copy_ceiling(peer, *ceiling),
             (Request::Survey { request, known }, None) => self.survey(session, request, &known),
             (Request::Status { request }, _) => self.report(session, request),
             (Request::Facts { request, after, since }, _) => {

@@ -101,6 +101,8 @@ impl<S: Storage> Replica<S> {
         if has_changed {
             let slots = Vec::from_iter(self.sets.each.iter().map(|set| set.duty.slots()));
             self.staging.replace_note(now, Name::Sets.set(&slots));
+            // A set that has ended may have been all that kept a namespace from having an order.
+            self.sets.namespaces.iter().for_each(|it| self.sets.drops.review(*it));
             self.sets.drops.review_all();
         }
         let owned = self.state.owned();

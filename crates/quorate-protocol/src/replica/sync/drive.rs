@@ -123,6 +123,13 @@ impl<S: Storage> Replica<S> {
             pass::Output::Notice(namespace, notice) => self.notify(id, namespace, notice),
             pass::Output::Offer(key) => self.offer(key),
             pass::Output::WantClock(namespace) => self.want_clock(namespace),
+            pass::Output::TellCeiling(peer, namespace) => {
+                let eras =
+                    self.verifier.eras(&namespace).into_iter().flat_map(|it| it.certificates());
+                let ceiling = set.passes.signed_ceiling(&namespace).cloned().map(Box::new);
+                let all = eras.cloned().map(Request::Era).chain(ceiling.map(Request::Ceiling));
+                self.sessions.outputs.extend(all.map(|it| Output::Send(peer, it)));
+            }
             pass::Output::Offence(peer, offence) => self.peers.accuse(peer, offence),
         }
     }
@@ -167,7 +174,7 @@ impl<S: Storage> Replica<S> {
                         Name::Horizon(first, namespace).delete(),
                     ]
                 });
-                ledger.into_iter().chain(horizon).for_each(|it| self.staging.replace_note(now, it));
+                ledger.into_iter().chain(horizon).for_each(|it| self.staging.ledger(now, it));
                 if update.dead.take().is_some() {
                     self.sets.drops.review(namespace);
                 }

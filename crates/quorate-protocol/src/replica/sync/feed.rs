@@ -3,10 +3,12 @@
 use super::duties::Role;
 use crate::crypto::Signed;
 use crate::fact::Topic;
+use crate::formats::bounds::Ceiling;
 use crate::formats::pass;
 use crate::incarnation::Incarnation;
 use crate::map::{NodeId, Phase, SLOTS};
 use crate::replica::fact_table::Listed;
+use crate::replica::pass::Host;
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{MILLISECOND, Micros};
@@ -44,6 +46,26 @@ impl<S: Storage> Replica<S> {
             self.announce();
         }
         self.staging.wait(session, request);
+        Ok(())
+    }
+
+    /// Takes a ceiling from a newcomer to its group. A member that has lost its disk in a switch may have nobody
+    /// to follow until the newcomers have merged from it.
+    pub(crate) fn copy_ceiling(&mut self, peer: NodeId, signed: Signed<Ceiling>) -> Outcome {
+        let Ceiling { namespace, signer, era, .. } = signed.body;
+        let lacks = |set| {
+            self.sets[set].bounds(&namespace).is_some_and(|it| it.ceiling < signed.body.ballot())
+        };
+        if self.peers.is_mate(peer)
+            && self.sets.ids().any(lacks)
+            && self.could_sign(&namespace, &signer, era)
+        {
+            let is_signed = signed.is_by(&self.state.map.cluster, &signer);
+            is_signed.then_some(()).ok_or(Denial::Violation)?;
+            for set in &mut self.sets.each {
+                set.passes.copy_ceiling(self.now.steady, signed.clone());
+            }
+        }
         Ok(())
     }
 

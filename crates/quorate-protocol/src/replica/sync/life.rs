@@ -115,8 +115,9 @@ impl<S: Storage> Replica<S> {
     }
 
     pub(crate) fn stage_map(&mut self, map: Map) {
-        let condition = self.next.identity.condition;
+        let (condition, old) = (self.next.identity.condition, self.next.map.clone());
         self.next.install(map);
+        self.keep_former_map(&old);
         self.staging.note(self.now.steady, Name::Map.set(self.next.map.signed()));
         self.end_reservation();
         self.staging.keep_only(self.stored_slots());
@@ -157,6 +158,7 @@ impl<S: Storage> Replica<S> {
         }
         self.staging.keep_only(self.stored_slots());
         self.share_incarnations();
+        self.share_former_groups();
         self.review_emergency();
         // A set may now follow another group, with another restore.
         self.for_each_set(|replica, set| {

@@ -5,6 +5,7 @@
 //! | `life` | Incarnations and maps, and what follows once they are on disk |
 //! | `duties` | Which sets of slots a map gives it, and which group it follows for each |
 //! | `sets`, `ledgers`, `arrange` | The passes of each set, and how they are split and joined |
+//! | `former` | The groups that held those slots before |
 //! | `guests` | Namespaces that have readers and have never had a writer |
 //! | `drive`, `check` | Commits, polls and signature checks for those passes |
 //! | `peers`, `follower`, `neighbour` | Its sessions to peers: standings, fences and facts |
@@ -23,6 +24,7 @@ mod drops;
 mod duties;
 mod feed;
 mod follower;
+mod former;
 mod guests;
 pub(super) mod ledgers;
 mod leftovers;

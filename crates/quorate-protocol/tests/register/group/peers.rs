@@ -187,6 +187,7 @@ impl Group {
                 self.at(due, Event::Checked(node, self.member(node).starts, check.run()));
             }
             Output::Offer(key) => self.offer(node, key),
+            Output::TellCeiling(..) => {}
             Output::WantClock(namespace) => self.ask_clock(node, namespace),
             Output::Offence(peer, offence) => {
                 assert!(

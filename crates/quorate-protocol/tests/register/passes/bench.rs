@@ -368,7 +368,7 @@ impl Bench {
                 }
                 Output::Offer(key) => self.offers.push(key),
                 Output::Offence(_, offence) => self.offences.push(offence),
-                Output::WantClock(_) | Output::Notice(..) => {}
+                Output::WantClock(_) | Output::TellCeiling(..) | Output::Notice(..) => {}
             }
         }
         self.is_committing |= self.member.begin_commit(self.now);

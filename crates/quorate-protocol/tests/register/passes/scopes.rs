@@ -6,6 +6,7 @@ use quorate_protocol::formats::horizon::{Endorsement, HorizonCertificate, Scope}
 use quorate_protocol::formats::pass::Request;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{NodeId, SlotSet};
+use quorate_protocol::replica::pass::Cause;
 use quorate_protocol::time::SECOND;
 
 use super::bench::{Bench, PEERS, endorsement};
@@ -55,6 +56,7 @@ fn a_group_that_a_liar_has_made_up_certifies_nothing() {
     for servers in [[0, 1, 8, 9], [0, 1, 1, 1], [6, 7, 8, 9]] {
         let bench = merge_beside(vec![certificate(servers, all(), 15)]);
         assert_eq!(bench.member.bounds().horizon.ballot, Ballot::ZERO, "{servers:?}");
+        assert_eq!(bench.cause(), Some(Cause::Unverified(vec![NodeId(1)])));
     }
 }
 
@@ -89,4 +91,20 @@ fn a_removed_groups_last_horizon_is_taken_by_a_member_that_has_an_earlier_one() 
     bench.peer(1).evidence.certificates.0.push(certificate(removed, all(), 15));
     bench.run();
     assert_eq!(bench.member.bounds().horizon.ballot, ballot(15));
+}
+
+#[test]
+fn a_former_group_certifies_only_the_slots_that_it_held() {
+    for (held, horizon) in [(all(), ballot(15)), (half(0), Ballot::ZERO)] {
+        let shown = certificate([6, 7, 8, 9], all(), 15);
+        let mut bench = merge_beside(vec![shown.clone()]);
+        bench.member.passes.set_former_groups(&[Scope { slots: held, ..shown.scope.clone() }]);
+        bench.peer(1).requests.clear();
+        bench.peer(1).evidence.certificates.0.push(shown);
+        bench.run();
+        let asks_again =
+            |it: &Request| matches!(it, Request::Pull { again, .. } if again.contains(&NAMESPACE));
+        assert!(bench.peer(1).requests.iter().any(asks_again));
+        assert_eq!(bench.member.bounds().horizon.ballot, horizon);
+    }
 }

@@ -336,3 +336,41 @@ fn a_namespace_in_which_a_needed_peer_cannot_count_holds_up_no_other() {
     assert!(!votes_in_the_end(&mut bench));
     assert!(bench.member.passes.has_resumed(bench.now));
 }
+
+/// Peer 3 lies. It serves its peers and turns clients away, so a writer needs the lost disk's vote after all.
+#[test]
+fn a_lost_disk_stops_waiting_for_a_writer_that_tries_in_vain() {
+    let mut bench = merging(Lost, [Voting; 3]);
+    bench.peer(1).hold(&put(10), Final);
+    bench.peer(1).stance.bounds.endorsed = ballot(15);
+    assert!(!votes_in_the_end(&mut bench), "no writer has tried");
+    bench.raise_ceiling(ballot(30));
+    assert!(!votes_in_the_end(&mut bench), "a writer has tried only once");
+    bench.run();
+    bench.raise_ceiling(ballot(40));
+    assert!(votes_in_the_end(&mut bench), "the merge never ends");
+    assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+    assert_eq!(bench.member.bounds().endorsed, ballot(15));
+}
+
+/// The newcomer's own group was restored, from copies on which it had these slots.
+#[test]
+fn a_restored_newcomer_merges_from_a_group_that_was_not_restored() {
+    for is_of_old_group in [false, true] {
+        let (mut bench, first) = (Bench::with(4, quick()), Ballot::first_of(Era(2)));
+        let mut ledger = Ledger::new(Lost);
+        ledger.restore(Era(2), Ballot::ZERO);
+        bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
+        bench.start(None);
+        if is_of_old_group {
+            bench.member.passes.restore(&NAMESPACE, Era(2), Ballot::ZERO);
+        }
+        bench.each(PEERS, |peer| {
+            (peer.stance.bounds.ceiling, peer.stance.bounds.minimum) = (first, first);
+            peer.hold(&put(10), Final);
+        });
+        enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+        assert_eq!(bench.member.passes.has_merged(), !is_of_old_group);
+        assert_eq!(bench.top().0.is_absent(), is_of_old_group);
+    }
+}

@@ -104,6 +104,12 @@ impl Follower {
         }
     }
 
+    /// Has each open session carry all its evidence again.
+    pub(super) fn ask_for_evidence(&mut self, namespaces: &Namespaces) {
+        let open = self.peers.values_mut().filter(|peer| peer.is_open);
+        open.for_each(|peer| peer.again.extend(namespaces.names()));
+    }
+
     pub(super) fn removed(&mut self, namespace: &Namespace) {
         self.lookups.retain(|other| other != *namespace);
         self.peers.values_mut().for_each(|peer| _ = peer.again.remove(namespace));

@@ -21,6 +21,8 @@ use crate::time::{Micros, Now};
 
 /// How many of the lowest overdue tops are looked up at a time.
 const OVERDUE: usize = 4096;
+/// For how many times the lateness a lost disk lets writers try to decide a key without its vote.
+const WRITERS_TIME: Micros = 10;
 
 impl Pass {
     /// Does what is due. The watermark moves at most once in a `tick`. Returns when to poll again.
@@ -147,6 +149,7 @@ impl Pass {
             self.moved_at = cx.now;
         }
         if self.books.is_merging() {
+            self.watch_writers(cx.now, has_risen);
             self.end_merge(view, &covers, has_everyone);
             if std::mem::take(&mut self.has_gained)
                 || !self.has_basis(view, |at, _| cx.host.is_voting(view.node_of(at)))
@@ -203,7 +206,7 @@ impl Pass {
         let claims = claims(view, &self.books, &self.sources).into_iter();
         let left = view.faults().reached_by_honest(claims.filter(|it| !view.is_staying(it.0)));
         let certificates = self.books.certificates().0.iter();
-        let certified = certificates.filter(|it| view.is_of_its_members(&it.scope));
+        let certified = certificates.filter(|it| it.scope.covers(&view.group().scope));
         certified.map(|it| it.horizon().ballot).chain(left).max().unwrap_or_default()
     }
 
@@ -263,6 +266,17 @@ impl Pass {
         !self.comparison.is_scanning() && (has_missed_drops || is_overdue)
     }
 
+    /// Notes for how long writers have been at work, as their ceilings show, and have left an offered key undecided.
+    fn watch_writers(&mut self, now: Micros, has_risen: bool) {
+        let ceiling = self.books.acceptor.staged_ceiling();
+        let is_news = std::mem::replace(&mut self.last_ceiling, ceiling) < ceiling;
+        if has_risen || self.agenda.offered().is_none() {
+            self.writers_seen = None;
+        } else if is_news {
+            self.writers_seen.get_or_insert((now, now)).1 = now;
+        }
+    }
+
     fn end_merge(&mut self, view: &View, covers: &[Cover], has_everyone: bool) {
         let (faults, own) = (view.faults(), self.books.latest());
         // Nobody endorses after a switch. The next group needs only watermarks that back its horizon.
@@ -277,7 +291,10 @@ impl Pass {
         let votes = |it: &&Cover| {
             it.condition == Condition::Voting && !view.allowances.declared.contains(&it.member)
         };
+        // Nor need they serve clients.
+        let is_long = |(first, last)| first + WRITERS_TIME * view.settings.lateness <= last;
         let may_wait = own.condition == Condition::Lost
+            && !self.writers_seen.is_some_and(is_long)
             && !view.allowances.is_salvage
             && faults.is_quorum(covers.iter().filter(votes).map(|it| it.member));
         let endorsed = if faults.is_quorum(merged_voters(covers, watermark))
@@ -335,6 +352,18 @@ impl Pass {
         let is_shown =
             |it: &_| view.faults().include_honest(members().filter(|at| of(*at) == Some(*it)));
         members().filter_map(of).find(is_shown)
+    }
+
+    /// The members whose answers can't count, since they lack an era or a ceiling that the replica has. Nobody
+    /// follows a replica outside the group, so it must tell them.
+    pub(in crate::replica::pass) fn members_behind(
+        &self,
+        view: &View,
+    ) -> impl Iterator<Item = NodeId> {
+        let is_behind = |it: &Stance| it.bounds.minimum.max(it.bounds.ceiling) < self.floor();
+        let needed = (0..view.size()).filter(|_| view.me().is_none() && self.books.is_merging());
+        let behind = needed.filter(move |at| self.session(*at).stance().is_some_and(is_behind));
+        behind.map(|at| view.node_of(at))
     }
 
     pub(in crate::replica::pass) fn may_vouch(&self, view: &View) -> bool {
@@ -401,9 +430,7 @@ impl Pass {
         let declared = view.allowances.declared.iter().copied();
         let others = (0..view.size()).filter(is_exhausted).chain(declared);
         let voters = conditions().filter(|it| it.1 == Condition::Voting).map(|it| it.0);
-        let is_estranged = |at: &usize| {
-            self.session(*at).listed().is_some() && self.listed_horizon(view, *at).is_none()
-        };
+        let is_estranged = |at: &usize| self.is_estranged(view, *at);
         let is_heard = |at: usize| {
             conditions().any(|it| it.0 == at)
                 || self.session(at).stance().is_some() && !is_estranged(&at)
@@ -431,6 +458,11 @@ impl Pass {
             && (if view.me().is_some() { is_to_blame } else { faults.is_quorum(merged) })
             && faults.is_quorum(others.chain(ahead()))
             && (lacks_voters || needs_writer && !self.agenda.has_fresh())
+    }
+
+    /// Whether a member's listing has ended, and can't count for its horizon or its restore.
+    fn is_estranged(&self, view: &View, member: usize) -> bool {
+        self.session(member).listed().is_some() && self.listed_horizon(view, member).is_none()
     }
 
     fn cause(&self, cx: Context) -> Option<Cause> {
@@ -461,12 +493,17 @@ impl Pass {
                 .iter()
                 .any(|it| it.member == *at && it.condition == Condition::Voting && is_ahead(it))
         };
+        let estranged = || undeclared().filter(|at| self.is_estranged(view, *at));
+        let voters = covers.iter().filter(|it| it.condition == Condition::Voting);
+        let has_voters = view.faults().is_quorum(voters.map(|it| it.member));
         Some(if cx.host.is_full(&self.books.namespace()) {
             Cause::Full
         } else if self.books.is_merging() && !view.admits(conditions()) {
             Cause::Lost(nodes(&mut view.lost(conditions()).into_iter()))
         } else if let Some(losers) = self.agenda.losers().filter(|_| self.books.is_merging()) {
             Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
+        } else if !has_voters && estranged().next().is_some() {
+            Cause::Unverified(nodes(&mut estranged()))
         } else if let Some(id) = self.agenda.offered() {
             Cause::Undecided(id)
         } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {

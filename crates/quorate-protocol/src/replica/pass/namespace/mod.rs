@@ -47,6 +47,12 @@ pub(super) struct Pass {
     has_gained: bool,
     /// When it last had, or lacked the members that any namespace's would.
     unblamed_at: Micros,
+    /// Its ceiling at the last tick.
+    last_ceiling: Ballot,
+    /// When that first rose, and last, while its merge has waited for a writer.
+    writers_seen: Option<(Micros, Micros)>,
+    /// If the replica is outside the group, the first ballot of that group's last restore.
+    group_restored: Option<Ballot>,
     next_tick: Micros,
     last_shown: Option<Shown>,
 }
@@ -68,6 +74,9 @@ impl Pass {
             moved_at: cx.now,
             has_gained: false,
             unblamed_at: cx.now,
+            last_ceiling: Ballot::ZERO,
+            writers_seen: None,
+            group_restored: None,
             next_tick: 0,
             last_shown: None,
         };
@@ -120,6 +129,7 @@ impl Pass {
         }
         self.unchecked = Hints::new(view.seed);
         (self.has_merged, self.has_forgotten_keys) = (false, false);
+        self.group_restored = view.me().is_none().then(|| self.group_restored.unwrap_or_default());
         if view.me().is_none() {
             self.books.begin_merge(Condition::Lost);
         }
@@ -146,6 +156,7 @@ impl Pass {
 
     /// Returns whether the restore is news. Nothing that was learned before it may count then.
     pub(super) fn restore(&mut self, era: Era, floor: Ballot) -> bool {
+        self.group_restored = self.group_restored.map(|it| it.max(Ballot::first_of(era)));
         let is_news = self.books.restore(era, floor);
         if is_news {
             self.endorser = Endorser::default();
@@ -216,9 +227,11 @@ impl Pass {
 
     /// Whether no restore lies between the member and the replica. One that the member's horizon has passed
     /// is over, and slots that have moved since may carry another group's.
+    ///
+    /// A replica outside the group may bring a restore of its own, which erased nothing that the group holds.
     fn shares_history(&self, stance: &Stance) -> bool {
         let own = self.books.latest().restored;
-        stance.restored == own
+        (self.group_restored.unwrap_or(own).min(own)..=own).contains(&stance.restored)
             || stance.bounds.horizon.ballot >= stance.restored.max(own)
             || *stance == Stance::vacant()
     }
