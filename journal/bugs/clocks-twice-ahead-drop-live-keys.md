@@ -37,3 +37,7 @@ The split ends when the slow clock reaches the key's discard time. Until then, a
 `no_2f_members_drop_a_key_under_a_horizon_from_the_future` failed before the fix. Its mutant is `one-honest-member-gives-the-time`.
 
 `a_member_whose_clock_is_slow_drops_a_key_on_the_word_of_three_peers` used to demand a drop on the word of two, which is this bug. Two of the bench's scripted peers now confirm any time, where one did, so that the older tests still turn on the member's own clock.
+
+On real processes, the earlier tester's script was changed to put two servers and a gateway ahead the second time. All 20 live keys were lost before the fix, and none in three runs after it. Its control passed.
+
+The simulator passed seeds 0 to 2,599. Of 1,200 with `--eras`, two ran out of time, and neither for a drop. One was a merge that stalled in a switch. In the other the simulated owner slept between the keys of a rotation, whose calls took 5 s in all.

@@ -29,3 +29,5 @@ A liar that stays silent, or shows a watermark below a horizon that f+1 members 
 ## Tests and cost
 
 `one_members_horizon_casts_no_doubt_on_copies_that_have_merged` shows the fix, and `one_members_horizon_makes_no_copy_outdated` that the doubt stays beside an unmerged member. The mutant is `restore-ignores-a-later-copy`. A survey's report is one byte longer.
+
+The tester's script, changed to demand that the command succeeds, passed three times, as did its control. It was not run again without the fix. The simulator's operator has no such check, so no sweep covers it.

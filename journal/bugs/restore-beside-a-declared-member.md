@@ -29,3 +29,7 @@ No rule of the replicas changed. They reach the state that `undeclare` gives, in
 
 `a_restore_beside_a_declared_member_serves_readers` was expected to fail until now. It also starts the dead server again, on an empty disk.
 The command lists the servers' facts once more. A declared member that has come back needs `undeclare` first, or the flag.
+
+If the declaration comes after the command, `status` now says to run the command again, and the command no longer promises that a namespace finishes by itself. `status_ends_a_restore_whose_command_came_before_the_declaration` follows that advice.
+
+The tester's script failed before the fix, and then passed three times, as did its control.

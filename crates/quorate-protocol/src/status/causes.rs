@@ -59,7 +59,7 @@ impl Cause {
             Self::Lost(_) => format!("too many disks are lost: {servers}"),
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
             Self::Unverified(_) => format!("nothing proves the horizon or the restore shown by {servers}"),
-            Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`".into(),
+            Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`. If the group has just been restored, run `quorate cluster restore` again".into(),
         }
     }
 }

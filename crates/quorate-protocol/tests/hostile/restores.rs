@@ -85,6 +85,14 @@ fn order(group: &mut Group, request: &Request) {
     group.run(5 * MILLISECOND);
 }
 
+/// Gives a member an override, if it waits.
+fn end_wait(group: &mut Group, member: usize, remedy: incarnation::Remedy) {
+    let Some(wait) = group.replicas[member].status().wait else { return };
+    let body = incarnation::Override { node: group.node(member), ticket: wait.ticket, remedy };
+    let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
+    order(group, &Request::Override { request: 1, order: signed });
+}
+
 /// Offers the restore of the group `restored`.
 fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
     let (namespace, remedy) = (group.writer(1).namespace, Remedy::Restore { floor: Ballot::ZERO });
@@ -217,6 +225,23 @@ fn a_peer_that_was_rebuilt_from_intact_disks_releases_a_moved_server() {
 }
 
 #[test]
+fn members_that_are_released_during_their_salvage_stay_released() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "copied");
+    let mut copies = Vec::from_iter((0..3).map(|_| Default::default()));
+    copies.push(group.disks[3].copy());
+    group.restore(copies, Origin::Restored);
+    group.run(LONG_AGO);
+    release(&mut group);
+    group.run(SECOND);
+    group.set_script(|_, _, _| MILLISECOND);
+    (0..4).for_each(|member| end_wait(&mut group, member, incarnation::Remedy::Salvage));
+    group.run(LONG_AGO);
+    assert!((0..4).all(|member| group.is_voting(member)));
+    assert!((0..4).all(|member| !is_held(&group, member)));
+}
+
+#[test]
 fn released_peers_release_no_copy_that_lacks_the_restores_era() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Copied);
     group.set_script(|_, _, reply| match reply {
@@ -341,13 +366,9 @@ fn a_write_from_before_an_era_that_a_member_has_missed_outlives_a_liar_and_a_los
     group.restart(2);
     group.wipe(1);
     group.run(LONG_AGO);
-    if let Some(wait) = group.replicas[1].status().wait {
-        let remedy = incarnation::Remedy::Declare(vec![group.node(2)]);
-        let body = incarnation::Override { node: group.node(1), ticket: wait.ticket, remedy };
-        let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
-        order(&mut group, &Request::Override { request: 1, order: signed });
-        group.run(LONG_AGO);
-    }
+    let declaration = incarnation::Remedy::Declare(vec![group.node(2)]);
+    end_wait(&mut group, 1, declaration);
+    group.run(LONG_AGO);
     let writer = group.writer(1);
     let mut wired = Wired::join(group, &writer, 0);
     wired.up.speeds[3] = 0;

@@ -106,8 +106,8 @@ impl Restore {
         let unfinished = admin.await_recovery(&mut inventory, timeout)?;
         for (namespace, why) in &unfinished {
             note(format_args!(
-                "namespace {namespace} will finish by itself. Its listings, backups and read-only clients wait for \
-                 that. A server says that {why}"
+                "namespace {namespace} has yet to finish. Its listings, backups and read-only clients wait for \
+                 that. A server says that {why}. `quorate cluster status` shows whether it needs you"
             ));
         }
         let count = inventory.namespaces().count();

@@ -581,6 +581,32 @@ fn a_restore_beside_a_declared_member_serves_readers() {
     assert_eq!(dev.run("list").ok().lines().count(), KEYS);
 }
 
+#[test]
+fn status_ends_a_restore_whose_command_came_before_the_declaration() {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    await_records(&dev, KEYS);
+    dev.stop();
+    let nodes = &dev.manifest().nodes[..3];
+    nodes.iter().for_each(|node| _ = mark(node).ok());
+    let _running: Vec<_> = nodes.iter().map(|node| dev.restart(node)).collect();
+    let advises = |text| {
+        eventually(text, || {
+            String::from_utf8_lossy(&dev.run("cluster status").stdout).contains(text)
+        })
+    };
+    let restore = "cluster restore --group 0 --accept-deleted-keys";
+    eventually("the command refers to the status", || {
+        let ran = dev.run(&format!("{restore} --timeout 2s"));
+        ran.code == 0 && ran.stderr.contains("quorate cluster status")
+    });
+    advises("declare --group 0 --faulty node-3");
+    dev.run("declare --group 0 --faulty node-3").ok();
+    advises("`quorate cluster restore` again");
+    dev.run(restore).ok();
+    eventually("it lists", || dev.run("list").code == 0);
+}
+
 /// Beside a liar, a new server that passed for intact would release the copies.
 #[test]
 fn a_server_that_joins_unmarked_copies_waits_with_them() {

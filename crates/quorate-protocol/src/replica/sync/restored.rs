@@ -22,6 +22,7 @@ impl<S: Storage> Replica<S> {
         if self.state.map.epoch() < epoch {
             return Err(Refusal::Inapplicable.into());
         }
+        self.sets.is_released = true;
         self.admit_clients();
         self.sessions.reply(session, Reply::Done { request });
         Ok(())
@@ -35,6 +36,8 @@ impl<S: Storage> Replica<S> {
     pub(super) fn review_origin(&mut self) {
         let has_witnesses = |members: &Vec<NodeId>| self.has_honest(members, Self::is_witness);
         match self.sets.origin {
+            // It has the restore's eras, whatever its peers were when it last listed them.
+            _ if self.sets.is_released => {}
             Origin::Own if self.is_being_filled() && self.has_listed_copies() => {
                 self.sets.origin = Origin::Copied;
                 self.staging.note(self.now.steady, Name::FromCopies.set(&true));

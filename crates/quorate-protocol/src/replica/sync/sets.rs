@@ -72,6 +72,8 @@ pub(crate) struct Sets {
     pub(super) drops: Drops,
     /// While the disk counts as a copy, only its group is answered.
     pub(crate) origin: Origin,
+    /// Whether the operator has ended a restore of this disk since the replica started.
+    pub(super) is_released: bool,
 }
 
 impl Sets {
