@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
-use quorate_lab::{bench, chaos, cluster, demo, history};
+use quorate_lab::{bench, chaos, cluster, crowd, demo, history};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,7 @@ enum Command {
     Demo(demo::Args),
     Bench(Box<bench::Args>),
     Report(bench::ReportArgs),
+    Crowd(crowd::Args),
     /// One of the bench's client processes.
     #[command(hide = true)]
     BenchWorker,
@@ -54,6 +55,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => args.run(),
         Command::Bench(args) => args.run(),
         Command::Report(args) => args.run(),
+        Command::Crowd(args) => args.run(),
         Command::BenchWorker => bench::worker(),
         Command::Sim(args) => args.run(),
         Command::Trial(args) => args.run(),
