@@ -85,3 +85,12 @@ return {bit.tohex(255), bit.tohex(-1, -4), bit.tohex(0x1234, 2), bit.tohex(1, 20
 return {struct.pack(">HhBb", 258, -2, 255, -1), struct.pack("<i2I4lL", -2, 3, -4, 5), struct.pack("dLc0", 1.5, 3, "abc"), struct.pack("sxc2f", "a", "bcd", 0.5), struct.size("bi2dc3")}
 return struct.pack("I4>Hb<LB", -1, 65537, 200, -2, 1.9)
 return {{struct.unpack("dLc0", struct.pack("dLc0", 2, 3, "abc"))}, {struct.unpack(">Hs x c", "\1\2ab\0\0z")}, {struct.unpack("b", "\1\255", 2)}}
+
+-- What Lua 5.1 and cjson take, and stricter ones refuse
+local t = cjson.decode('[1., -.5, 01, +2, 0x10, 1e999, -Infinity, 1.e2]') return table.concat(t, " ")
+return {cjson.decode('"\t\200\\u00e9\\ud83d\\ude00\\u0000\\/"'), cjson.decode('12\0x'), (pcall(cjson.decode, '1\0'))}
+local t = {} for i, s in ipairs({'.5', '1e', '[1,]', '{"a":1,}', '{1:1}', '"\\ud800"', '"\\x"', '1 2', 'nul', '[1'}) do t[i] = pcall(cjson.decode, s) end return t
+return {("abc"):gsub("b", "100%"), ("abc"):gsub("b", {b = 1 / 3}), (("abc"):gsub("b", function() return 0.1 + 0.2 end))}
+return {("a\0b"):match("a\0("), ("a\0."):find("\0."), ("ab"):find("", 9), ("ab"):match("x*", "9"), ("a%g"):find("%%g")}
+return {struct.pack("s", "a\0b"), table.concat({1, 2, 3}, "", 1.5, 2.5), string.format(1 / 3), bit.tobit(1 / 0)}
+return {cmsgpack.unpack_limit("\1\2\3", 1.5, 1.5)}

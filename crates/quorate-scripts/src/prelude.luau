@@ -76,28 +76,57 @@ for name, call in pick(string, "byte sub") do
     end
 end
 
--- In a replacement, Lua 5.1 takes any character after a percent sign for itself.
+-- In a replacement, Lua 5.1 takes any character after a percent sign for itself, and the end for a zero byte.
 local function unescape(character)
-    return if string.find(character, "[%d%%]") then nil else character
+    return if character == "" then "\0" elseif string.find(character, "[%d%%]") then nil else character
 end
 
 local function replacement(value)
-    return if type(value) == "string" then (gsub(value, "%%(.)", unescape)) else text(value)
+    if type(value) == "function" or type(value) == "table" then
+        return function(...)
+            return text(if type(value) == "table" then value[...] else value(...))
+        end
+    end
+    return if type(value) == "string" then (gsub(value, "%%(.?)", unescape)) else text(value)
+end
+
+-- Lua 5.1's pattern ends at a zero byte, and has no class `%g`.
+local function old_pattern(pattern)
+    pattern = string.match(pattern, "^%Z*")
+    for class in gmatch(pattern, "%%(.)") do
+        if class == "g" or class == "G" then
+            native.unsupported()
+        end
+    end
+    return pattern
 end
 
 for name, call in pick(string, "find gmatch gsub match") do
-    strings[name] = function(subject, pattern, third, ...)
+    strings[name] = function(subject, pattern, third, fourth)
         subject, pattern = text(subject), text(pattern)
         if type(subject) == "string" and type(pattern) == "string" and #subject * #pattern > 4096 then
             native.search(#subject * #pattern)
         end
-        return call(subject, pattern, if call == gsub then replacement(third) else position(third), ...)
+        if type(pattern) == "string" then
+            if name == "find" and (fourth or not string.find(pattern, "^%Z-[$%%(*+.?[^-]")) then
+                fourth = true
+            else
+                pattern = old_pattern(pattern)
+            end
+        end
+        if call == gsub then
+            return call(subject, pattern, replacement(third), position(fourth))
+        end
+        -- A search that would begin past the end begins there.
+        local first = tonumber(third) and math.min(third, string.len(subject) + 1)
+        return call(subject, pattern, position(first or third), fourth)
     end
 end
-strings.gfind = strings.gmatch
+strings.gfind, strings.dump = strings.gmatch, native.unsupported
 
 function strings.format(template, ...)
     local values, at = table.pack(...), 0
+    template = text(template)
     for kind in gmatch(template, "%%[^%a%%]*(.)") do
         at += if kind == "%" then 0 else 1
         if kind == "s" or kind == "q" then
@@ -107,11 +136,19 @@ function strings.format(template, ...)
     return format(template, unpack(values, 1, values.n))
 end
 
-local tables = pick(table, "foreach foreachi getn insert maxn remove")
+local tables = pick(table, "foreach foreachi getn maxn remove")
+
+-- Below the first place, Lua 5.1 moves the elements and Luau does not.
+function tables.insert(list, ...)
+    if select("#", ...) == 2 and (tonumber((...)) or 1) < 1 and next(list) ~= nil then
+        native.unsupported()
+    end
+    table.insert(list, ...)
+end
 
 function tables.concat(list, separator, first, last)
     local texts = {}
-    first, last = first or 1, last or #list
+    first, last = math.modf(first or 1), math.modf(last or table.getn(list))
     for at = first, last do
         texts[#texts + 1] = text(rawget(list, at)) or error(`invalid value at index {at} in table for 'concat'`)
     end
@@ -270,10 +307,10 @@ function redis.replicate_commands()
 end
 
 function redis.set_repl(...)
-    local flags = tonumber((...))
+    local flags = tonumber((...)) or 0
     if select("#", ...) ~= 1 then
         fail("server.set_repl() requires one argument.")
-    elseif not flags or flags < redis.REPL_NONE or flags > redis.REPL_ALL then
+    elseif flags < redis.REPL_NONE or flags > redis.REPL_ALL then
         fail("Invalid replication flags. Use REPL_AOF, REPL_REPLICA, REPL_ALL or REPL_NONE.")
     end
 end
@@ -288,7 +325,8 @@ end
 local ROUNDER = 2 ^ 52 + 2 ^ 51
 
 local function unsigned(number)
-    return (number + ROUNDER - ROUNDER) % 2 ^ 32
+    local bits = (number + ROUNDER - ROUNDER) % 2 ^ 32
+    return if bits == bits then bits else 0
 end
 
 local bit = {}
@@ -328,7 +366,7 @@ local function fields(layout)
         for code, size in next_field do
             if code == "<" or code == ">" or code == "=" then
                 order = code
-            elseif string.find("bBhHlLTiIfdscx", code, 1, true) then
+            elseif string.find("bBhHlLTiIfdscx", code, 1, true) and (code == "c" or (tonumber(size) or 0) <= 8) then
                 return code, size, order .. (if code == "s" then "z" elseif code == "T" then "L" else code) .. size
             else
                 native.unsupported()
@@ -352,10 +390,13 @@ function struct.pack(layout, ...)
         elseif string.find("bBhHlLTiI", code, 1, true) then
             -- A number that does not fit loses its high bits.
             local bytes, whole = string.packsize(option), math.modf(value)
+            if not (whole >= -2 ^ 63 and whole < 2 ^ 64) then
+                native.unsupported()
+            end
             whole = if bytes < 8 then whole % 256 ^ bytes else whole
             table.insert(parts, string.pack(`{string.sub(option, 1, 1)}{if whole < 0 then "i" else "I"}{bytes}`, whole))
         else
-            table.insert(parts, string.pack(option, if code == "s" then text(value) else value))
+            table.insert(parts, if code == "s" then strings.sub(value, 1) .. "\0" else string.pack(option, value))
         end
     end
     return table.concat(parts)
@@ -363,10 +404,13 @@ end
 
 function struct.unpack(layout, packed, at)
     local values = {}
-    at = at or 1
+    at = math.modf(at or 1)
+    if at < 1 then
+        error("offset must be 1 or greater", 0)
+    end
     for code, size, option in fields(layout) do
         if code == "c" then
-            option = "c" .. (if size == "0" then table.remove(values) else tonumber(size) or 1)
+            option = "c" .. (if size == "0" then math.modf(table.remove(values)) else tonumber(size) or 1)
         end
         local value, after = string.unpack(option, packed, at)
         if code == "x" then
@@ -427,7 +471,7 @@ function globals.tostring(value)
 end
 
 function globals.setmetatable(object, metatable)
-    if type(metatable) == "table" and rawget(metatable, "__concat") then
+    if type(metatable) == "table" and (rawget(metatable, "__concat") or rawget(metatable, "__len")) then
         native.unsupported()
     end
     return setmetatable(object, metatable)
@@ -474,8 +518,6 @@ local function describe(failure)
     local message = if type(failure) == "table" then rawget(failure, "err") else "ERR " .. tostring(caught(failure))
     if type(message) ~= "string" then
         message = "ERR unknown error"
-    elseif string.find(message, native.not_strict, 1, true) then
-        native.unsupported()
     end
     message = gsub(string.sub(message, 1, 4096), "attempt to modify a readonly", "Attempt to modify a readonly")
     return { message, debug.info(level, "l") }

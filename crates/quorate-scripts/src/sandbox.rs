@@ -80,7 +80,6 @@ impl Sandbox {
         native.set("version", REDIS_VERSION)?;
         native.set("version_number", REDIS_VERSION_NUMBER)?;
         native.set("null", Value::NULL)?;
-        native.set("not_strict", json::NOT_STRICT)?;
         native.set("cjson", json::library(&lua, &meter, &json)?)?;
         native.set("cmsgpack", msgpack::library(&lua, &meter)?)?;
         let sha1hex = |lua: &Lua, text: LuaString| lua.create_string(digest_of(&text.as_bytes()));

@@ -71,7 +71,8 @@ fn a_script_reaches_only_what_is_listed() {
     let globals = "ARGV KEYS _G _VERSION __join assert bit cjson cmsgpack collectgarbage coroutine \
         error gcinfo getmetatable ipairs math next os pairs pcall rawequal rawget rawset redis select server \
         setmetatable string struct table tonumber tostring type unpack xpcall";
-    let strings = "byte char find format gfind gmatch gsub len lower match rep reverse sub upper";
+    let strings =
+        "byte char dump find format gfind gmatch gsub len lower match rep reverse sub upper";
     assert_eq!(names("_G"), Reply::text(globals));
     assert_eq!(names("os"), Reply::text("clock"));
     assert_eq!(names("string"), Reply::text(strings));
@@ -91,6 +92,11 @@ fn what_only_redis_has_stops_the_run() {
         "cjson.encode_sparse_array(true, 1)",
         "loadstring('')",
         "setmetatable({}, {__concat = type})",
+        "setmetatable({}, {__len = type})",
+        "string.dump(type)",
+        "string.match('a', '%g')",
+        "table.insert({1}, 0, 2)",
+        "struct.pack('i16', 1)",
         "struct.pack('!4i', 1)",
         "string.find(string.rep('a', 300), string.rep('a?', 300))",
         "math.random(1e10)",
@@ -105,11 +111,14 @@ fn what_only_redis_has_stops_the_run() {
 
 #[test]
 fn json_that_only_redis_takes_does_not_end_a_script_halfway() {
-    for json in ["NaN", "[nan]", "-Infinity", "[1,\\n inf]", "0x10", "+1", "01", "1e999", "\"\\t\""]
+    for json in
+        ["1.", "NaN", "[nan]", "-Infinity", "[1,\\n inf]", "0x10", "+1", "01", "1e999", "\"\\t\""]
     {
-        let source = format!("cjson.decode('{json}')");
-        assert_eq!(run_seeded(&source, 0, ample()).0, Err(Stop::Unsupported), "{json}");
-        assert_eq!(run(&format!("return not pcall(function() {source} end)")), Reply::Integer(1));
+        assert_eq!(
+            run(&format!("return cjson.decode('{json}') ~= nil")),
+            Reply::Integer(1),
+            "{json}"
+        );
     }
     for json in ["", "not json", "{a:1}", "[1,]"] {
         error(&format!("cjson.decode('{json}')"));

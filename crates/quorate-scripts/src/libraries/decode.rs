@@ -1,6 +1,5 @@
 //! Builds Lua values from what a decoder of JSON or MessagePack finds.
 
-use std::borrow::Cow;
 use std::cell::Cell;
 use std::fmt;
 
@@ -17,8 +16,6 @@ pub(super) struct Builder<'a> {
     lua: &'a Lua,
     meter: &'a Meter,
     null: Value,
-    /// Gives the bytes for which a decoded string stands.
-    bytes_of: fn(&str) -> Cow<[u8]>,
     depth: Cell<usize>,
     /// Past this, the script gets an error.
     allowed_depth: usize,
@@ -30,10 +27,9 @@ impl<'a> Builder<'a> {
     pub(super) fn new(
         (lua, meter): (&'a Lua, &'a Meter),
         null: Value,
-        bytes_of: fn(&str) -> Cow<[u8]>,
         allowed_depth: usize,
     ) -> Self {
-        Self { lua, meter, null, bytes_of, depth: 0.into(), allowed_depth, failure: None.into() }
+        Self { lua, meter, null, depth: 0.into(), allowed_depth, failure: None.into() }
     }
 
     /// Decodes one value.
@@ -104,7 +100,7 @@ impl<'de> Visitor<'de> for &Builder<'_> {
     }
 
     fn visit_str<E: Error>(self, text: &str) -> Result<Value, E> {
-        self.visit_bytes(&(self.bytes_of)(text))
+        self.visit_bytes(text.as_bytes())
     }
 
     fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Value, E> {

@@ -5,9 +5,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use mlua::{Error, Function, Lua, LuaString, Result, Table, Value};
-use serde::de::IgnoredAny;
 
 use super::decode::{Builder, MAX_DEPTH};
+use super::lax_json::Parser;
 use super::{add, as_array, number};
 use crate::meter::{Meter, Stop};
 
@@ -16,8 +16,6 @@ use crate::meter::{Meter, Stop};
 const HIGH_BYTES: u32 = 0x10_fe00;
 /// An array up to this length may have any number of holes, and a longer one half.
 const SPARSE_LENGTH: usize = 10;
-/// Begins the error for a text that Redis may have decoded. A script that it ends applies nothing.
-pub(crate) const NOT_STRICT: &str = "only strict JSON is decoded";
 
 /// What a script has chosen. In Redis a choice outlasts the script, and here it ends with the run.
 pub(crate) type Settings = Rc<[Cell<usize>; SETTINGS.len()]>;
@@ -40,9 +38,10 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
     let library = lua.create_table()?;
     for (at, (name, _, maximum)) in SETTINGS.into_iter().enumerate() {
         let (meter, settings) = (meter.clone(), settings.clone());
-        add(lua, (&library, name), move |_, (choice, more): (Value, Value)| {
+        add(lua, (&library, name), move |lua, (choice, more): (Value, Value)| {
             let setting = &settings[at];
-            setting.set(match (&choice, choice.as_usize(), maximum) {
+            let count = lua.coerce_number(choice.clone())?.map(|it| it as usize);
+            setting.set(match (&choice, count, maximum) {
                 _ if !more.is_nil() => return Err(meter.stop(Stop::Unsupported)),
                 (Value::Nil, ..) => setting.get(),
                 (&Value::Boolean(is_on), _, 1) => is_on.into(),
@@ -77,32 +76,11 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>, settings: &Settings) -> Resu
     add(lua, (&library, "decode"), move |lua, json: LuaString| {
         let [_, depth, ..] = settings.each_ref().map(Cell::get);
         let json = json.as_bytes();
-        let json = text_of(&json);
-        let mut decoder = serde_json::Deserializer::from_str(&json);
-        decoder.disable_recursion_limit();
-        let value = Builder::new((lua, &meter), Value::NULL, bytes_of, depth).build(&mut decoder);
-        match value.and_then(|value| decoder.end().map(|()| value).map_err(Error::runtime)) {
-            Err(Error::RuntimeError(cause)) if is_extension(&json, &cause) => {
-                Err(Error::runtime(format_args!("{NOT_STRICT}: {cause}")))
-            }
-            decoded => decoded,
-        }
+        let mut parser = Parser::new((lua, &meter), &json);
+        let value = Builder::new((lua, &meter), Value::NULL, depth).build(&mut parser)?;
+        parser.end().map(|()| value).map_err(Error::runtime)
     })?;
     Ok(library)
-}
-
-/// Whether decoding has failed at something that Redis's `cjson` takes: a control character in a string, or a
-/// number in one of C's forms.
-fn is_extension(json: &str, cause: &str) -> bool {
-    let causes = ["control character", "invalid number", "number out of range"];
-    let is_at_number = |error: serde_json::Error| {
-        let line = json.lines().nth(error.line().saturating_sub(1)).unwrap_or_default();
-        let near = line.bytes().skip(error.column().saturating_sub(2)).take(4);
-        let near = String::from_iter(near.map(|byte| char::from(byte.to_ascii_lowercase())));
-        ["nan", "inf", "0x", "+"].iter().any(|form| near.contains(form))
-    };
-    causes.iter().any(|it| cause.starts_with(it))
-        || serde_json::from_str::<IgnoredAny>(json).is_err_and(is_at_number)
 }
 
 fn high_byte(character: char) -> Option<u8> {

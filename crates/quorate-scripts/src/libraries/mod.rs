@@ -2,6 +2,7 @@
 
 mod decode;
 pub(crate) mod json;
+mod lax_json;
 pub(crate) mod msgpack;
 
 use mlua::{FromLuaMulti, IntoLuaMulti, Lua, Table, Value};

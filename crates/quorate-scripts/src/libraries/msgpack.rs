@@ -38,8 +38,8 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>) -> Result<Table> {
     add(
         lua,
         (&library, "unpack_limit"),
-        move |lua, (packed, limit, offset): (LuaString, _, _)| {
-            unpack((lua, &own), &packed.as_bytes(), limit, offset)
+        move |lua, (packed, limit, offset): (LuaString, f64, _)| {
+            unpack((lua, &own), &packed.as_bytes(), whole(limit)?, offset)
         },
     )?;
     Ok(library)
@@ -83,17 +83,22 @@ fn pack(meter: &Meter, value: &Value, levels: usize, out: &mut ByteBuf) -> Resul
     Ok(())
 }
 
+/// Lua drops the fraction of a count.
+fn whole(count: f64) -> Result<usize> {
+    usize::try_from(count as i64).map_err(|_| Error::runtime("an offset or a limit is negative"))
+}
+
 /// Up to `limit` values from `offset` on, after the offset of the next, or -1 if there is none.
 fn unpack(
     run: (&Lua, &Meter),
     packed: &[u8],
     limit: usize,
-    offset: Option<usize>,
+    offset: Option<f64>,
 ) -> Result<(i64, MultiValue)> {
-    let offset = offset.unwrap_or(0);
+    let offset = whole(offset.unwrap_or(0.0))?;
     let rest = packed.get(offset..).ok_or(Error::runtime("the offset is past the input's end"))?;
     let mut decoder = rmp_serde::Deserializer::new(Cursor::new(rest));
-    let builder = Builder::new(run, Value::Nil, |text| text.as_bytes().into(), usize::MAX);
+    let builder = Builder::new(run, Value::Nil, usize::MAX);
     let mut values = MultiValue::new();
     loop {
         let position = offset + decoder.position() as usize;
