@@ -8,7 +8,7 @@ The same tester suspected that an `EXEC` without scripts ended no unknown write.
 **The fix.** Any transaction first settles those of the keys that it may write, and the connection then forgets them. A settle keeps the key's version.
 Rewriting only that key, once, lost: it still fails a `WATCH`, does nothing if the `EXEC` is null, and is refused for ever if the key is large.
 
-Another tester saw that a read of a list also made the connection forget. It no longer does, which `a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write` shows. Keys that a script has not declared are still not remembered.
+Another tester saw that a read of a list also made the connection forget. It no longer does, which `a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write` shows. Keys that a script has not declared [came later](undeclared-keys-stay-unsettled.md).
 
 **Tests.** `a_script_that_changes_nothing_still_ends_its_connections_unknown_write` took a new version as its proof, which is this bug. It now finds the settle between two writes by the second one's parent, and requires the version to stay. Its twin does the same for `EXEC`. Both failed before.
 

@@ -153,22 +153,32 @@ pub(crate) fn latest(deadline: Instant) -> Instant {
     deadline + (deadline - Instant::now()) / 8
 }
 
+/// Ends the earlier writes of these keys, before a transaction uses them.
+pub(crate) async fn settle(
+    transaction: &Transaction,
+    keys: &[Bytes],
+    resources: &Resources,
+    deadline: Instant,
+) -> Result<(), Failure> {
+    for keys in keys.chunks(SETTLES_AT_ONCE) {
+        let names = Vec::from_iter(keys.iter().map(Bytes::len));
+        let _charge = charge(resources, names, 0, deadline).await?;
+        let client = resources.client_until(deadline);
+        let settle =
+            |key| client.settle_content(key).map_ok(move |_| transaction.note_settled(key));
+        let settled = by(latest(deadline), try_join_all(keys.iter().map(settle))).await?;
+        settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
+    }
+    Ok(())
+}
+
 pub(crate) async fn run_transaction(
     transaction: Transaction,
     resources: &Resources,
     deadline: Instant,
     fits: Fits,
 ) -> Found {
-    for keys in transaction.unsettled().chunks(SETTLES_AT_ONCE) {
-        let names = Vec::from_iter(keys.iter().map(Bytes::len));
-        let _charge = charge(resources, names, 0, deadline).await?;
-        let client = resources.client_until(deadline);
-        let transaction = &transaction;
-        let settle =
-            |key| client.settle_content(key).map_ok(move |_| transaction.note_settled(key));
-        let settled = by(latest(deadline), try_join_all(keys.iter().map(settle))).await?;
-        settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
-    }
+    settle(&transaction, &transaction.unsettled(), resources, deadline).await?;
     let Some(keys) = transaction.declare() else {
         return Ok(Done::Reply(Reply::Error(FAILED_WATCH.into())));
     };

@@ -33,7 +33,7 @@ use crate::order::{Caller, Judge, Received, Sender, Ticket};
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, Step, StepId, Steps};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
-use crate::transaction::Settled;
+use crate::unsettled::Unsettled;
 use crate::window::Window;
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
@@ -42,7 +42,6 @@ pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answere
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 /// An operation's tag is its first step's id times this, plus the method that the window counts it as.
 const METHODS: u64 = Method::ALL.len() as u64;
-const MAX_UNSETTLED: usize = 4096;
 
 pub(crate) struct Lanes<S: Store> {
     store: S,
@@ -62,11 +61,7 @@ pub(crate) struct Lanes<S: Store> {
     starting: Vec<Ticket>,
     /// The first steps of the lanes that wait for another connection's write.
     waiting: Vec<StepId>,
-    /// The lanes with a write of unknown outcome that nothing has ended since. Their next update
-    /// writes even if it changes nothing, which does, and their next transaction settles them first.
-    /// Once it is full, every one does so.
-    unsettled: HashSet<u64>,
-    settled: Settled,
+    unsettled: Arc<Unsettled>,
     /// The first step of each lane that has nothing in flight, in order.
     idle: VecDeque<StepId>,
     /// The lanes with a write that may yet take effect, and the last step that failed for it. A later
@@ -97,8 +92,10 @@ struct Join {
 
 impl<S: Store> Lanes<S> {
     pub(crate) fn new(store: S, deadlines: Deadlines, window: Window, sender: Arc<Sender>) -> Self {
-        let (queue, ended, steps, waiting, unsettled, idle, fences, no_room_before, joins, alarm) =
+        let (queue, ended, waiting, idle, fences, no_room_before, joins, alarm) =
             Default::default();
+        let steps = Steps::default();
+        let unsettled = Unsettled::new(steps.hasher().clone()).into();
         Self {
             store,
             queue,
@@ -113,7 +110,6 @@ impl<S: Store> Lanes<S> {
             starting: Vec::new(),
             waiting,
             unsettled,
-            settled: Settled::default(),
             idle,
             fences,
             no_room_before,
@@ -218,7 +214,6 @@ impl<S: Store> Lanes<S> {
         if self.ended.is_empty() {
             return false;
         }
-        self.forget_settled();
         let (now, mut ended) = (Instant::now(), std::mem::take(&mut self.ended));
         for (tag, found) in ended.drain(..) {
             let (id, method) = (tag / METHODS, Method::ALL[(tag % METHODS) as usize]);
@@ -248,15 +243,6 @@ impl<S: Store> Lanes<S> {
         }
         self.ended = ended;
         true
-    }
-
-    /// Call it before a transaction ends, since an unknown outcome leaves its keys unsettled again.
-    fn forget_settled(&mut self) {
-        for key in std::mem::take(&mut *self.settled.lock().expect("never poisoned")) {
-            if self.unsettled.len() < MAX_UNSETTLED {
-                self.unsettled.remove(&self.steps.lane_of(&key));
-            }
-        }
     }
 
     /// Whether an operation of a long pipeline has only waited in the client's queue, until that shed it.
@@ -342,7 +328,10 @@ impl<S: Store> Lanes<S> {
 
     fn end_call(&mut self, first: StepId, outcome: Outcome) {
         let Some(mut outcome) = self.unload(first, outcome) else { return };
-        self.barriers.remove(&first);
+        if self.barriers.remove(&first) {
+            // No step is in these lanes, since a barrier keeps off the keys of those behind it.
+            self.unsettled.take_strays().into_iter().for_each(|lane| self.doubt(lane, first));
+        }
         self.merges.note(&outcome);
         let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
         let is_unknown = outcome.as_mut().is_err_and(|failure| {
@@ -350,13 +339,12 @@ impl<S: Store> Lanes<S> {
             failure.outcome_unknown
         });
         let has_run = outcome.as_ref().is_ok_and(|reply| !matches!(reply, Reply::Error(_)));
-        let has_settled = has_run && self.unsettled.len() < MAX_UNSETTLED;
         for id in first..end {
             if is_unknown {
                 self.fence(id, id);
-            } else if has_settled && self.steps[id].ticket.is_some() {
+            } else if has_run && self.steps[id].ticket.is_some() {
                 // Only the step of a key that it may write has a ticket.
-                self.unsettled.remove(&self.steps[id].lane);
+                self.unsettled.remove(&self.steps[id].key);
             }
             let next = self.steps.end(id, std::mem::replace(&mut outcome, Ok(Reply::Null)));
             // Calls on one key take turns, so a pipeline of them may need more than one timeout.
@@ -369,15 +357,18 @@ impl<S: Store> Lanes<S> {
 
     /// Fences a lane after a write of unknown outcome, which served its steps from `first` to `last`.
     fn fence(&mut self, first: StepId, last: StepId) {
-        self.fences.insert(self.steps[first].lane, last);
-        if self.unsettled.len() < MAX_UNSETTLED {
-            self.unsettled.insert(self.steps[first].lane);
-        }
+        self.doubt(self.steps[first].lane, last);
         let mut next = self.steps[last].next;
         while let Some(id) = next {
             self.steps[id].is_fenced = true;
             next = self.steps[id].next;
         }
+    }
+
+    /// Fences the steps that a lane has yet to get, until `last` is answered, and leaves it unsettled.
+    fn doubt(&mut self, lane: u64, last: StepId) {
+        self.fences.insert(lane, last);
+        self.unsettled.add(lane);
     }
 
     /// Whether the operation of a lane's first step may be a renewal, which the client runs as a transaction.
@@ -445,9 +436,7 @@ impl<S: Store> Lanes<S> {
             }
         }
         let method = if method == Method::Settle && writes { Method::Update } else { method };
-        let is_unsettled =
-            |lane| self.unsettled.len() == MAX_UNSETTLED || self.unsettled.contains(&lane);
-        let must_write = is_unsettled(first.lane);
+        let must_write = self.unsettled.has(&first.key);
         let judge = || Judge::Own(Caller { sender: self.sender.clone(), due });
         let mut batch = None;
         let mut make_batch = || {
@@ -481,10 +470,7 @@ impl<S: Store> Lanes<S> {
                     }
                     self.load(id, transaction);
                     transaction.order = Some((judge(), received));
-                    if !self.unsettled.is_empty() {
-                        transaction.settle_first(|key| is_unsettled(self.steps.lane_of(key)));
-                        transaction.settled = Some(self.settled.clone());
-                    }
+                    transaction.settle_first(self.unsettled.clone());
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 } else if let Call::List(listing) = &mut call {
                     listing.order = Some((judge(), received));
@@ -537,11 +523,8 @@ impl<S: Store> Lanes<S> {
             return self.resume_reads(first, true);
         }
         let applied = run.batch.map(|batch| batch.conclude(account));
-        if run.method != Method::Get
-            && applied.iter().flatten().any(Result::is_ok)
-            && self.unsettled.len() < MAX_UNSETTLED
-        {
-            self.unsettled.remove(&self.steps[first].lane);
+        if run.method != Method::Get && applied.iter().flatten().any(Result::is_ok) {
+            self.unsettled.remove(&self.steps[first].key);
         }
         let mut applied = applied.map(IntoIterator::into_iter);
         let times = self.steps[first].reading.as_ref().map(|reading| reading.now());

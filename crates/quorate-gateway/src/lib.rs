@@ -62,6 +62,7 @@ mod store;
 mod tests;
 mod threads;
 mod transaction;
+mod unsettled;
 mod window;
 
 pub use args::{Args, Listen};

@@ -2,7 +2,7 @@
 
 mod packed;
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::scripts::{Eval, Taken};
 use crate::store::Failure;
+use crate::unsettled::Unsettled;
 
 /// The most that a transaction's requests may take, with [`OVERHEAD`] for each command and key.
 const MAX_BYTES: usize = 4 << 20;
@@ -45,8 +46,6 @@ pub(crate) enum Halt {
 
 /// A key's version at `WATCH`, once that has been read.
 pub(crate) type Watched = Arc<OnceLock<Version>>;
-/// The keys that a connection's transactions have settled, until it takes note of them.
-pub(crate) type Settled = Arc<Mutex<Vec<Bytes>>>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Transaction {
@@ -72,8 +71,8 @@ pub(crate) struct Transaction {
     pub(crate) order: Option<(Judge, Received)>,
     /// Present if it runs as a barrier, and so may use keys that it has not declared.
     pub(crate) taken: Option<Taken>,
-    /// Present if its connection has writes of unknown outcome.
-    pub(crate) settled: Option<Settled>,
+    /// Its connection's, once it has started. A home has none.
+    pub(crate) unsettled: Option<Arc<Unsettled>>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -221,10 +220,13 @@ impl Transaction {
         self.keys.iter().any(|key| key.may_write) || self.scripts().any(Eval::may_write)
     }
 
-    /// Has it first settle each key that it may write, and that `is_unsettled`. A key that it is sure to
+    /// Has it first settle each key that it may write, and that is `unsettled`. A key that it is sure to
     /// write needs none, since that write ends the earlier one too.
-    pub(crate) fn settle_first(&mut self, is_unsettled: impl Fn(&Bytes) -> bool) {
-        self.keys.iter_mut().for_each(|it| it.must_settle = it.may_write && is_unsettled(&it.name));
+    pub(crate) fn settle_first(&mut self, unsettled: Arc<Unsettled>) {
+        self.keys
+            .iter_mut()
+            .for_each(|it| it.must_settle = it.may_write && unsettled.has(&it.name));
+        self.unsettled = Some(unsettled);
         if self.has_watch() {
             return;
         }
@@ -243,7 +245,7 @@ impl Transaction {
 
     /// Tells its connection that a key is settled, whatever becomes of the transaction.
     pub(crate) fn note_settled(&self, key: &Bytes) {
-        self.settled.iter().for_each(|it| it.lock().expect("never poisoned").push(key.clone()));
+        self.unsettled.iter().for_each(|it| it.remove(key));
     }
 
     /// Returns where the key's version is to go, unless it is watched already.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::run::{Ran, Scope};
 use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
-use crate::call::{Fits, Proposed, by, transact};
+use crate::call::{Fits, Proposed, by, settle, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::order::SUPERSEDED;
 use crate::reading::{EarlyReading, Reading};
@@ -85,7 +85,14 @@ pub(crate) async fn run(
     }));
     while Instant::now() < deadline {
         lock(&function).keys.clone_from(&keys);
-        match commit(&function, may_update, resources, (deadline, latest)).await? {
+        let ended = commit(&function, may_update, resources, (deadline, latest)).await;
+        if let (Err(Failure { outcome_unknown: true, .. }), Some(unsettled)) =
+            (&ended, &transaction.unsettled)
+        {
+            let written = keys[declared..].iter().filter(|key| key.may_write);
+            written.for_each(|key| unsettled.note_stray(&key.name));
+        }
+        match ended? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
             Some(Ran::Refused(cause)) => return Err(Failure::not_applied(&cause)),
@@ -114,6 +121,13 @@ pub(crate) async fn run(
                 if next[declared..].iter().any(|key| is_taken(&key.name)) {
                     return Err(Failure::not_applied(OUT_OF_ORDER));
                 }
+                let is_unsettled = |key: &&Declared| {
+                    transaction.unsettled.as_ref().is_some_and(|it| it.has(&key.name))
+                        && transaction.may_write()
+                };
+                let strays = next[declared..].iter().filter(is_unsettled);
+                let strays = Vec::from_iter(strays.map(|key| Bytes::copy_from_slice(&key.name)));
+                settle(&transaction, &strays, resources, deadline).await?;
                 (keys, clock) = (next, frozen.map_or(lock(&function).runner.clock, Clock::Frozen));
             }
         }

@@ -120,6 +120,22 @@ async fn a_transaction_that_fails_leaves_fewer_keys_for_the_next_to_settle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_connection_with_many_unknown_keys_still_knows_which_they_are() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Unknown; 20]);
+    for batch in 0..20 {
+        let pairs = String::from_iter((0..1000).map(|key| format!(" {batch}.{key} 1")));
+        peer.ask(&format!("MSET{pairs}")).await;
+        sleep(DEFAULT_TIMEOUT).await;
+    }
+    for _ in 0..2 {
+        peer.ask("MSETNX 0.0 1 19.999 1 other 1").await;
+    }
+    assert_eq!(gateway.state().unsettled[20..], [2, 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transaction_does_not_settle_the_keys_that_it_is_sure_to_write() {
     for (fate, left) in [(Fate::After(1), 1), (Fate::NotApplied, 3)] {
         let gateway = Gateway::new();
@@ -161,7 +177,7 @@ async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_connection_with_too_many_unknown_writes_to_remember_settles_every_key_that_it_updates() {
+async fn a_connection_with_thousands_of_unknown_writes_settles_the_last_of_them() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
     gateway.state().usual_fate = Some(Fate::Unknown);
@@ -171,7 +187,7 @@ async fn a_connection_with_too_many_unknown_writes_to_remember_settles_every_key
     gateway.state().usual_fate = None;
     gateway.started();
     assert_eq!(peer.ask("SETNX 4096 other|DEL absent").await, ":0|:0|");
-    assert_eq!(gateway.started(), ["rewrite"; 2]);
+    assert_eq!(gateway.started(), ["rewrite", "update"]);
     assert_eq!(peer.ask("GET 4096|GET absent").await, "$1|1|$-1|");
 }
 

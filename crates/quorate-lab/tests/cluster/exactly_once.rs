@@ -201,11 +201,7 @@ fn stall_under_way(
         thread::sleep(Duration::from_micros(100));
     }
     replicas.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
-    let mut code = || match connection.recv_response().unwrap() {
-        Value::ServerError(error) => Some(error.code().to_owned()),
-        _ => None,
-    };
-    let codes = keys.into_iter().map(|key| (key, code())).collect();
+    let codes = keys.into_iter().map(|key| (key, next_code(connection))).collect();
     replicas.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
     codes
 }
@@ -239,13 +235,54 @@ fn an_exec_that_changes_nothing_still_ends_its_connections_unknown_write() {
     settles_once(|key, it| pipe().atomic().cmd("COPY").arg("absent").arg(key).exec(it));
 }
 
+#[test]
+fn a_script_ends_an_unknown_write_of_a_key_that_it_has_not_declared() {
+    let source = "return redis.call('GET', ARGV[1])";
+    settles_once(|key, it| eval(source, &[]).arg(key).exec(it));
+}
+
+#[test]
+fn a_scripts_unknown_write_of_an_undeclared_key_fences_its_pipeline() {
+    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
+    let address = cluster.manifest().gateways[0].address;
+    cluster.eventually("a script ends as unknown", |cluster| {
+        let replicas = names(&cluster.nodes());
+        let send = |_| {
+            let (mut connection, key) = (connect(address).unwrap(), rand::random::<u64>());
+            let script = eval("return redis.call('INCR', ARGV[1])", &[]).arg(key).clone();
+            let both = pipe().add_command(script).get(key).get_packed_pipeline();
+            connection.send_packed_command(&both).unwrap();
+            connection
+        };
+        let connections = Vec::from_iter((0..200).map(send));
+        replicas.iter().for_each(|name| cluster.set_paused(name, true).unwrap());
+        let codes = connections.into_iter().map(|mut it| [next_code(&mut it), next_code(&mut it)]);
+        let unknown = Vec::from_iter(codes.filter(|[it, _]| it.as_deref() == Some("UNKNOWN")));
+        replicas.iter().for_each(|name| cluster.set_paused(name, false).unwrap());
+        assert!(unknown.iter().all(|[_, get]| get.as_deref() == Some("FENCED")), "{unknown:?}");
+        !unknown.is_empty()
+    });
+}
+
+/// The code of the next reply, if that is an error. A refusal behind an unknown write has one of its own.
+fn next_code(connection: &mut Connection) -> Option<String> {
+    let Value::ServerError(error) = connection.recv_response().unwrap() else { return None };
+    let is_fenced =
+        error.details().is_some_and(|it| it.starts_with("an earlier write to this key"));
+    Some(if is_fenced { "FENCED" } else { error.code() }.to_owned())
+}
+
+fn increment(key: &str) -> Cmd {
+    cmd("INCR").arg(key).clone()
+}
+
 /// After an unknown write, the first such `request` settles its key, and no other writes it.
 fn settles_once(request: impl Fn(&str, &mut Connection) -> RedisResult<()>) {
     let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
     let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
     cluster.eventually("the request follows an unknown write", |cluster| {
         let (client, mut is_seen) = (cluster.client(), false);
-        let codes = stall_under_way(cluster, &mut connection, |key| cmd("INCR").arg(key).clone());
+        let codes = stall_under_way(cluster, &mut connection, increment);
         for (key, _) in codes.iter().filter(|(_, code)| code.as_deref() == Some("UNKNOWN")) {
             let version = || client.get_versioned(key).wait().unwrap().version;
             let write = || {
