@@ -38,6 +38,10 @@ struct Count {
 pub(super) type Total = Arc<AtomicUsize>;
 
 impl Count {
+    fn both(&self) -> [usize; 2] {
+        [self.bytes.load(Relaxed), self.expired.load(Relaxed)]
+    }
+
     fn live(&self) -> usize {
         self.bytes.load(Relaxed) - self.expired.load(Relaxed)
     }
@@ -73,17 +77,38 @@ impl Held {
 
     /// Runs steps that each add a key's value. If there is a limit, they go in waves that fit the sizes
     /// so far, since a value takes memory before it can be counted.
+    ///
+    /// While those sizes say that the keys will pass the limit, large values are only counted. If the keys fit
+    /// after all, their steps run again.
     pub(super) async fn in_waves<T, E>(
         &self,
-        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>>,
+        steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
     ) -> Result<Vec<T>, E> {
-        let (mut steps, mut outputs) = (steps.peekable(), Vec::new());
-        let mut wave =
-            if self.has_limit() && steps.len() > FEW_KEYS { FIRST_WAVE } else { usize::MAX };
-        while steps.peek().is_some() {
-            let before = self.count.bytes.load(Relaxed);
-            outputs.extend(all(steps.by_ref().take(wave)).await?);
-            wave = (WAVE_BYTES / ((self.count.bytes.load(Relaxed) - before) / wave).max(1)).max(1);
+        if !self.has_limit() || steps.len() <= FEW_KEYS {
+            return all(steps).await;
+        }
+        let (keys, Count { bytes, expired, total }) = (steps.len(), &*self.count);
+        let (mut steps, mut size, mut waves) = (steps, FIRST_WAVE, Vec::new());
+        while steps.len() > 0 {
+            let (again, before) = (steps.clone().take(size), self.count.both());
+            let outputs = all(steps.by_ref().take(size)).await?;
+            let added = [0, 1].map(|it| self.count.both()[it] - before[it]);
+            let likely = self.count.live() / (keys - steps.len()) * keys;
+            let is_kept = likely <= self.limit || added[0] < MAX_VALUE * 2;
+            waves.push(if is_kept { Ok(outputs) } else { Err((again, added)) });
+            size = (WAVE_BYTES / (added[0] / size).max(1)).max(1);
+        }
+        let mut outputs = Vec::with_capacity(keys);
+        for wave in waves {
+            outputs.extend(match wave {
+                Ok(kept) => kept,
+                Err((again, [added, of_expired])) => {
+                    bytes.fetch_sub(added, Relaxed);
+                    expired.fetch_sub(of_expired, Relaxed);
+                    total.fetch_sub(added - of_expired, Relaxed);
+                    all(again).await?
+                }
+            });
         }
         Ok(outputs)
     }
@@ -114,4 +139,28 @@ fn counts_share_a_total_of_which_large_ones_leave_half() {
     assert_eq!((large.len(), small.len()), (4, 128));
     drop((large, small));
     assert_eq!(total.load(Relaxed), 0);
+}
+
+#[test]
+fn keys_that_will_pass_the_limit_are_counted_and_not_kept() {
+    use futures_util::FutureExt;
+
+    let content = Some(crate::envelope::Content::string(vec![0; MAX_VALUE].into()));
+    let value = Version { content, ..Version::missing(Default::default()) };
+    for (large, fits, most_kept) in [(200, false, FIRST_WAVE), (32, true, 32)] {
+        let (total, kept, most) = (Total::default(), Arc::new(()), AtomicUsize::new(0));
+        let held = Held::new(32 << 20, &total);
+        let read = async |key: usize| {
+            if key >= large {
+                return Ok((key, None));
+            }
+            most.fetch_max(Arc::strong_count(&kept), Relaxed);
+            held.add(&value, 0).map(|()| (key, Some(kept.clone())))
+        };
+        let outputs = held.in_waves((0..200).map(&read)).now_or_never().unwrap();
+        assert_eq!(outputs.is_ok_and(|all| all.iter().map(|it| it.0).eq(0..200)), fits);
+        assert_eq!(most.load(Relaxed), most_kept);
+        drop(held);
+        assert_eq!(total.load(Relaxed), 0);
+    }
 }
