@@ -32,6 +32,6 @@ Bytes alone lost, since `HINCRBY` is cheap on a large hash, and a hot one must s
 `others_are_served_throughout_a_slow_pipeline_or_transaction`. A slow transaction reads its keys twice, and a slow pipeline reads its key again after each few milliseconds of work.
 In a debug build on busy cores, 200 pipelined `SINTERCARD`s took 11 to 15 s, and a bystander waited at most 0.05 s. The tester's 1,000 passed three times before sets counted eightfold, with waits of up to 1.27 s, and were not run after.
 
-## What stays
+## What came after
 
-The bound is for each run. Hundreds of connections that each send slow commands still add up. One connection can also fill the eight workers, which delays others' slow scripts, though none of their quick ones.
+That bound was for each run, so many connections added up, and it [missed some commands](searches-of-a-long-list-stall-a-gateway.md). One connection could also [fill the workers](slow-scripts-take-every-worker.md).

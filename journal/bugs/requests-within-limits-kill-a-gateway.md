@@ -32,4 +32,4 @@ Calls don't draw on the connections' 1 GiB. Half of that makes memory scarce, so
 
 Each call takes a semaphore. At most three calls of 8,000 keys run at once.
 
-4 GiB is a measured figure, and no proof. The bounds of [the manual](../../docs/limits.md) are separate, and if all were reached at once they would add up to more: the eight workers alone may each have 64 MiB of heap, of new values and of replies.
+These bounds were separate, and [added up to over 4 GiB](gateways-bounds-add-up.md). They are now shares of one budget.

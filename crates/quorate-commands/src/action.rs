@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quorate_protocol::envelope::Kind;
 use quorate_protocol::time::MILLISECOND;
 
-use crate::command::LIST;
+use crate::command::{LIST, SEARCH};
 use crate::{Cell, Expiry, Guard, Invocation, Reply, integer};
 
 /// One command's work on one key. The most used commands have variants of their own, which need no
@@ -94,6 +94,11 @@ impl Action {
         matches!(self, Self::Invoke(invocation) if invocation.spec.flags & LIST != 0)
     }
 
+    /// Whether it goes through a list from one end, until it has found an element.
+    pub fn is_search(&self) -> bool {
+        matches!(self, Self::Invoke(invocation) if invocation.spec.flags & SEARCH != 0)
+    }
+
     /// The bytes of its arguments.
     pub fn size(&self) -> usize {
         match self {
@@ -109,7 +114,11 @@ impl Action {
 
     /// How many bytes of its key it may have to go through.
     pub fn cost(&self, cell: &Cell) -> usize {
-        if matches!(self, Self::Append(_) | Self::Invoke(_)) { cell.size() } else { 0 }
+        match self {
+            Self::Append(_) => cell.size(),
+            Self::Invoke(invocation) => invocation.cost([cell].into_iter()),
+            _ => 0,
+        }
     }
 
     /// Whether its cell must have the time.

@@ -126,6 +126,12 @@ impl Cell {
         })
     }
 
+    /// About the size of its list's pages, as far as the call has asked for any.
+    pub(crate) fn paged_size(&self) -> usize {
+        let list = (self.kind() == Some(Kind::List)).then(|| self.list().ok()).flatten();
+        list.map_or(0, |list| list.paged_bytes().min(self.pages.bytes()))
+    }
+
     /// What it holds, as `GET`, `HGETALL`, `SMEMBERS` or `ZRANGE` with scores gives it. A list may be too long
     /// for any reply, so it gives its length.
     pub fn show(&self) -> Reply {

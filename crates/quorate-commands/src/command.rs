@@ -10,7 +10,7 @@ use bytes::Bytes;
 use quorate_protocol::error::Reason;
 use quorate_protocol::record::MAX_NAME;
 
-use crate::{Action, Cell, Reply, find, quote};
+use crate::{Action, Cell, Reply, find, lcs, members, quote};
 
 /// What the table says of a command.
 pub struct Spec {
@@ -39,6 +39,8 @@ pub(crate) const LIST: u8 = 16;
 pub(crate) const COMBINE: u8 = 32;
 /// It looks for the members of its smallest source in each of them.
 pub(crate) const INTERSECT: u8 = 64;
+/// It looks for an element of a list.
+pub(crate) const SEARCH: u8 = 128;
 
 /// How many times longer it takes to search for each member of a set than to go through its bytes.
 const SEARCH_COST: usize = 7;
@@ -213,18 +215,10 @@ impl Effect {
     /// How many bytes of its keys [running](Self::run) it may have to go through.
     pub fn cost(&self, cells: &[Cell], places: &[usize]) -> usize {
         let cells = places.iter().map(|&place| &cells[place]);
-        let flags = match self {
-            Self::Each(action, _) => return cells.map(|cell| action.cost(cell)).sum(),
-            Self::Joint(invocation) => invocation.spec.flags,
-        };
-        let sizes = cells.map(Cell::size);
-        let sources = sizes.clone().skip((flags & STORE != 0).into());
-        let searched = match flags & (COMBINE | INTERSECT) {
-            COMBINE => sources.sum(),
-            INTERSECT => sources.len() * sources.min().unwrap_or(0),
-            _ => 0,
-        };
-        sizes.sum::<usize>() + SEARCH_COST * searched
+        match self {
+            Self::Each(action, _) => cells.map(|cell| action.cost(cell)).sum(),
+            Self::Joint(invocation) => invocation.cost(cells),
+        }
     }
 
     /// Whether it writes all of its keys, whatever they hold.
@@ -273,6 +267,23 @@ impl Invocation {
 
     pub(crate) fn size(&self) -> usize {
         self.arguments.iter().map(|word| size_of::<Bytes>() + word.len()).sum()
+    }
+
+    /// How many bytes it may have to go through or to make, given its keys' cells.
+    pub(crate) fn cost<'a>(&self, cells: impl ExactSizeIterator<Item = &'a Cell> + Clone) -> usize {
+        let (flags, sizes) = (self.spec.flags, cells.clone().map(Cell::size));
+        let sources = sizes.clone().skip((flags & STORE != 0).into());
+        let more = match self.spec.name {
+            _ if flags & COMBINE != 0 => SEARCH_COST * sources.sum::<usize>(),
+            _ if flags & INTERSECT != 0 => SEARCH_COST * sources.len() * sources.min().unwrap_or(0),
+            "lpos" | "lrem" | "linsert" | "lrange" | "lpop" | "rpop" | "lmpop" => {
+                cells.map(Cell::paged_size).sum()
+            }
+            "lcs" => sizes.clone().product::<usize>().min(lcs::MAX_PRODUCT),
+            "hrandfield" | "srandmember" | "zrandmember" => members::cost_of_repeats(self),
+            _ => 0,
+        };
+        sizes.sum::<usize>() + more
     }
 
     pub(crate) fn run(&self, all: &mut [Cell], places: &[usize]) -> Reply {

@@ -7,7 +7,7 @@ use crate::words::number;
 use crate::{Invocation, Reply, is};
 
 /// The work, and the memory, grow with the product of the two lengths.
-const MAX_PRODUCT: usize = 1 << 22;
+pub(crate) const MAX_PRODUCT: usize = 1 << 22;
 
 pub(crate) fn lcs(cells: &mut Cells, arguments: &Invocation) -> Outcome {
     let string = |position: usize| match cells[position].string() {

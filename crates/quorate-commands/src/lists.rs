@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::command::{Cells, LIST, Outcome, Spec, VALUE, WRITE};
-use crate::members::{self, check_reply, is_last, mirror, name, positions};
+use crate::command::{Cells, LIST, Outcome, SEARCH, Spec, VALUE, WRITE};
+use crate::members::{self, MAX_ENTRIES, check_reply, is_last, mirror, name, positions};
 use crate::table::{COUNTED, joint, one};
 use crate::words::{at_least, count, number, symmetric};
 use crate::{Cell, Invocation, Keys, List, Reply, is};
@@ -23,13 +23,13 @@ pub(crate) static SPECS: &[Spec] = &[
     one("lpop", -2, LIST | WRITE | VALUE, |cell, it| pop(cell, LEFT, it)),
     one("rpop", -2, LIST | WRITE | VALUE, |cell, it| pop(cell, RIGHT, it)),
     one("lset", 4, LIST | WRITE, set),
-    one("linsert", 5, LIST | WRITE, insert),
+    one("linsert", 5, LIST | WRITE | SEARCH, insert),
     one("ltrim", 4, LIST | WRITE, trim),
-    one("lrem", 4, LIST | WRITE, remove),
+    one("lrem", 4, LIST | WRITE | SEARCH, remove),
     one("llen", 2, LIST, |cell, _| Ok(Reply::count(cell.list()?.len()))),
     one("lindex", 3, LIST | VALUE, index),
     one("lrange", 4, LIST | VALUE, range),
-    one("lpos", -3, LIST | VALUE, find),
+    one("lpos", -3, LIST | VALUE | SEARCH, find),
     joint("lmove", 5, WRITE, Keys::Two, |cells, it| shift(cells, is_last(&it[2], ENDS)?, is_last(&it[3], ENDS)?)),
     joint("rpoplpush", 3, WRITE, Keys::Two, |cells, _| shift(cells, RIGHT, LEFT)),
     joint("lmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ENDS, take)),
@@ -126,7 +126,7 @@ fn set(cell: &mut Cell, arguments: &Invocation) -> Outcome {
 fn insert(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let is_after = is_last(&arguments[1], ["before", "after"])?;
     let list = cell.list()?;
-    let [pivot] = list.find(&arguments[2], (LEFT, usize::MAX), 1, &cell.pages)?[..] else {
+    let [pivot] = list.find(&arguments[2], (LEFT, usize::MAX), (0, 1), &cell.pages)?[..] else {
         return Ok(Reply::Integer(if list.is_empty() { 0 } else { -1 }));
     };
     let position = pivot + usize::from(is_after);
@@ -160,7 +160,7 @@ fn remove(cell: &mut Cell, arguments: &Invocation) -> Outcome {
     let count = symmetric(&arguments[1])?;
     let most = limit(count.unsigned_abs() as usize);
     cell.change_list(|list, pages| {
-        let mut found = list.find(&arguments[2], (count < 0, usize::MAX), most, pages)?;
+        let mut found = list.find(&arguments[2], (count < 0, usize::MAX), (0, most), pages)?;
         found.sort_unstable();
         list.remove_each(&found, pages)?;
         Ok(Reply::count(found.len()))
@@ -188,9 +188,10 @@ fn find(cell: &mut Cell, arguments: &Invocation) -> Outcome {
         }
     }
     let skipped = rank.unsigned_abs() as usize - 1;
-    let most = skipped.saturating_add(count.map_or(1, limit));
-    let found = cell.list()?.find(&arguments[1], (rank < 0, limit(within)), most, &cell.pages)?;
-    let mut found = found.into_iter().skip(skipped).map(Reply::count);
+    let wanted = (skipped, count.map_or(1, limit).min(MAX_ENTRIES + 1));
+    let found = cell.list()?.find(&arguments[1], (rank < 0, limit(within)), wanted, &cell.pages)?;
+    check_reply(found.len(), 0)?;
+    let mut found = found.into_iter().map(Reply::count);
     Ok(match count {
         Some(_) => Reply::Array(found.collect()),
         None => found.next().unwrap_or(Reply::Null),

@@ -14,6 +14,8 @@ use crate::{Cell, Invocation, Pattern, Reply, format_double, is};
 
 /// A command that can repeat entries, or reads a list, may reply with this many bytes.
 const MAX_REPLY: usize = 16 << 20;
+/// No more entries than this fit such a reply.
+pub(crate) const MAX_ENTRIES: usize = MAX_REPLY / size_of::<Reply>();
 /// A command may combine collections with this many entries together.
 const MAX_COMBINED: usize = 1 << 22;
 
@@ -129,6 +131,12 @@ pub(crate) fn random(cell: &Cell, kind: Kind, arguments: &Invocation) -> Outcome
         (true, Kind::Hash) => Reply::Pairs(drawn.into_iter().map(with_value).collect()),
         (true, _) => Reply::Pairs(drawn.into_iter().map(with_score).collect()),
     })
+}
+
+/// The least memory of the entries that [`random`] repeats.
+pub(crate) fn cost_of_repeats(arguments: &[Bytes]) -> usize {
+    let count = arguments.get(1).and_then(|word| number(word).ok()).unwrap_or(0);
+    (count.min(0).unsigned_abs() as usize).min(MAX_ENTRIES) * size_of::<Reply>()
 }
 
 /// The cursor of `SCAN` and its kin.

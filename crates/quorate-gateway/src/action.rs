@@ -80,6 +80,10 @@ impl Action {
         self.is(KeyAction::is_for_lists)
     }
 
+    pub(crate) fn is_search(&self) -> bool {
+        self.is(KeyAction::is_search)
+    }
+
     pub(crate) fn returns_value(&self) -> bool {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
     }

@@ -114,7 +114,7 @@ impl Batch {
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
         // those before it run again.
         'run: loop {
-            let (mut cutoffs, mut effort) = (before.clone(), Effort::quick());
+            let (mut cutoffs, effort) = (before.clone(), Effort::default());
             // Only a new version tells a watcher that the key has been written.
             let mut is_written = false;
             replies.clear();
@@ -130,6 +130,15 @@ impl Batch {
                     continue;
                 } else if is_blind && !is_written && !replies.is_empty() {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
+                    break;
+                }
+                // This run will not count, and each search would stop at the same page.
+                if action.is_search() && cell.pages.are_lacking() {
+                    break;
+                }
+                // The first costs little more than reading its key did.
+                if !effort.allows(action.cost(cell)) && !replies.is_empty() {
+                    *most = replies.len();
                     break;
                 }
                 let reply = action.apply(cell);
@@ -149,8 +158,7 @@ impl Batch {
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
                 }
                 // The next operation waits until a deadline is no longer in doubt.
-                if is_enough || cell.doubted_deadline.is_some() || !effort.allows(action.cost(cell))
-                {
+                if is_enough || cell.doubted_deadline.is_some() {
                     *most = replies.len();
                     break;
                 }

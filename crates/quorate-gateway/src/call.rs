@@ -10,11 +10,10 @@ use futures_util::{FutureExt, TryFutureExt};
 use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
 use quorate_protocol::composite::{Keep, Provenance};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::action::convert;
-use crate::budget::Reservation;
+use crate::budget::{Charge, NO_MEMORY, Purpose, Reservation};
 use crate::clients::Current;
 use crate::guest::Guest;
 use crate::lanes::{NO_ROOM, OVERDUE};
@@ -35,7 +34,6 @@ const KEY_BYTES: usize = 5 << 10;
 /// How long it waits before it tries again to resolve a transaction.
 const RESOLVE_AGAIN: Duration = Duration::from_millis(100);
 
-const NO_MEMORY: &str = "the gateway has no memory left for a command with so many keys";
 /// Null would say that a key has been written, and a client that watches nothing would miss it.
 const FAILED_WATCH: &str = "EXECABORT Transaction discarded because an earlier WATCH failed.";
 
@@ -94,7 +92,7 @@ impl Call {
         deadline: Instant,
         mut room: Reservation,
     ) -> Found {
-        let resources = &Resources { clients, budget: room.budget().clone() };
+        let resources = &Resources::new(clients, &room);
         let client = || resources.client_until(deadline);
         let latest = latest(deadline);
         let mut fits = move |bytes| {
@@ -142,10 +140,16 @@ fn charge(
     names: impl IntoIterator<Item = usize>,
     values: usize,
     latest: Instant,
-) -> impl Future<Output = Result<OwnedSemaphorePermit, Failure>> {
+) -> impl Future<Output = Result<Charge, Failure>> {
     let bytes = values + names.into_iter().map(|name| KEY_BYTES + 4 * name).sum::<usize>();
-    timeout((latest - Instant::now()) / 2, resources.budget.charge_call(bytes))
-        .map_err(|_| Failure { is_overload: true, ..Failure::not_applied(NO_MEMORY) })
+    timeout((latest - Instant::now()) / 2, resources.budget.charge(Purpose::Call, bytes)).map(
+        |charge| {
+            charge
+                .ok()
+                .flatten()
+                .ok_or_else(|| Failure { is_overload: true, ..Failure::not_applied(NO_MEMORY) })
+        },
+    )
 }
 
 /// When a call that begins now is given up, if the client's thread is late with its `deadline`.

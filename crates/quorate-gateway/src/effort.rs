@@ -1,35 +1,91 @@
-//! Bounds how long one run of commands keeps a thread that other connections need.
+//! Bounds how long runs of commands keep a thread that other connections need.
+//!
+//! Such a thread has a token bucket of time, which fills at half the speed of the clock. A run may take half of
+//! what is there. So a lone pipeline goes in long runs, and any number of them leave time for the rest.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-/// So many bytes take a few milliseconds. The clock is read only past them.
-const FREE_BYTES: usize = 4 << 20;
-const QUICK: Duration = Duration::from_millis(5);
+use rustix::time::{ClockId, clock_gettime};
 
-/// What a run has spent.
+const BUCKET: Duration = Duration::from_millis(100);
+/// Any run may take so long.
+const FREE: Duration = Duration::from_millis(1);
+/// Nothing can interrupt a command, so one may go through only so many bytes for each microsecond of its run,
+/// and within these bounds.
+const BYTES_PER_MICRO: usize = 128;
+const WIDEST: (usize, usize) = (256 << 10, 4 << 20);
+
+thread_local! {
+    /// When the thread's bucket will be full again.
+    static FULL_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Decides whether a run may go on to a command that goes through so many bytes.
+pub(crate) type Allows<'a> = &'a dyn Fn(usize) -> bool;
+
+/// One run on a client's thread, or on a connection's. It begins with its first command.
+#[derive(Default)]
 pub(crate) struct Effort {
+    run: Cell<Option<Run>>,
+    /// The time that it gets even from an empty bucket.
+    least: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Run {
+    began: Instant,
+    /// How much CPU time it may take after [`FREE`]. A busy machine so makes no run shorter.
     time: Duration,
-    /// The most bytes for one command, since nothing can interrupt that.
-    widest: usize,
-    bytes: usize,
-    began: Option<Instant>,
+    /// The thread's CPU time takes a system call, and is first read after that.
+    first_cpu: Option<Duration>,
+    next_check: Instant,
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 impl Effort {
-    pub(crate) fn new(time: Duration, widest: usize) -> Self {
-        Self { time: time.max(QUICK), widest: widest.max(FREE_BYTES), bytes: 0, began: None }
-    }
-
-    /// For a client's thread, or a connection's.
-    pub(crate) fn quick() -> Self {
-        Self::new(QUICK, FREE_BYTES)
+    pub(crate) fn at_least(least: Duration) -> Self {
+        Self { run: Cell::default(), least }
     }
 
     /// Whether the run may go on to a command that goes through so many `bytes`.
-    pub(crate) fn allows(&mut self, bytes: usize) -> bool {
-        self.bytes += bytes;
-        self.bytes <= FREE_BYTES
-            || bytes <= self.widest
-                && self.began.get_or_insert_with(Instant::now).elapsed() < self.time
+    pub(crate) fn allows(&self, bytes: usize) -> bool {
+        let now = Instant::now();
+        let mut run = self.run.get().unwrap_or_else(|| {
+            let missing = FULL_AT.get().map_or(Duration::ZERO, |full| (full - now) / 2);
+            let time = self.least.max(BUCKET.saturating_sub(missing) / 2) + FREE;
+            Run { began: now, time, first_cpu: None, next_check: now + FREE }
+        });
+        if run.next_check <= now {
+            let cpu = thread_cpu();
+            run.next_check = now + run.time.saturating_sub(cpu - *run.first_cpu.get_or_insert(cpu));
+        }
+        self.run.set(Some(run));
+        let widest = (run.time.as_micros() as usize * BYTES_PER_MICRO).clamp(WIDEST.0, WIDEST.1);
+        now < run.next_check && bytes <= widest
     }
+}
+
+impl Drop for Effort {
+    fn drop(&mut self) {
+        let Some(Run { began, .. }) = self.run.get() else { return };
+        let took = began.elapsed();
+        if took > FREE / 4 {
+            let full = FULL_AT.get().unwrap_or(began).max(began) + 2 * took;
+            FULL_AT.set(Some(full.min(began + took + 3 * BUCKET)));
+        }
+    }
+}
+
+#[test]
+fn runs_that_would_never_end_share_one_bucket() {
+    let began = thread_cpu();
+    for _ in 0..100 {
+        let effort = Effort::default();
+        while effort.allows(0) {}
+    }
+    assert!(thread_cpu() - began < 8 * BUCKET);
 }

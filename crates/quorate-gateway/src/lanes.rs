@@ -8,6 +8,7 @@ mod carries;
 mod mends;
 mod merges;
 mod waits;
+mod wide;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,10 +23,11 @@ use tokio::time::Instant;
 use self::carries::Carried;
 use self::mends::Rider;
 use self::merges::Merges;
+use self::wide::Turn;
 use crate::action::{Action, Cell, Method, Value};
 use crate::alarm::Alarm;
 use crate::batch::{Batch, Item};
-use crate::budget::Account;
+use crate::budget::{Account, NO_MEMORY};
 use crate::call::Call;
 use crate::deadlines::Deadlines;
 use crate::effort::Effort;
@@ -47,7 +49,9 @@ pub(crate) struct Lanes<S: Store> {
     store: S,
     /// An idle connection has none.
     queue: Option<S::Queue>,
+    /// Between two exchanges, it has only the results that wait for the connection's turn.
     ended: Vec<(u64, Found)>,
+    turn: Turn,
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
     window: Window,
@@ -69,6 +73,8 @@ pub(crate) struct Lanes<S: Store> {
     fences: HashMap<u64, StepId>,
     /// The steps before this one belong to a command whose reply did not fit.
     no_room_before: StepId,
+    /// Whether the gateway had no memory at all when steps were last started.
+    lacks_memory: bool,
     /// The calls that have not ended, by their first steps.
     joins: BTreeMap<StepId, Join>,
     /// Those of them that may use any key.
@@ -100,6 +106,7 @@ impl<S: Store> Lanes<S> {
             store,
             queue,
             ended,
+            turn: Turn::default(),
             steps,
             deadlines,
             window,
@@ -113,6 +120,7 @@ impl<S: Store> Lanes<S> {
             idle,
             fences,
             no_room_before,
+            lacks_memory: false,
             joins,
             barriers: BTreeSet::new(),
             merges: Merges::default(),
@@ -215,8 +223,15 @@ impl<S: Store> Lanes<S> {
             return false;
         }
         let (now, mut ended) = (Instant::now(), std::mem::take(&mut self.ended));
+        let (effort, has_turn) = (Effort::default(), self.turn.has_come(cx));
+        let (count, mut kept) = (ended.len(), Vec::new());
         for (tag, found) in ended.drain(..) {
             let (id, method) = (tag / METHODS, Method::ALL[(tag % METHODS) as usize]);
+            if self.is_wide(id, &found) && !(has_turn && effort.allows(0)) {
+                self.turn.ask(cx);
+                kept.push((tag, found));
+                continue;
+            }
             let run = self.steps.take_run(id, |_| true);
             let took = run.as_ref().map(|run| now - run.began);
             let is_put_off = self.is_put_off(method, took, &found);
@@ -225,7 +240,7 @@ impl<S: Store> Lanes<S> {
                 (Some(_), _) if is_put_off => self.resume(Some(id)),
                 (Some(run), found) if self.merges.has(id) => self.end_merged(id, run, found, now),
                 (Some(run), Ok(Done::Value(value, provenance))) => {
-                    self.succeed(id, run, (value, provenance), account)
+                    self.succeed(id, run, (value, provenance), (account, &effort))
                 }
                 (Some(run), Ok(Done::Reading(reading))) => {
                     let (reading, mut next) = (Arc::new(reading), Some(id));
@@ -241,8 +256,13 @@ impl<S: Store> Lanes<S> {
                 (None, _) => {}
             }
         }
+        ended.append(&mut kept);
         self.ended = ended;
-        true
+        if self.ended.is_empty() {
+            // Its reads may have been given up, and others wait behind it.
+            self.turn = Turn::default();
+        }
+        self.ended.len() < count
     }
 
     /// Whether an operation of a long pipeline has only waited in the client's queue, until that shed it.
@@ -263,6 +283,7 @@ impl<S: Store> Lanes<S> {
         if self.idle.is_empty() {
             return;
         }
+        self.lacks_memory = account.budget().is_exhausted();
         let began = Instant::now();
         let hurried = began + self.deadlines.margin();
         let (room, mut wake) = (account.room(false), None::<Instant>);
@@ -388,6 +409,8 @@ impl<S: Store> Lanes<S> {
             Some(FENCED)
         } else if id < self.no_room_before {
             Some(NO_ROOM)
+        } else if self.lacks_memory {
+            Some(NO_MEMORY)
         } else {
             (self.limit(id) <= hurried).then_some(EXPIRED)
         }
@@ -509,7 +532,7 @@ impl<S: Store> Lanes<S> {
         first: StepId,
         run: Run,
         (found, provenance): (Option<Value>, Option<Provenance>),
-        account: &mut Account,
+        (account, effort): (&mut Account, &Effort),
     ) {
         let found_bytes = found.as_ref().map_or(0, |value| value.bytes.len());
         self.window.saw(provenance.map_or(found_bytes, |it| it.bytes_read().max(found_bytes)));
@@ -529,14 +552,19 @@ impl<S: Store> Lanes<S> {
         let mut applied = applied.map(IntoIterator::into_iter);
         let times = self.steps[first].reading.as_ref().map(|reading| reading.now());
         let (mut cell, mut next) = (Cell::new(found, times), Some(first));
-        let mut effort = Effort::quick();
         while let Some(id) = next.filter(|id| *id <= run.last) {
             let (action, is_oldest) = (&self.steps[id].action, id < run.oldest_end);
             let reply = match &mut applied {
                 Some(replies) => replies.next(),
                 None if id > first && !is_oldest && !effort.allows(action.cost(&cell)) => None,
                 None => Some(action.apply(&mut cell))
-                    .filter(|reply| account.take(action.room_for(reply), is_oldest))
+                    .filter(|reply| {
+                        let bytes = action.room_for(reply);
+                        let fits = account.take(bytes, is_oldest);
+                        // A reply can be far larger than its value, and should not be built again in vain.
+                        self.window.saw(if fits { 0 } else { bytes });
+                        fits
+                    })
                     .map(Ok),
             };
             let Some(reply) = reply else {

@@ -12,7 +12,7 @@
 //! |---|---|
 //! | Connections | `admission`, and `stall` for a peer that keeps one waiting |
 //! | Wrong passwords | `guesses` |
-//! | Memory | `budget`. A `batch` reserves its replies' room before it writes |
+//! | Memory | `budget`, which `heap` tells what is allocated. A `batch` reserves its replies' room before it writes |
 //! | Work on a thread that others need | `effort` |
 //! | Operations in flight | `window` |
 //! | The time to answer | `deadlines`, and `heartbeat` for a thread that was paused |
@@ -33,6 +33,7 @@ mod effort;
 mod forward;
 mod guesses;
 mod guest;
+mod heap;
 mod heartbeat;
 mod info;
 mod input;
@@ -66,5 +67,6 @@ mod unsettled;
 mod window;
 
 pub use args::{Args, Listen};
+pub use heap::Metered;
 pub use resp::check_parser;
 pub use server::run;

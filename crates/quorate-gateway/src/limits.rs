@@ -38,12 +38,12 @@ pub(crate) const BACKLOG_BYTES: usize = 32 << 20;
 pub(crate) const LOOKOUT_BYTES: usize = 8 << 20;
 /// What a connection may hold in all.
 pub(crate) const CONNECTION_BYTES: usize = 64 << 20;
-/// What all connections may hold beyond their allowances.
-pub(crate) const SHARED_BYTES: usize = 1 << 30;
-/// What running calls may hold for their keys. Calls of up to each size share so much, so that large ones never
-/// keep small ones waiting.
-pub(crate) const CALL_BYTES: [(usize, usize); 3] =
-    [(64 << 10, 256 << 20), (4 << 20, 128 << 20), (usize::MAX, 128 << 20)];
+/// The gateway's one budget. Past it, only commands within their connections' allowances start, and past a third
+/// more, none does.
+pub(crate) const SHARED_BYTES: usize = 1536 << 20;
 
-/// How many slow scripts and transactions run at once. Each takes a thread.
+/// How many slow scripts and transactions one connection runs at once. Each takes a thread.
 pub(crate) const WORKERS: usize = 8;
+/// The heap that a slow script gets at first, and once that has been too little.
+pub(crate) const SMALL_HEAP: usize = 4 << 20;
+pub(crate) const LARGE_HEAP: usize = 64 << 20;

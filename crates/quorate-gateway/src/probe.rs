@@ -22,6 +22,7 @@ use self::checkups::Verdicts;
 use crate::budget::Budget;
 use crate::clients::Current;
 use crate::forward::Lease;
+use crate::heap;
 
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -126,8 +127,10 @@ impl Collector for Readings {
             ConstCounter::new(counters.iter().map(count).sum::<u64>())
         };
         let gauge = |value: u64| ConstGauge::new(value as f64);
+        let help = "Bytes that the process has allocated";
+        single(&mut out, "allocated_bytes", help, gauge(heap::in_use() as u64))?;
         let help = "Bytes of requests and replies charged to the shared budget";
-        single(&mut out, "buffered_bytes", help, gauge(self.budget.used() as u64))?;
+        single(&mut out, "buffered_bytes", help, gauge(self.budget.buffered() as u64))?;
         single(&mut out, "map_epoch", "The newest map known", gauge(map.epoch()))?;
         if let Some(expires) = clients.access.credential.grant.body.expires {
             let (name, help) =

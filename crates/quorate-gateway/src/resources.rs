@@ -3,18 +3,26 @@
 use std::sync::Arc;
 
 use quorate_client::Client;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, Reservation};
 use crate::clients::Current;
 
 #[derive(Clone)]
 pub(crate) struct Resources {
     pub(crate) clients: Current,
     pub(crate) budget: Arc<Budget>,
+    /// Those of its connection.
+    pub(crate) workers: Arc<Semaphore>,
 }
 
 impl Resources {
+    /// For the connection that `room` belongs to.
+    pub(crate) fn new(clients: Current, room: &Reservation) -> Self {
+        Self { clients, budget: room.budget().clone(), workers: room.workers().clone() }
+    }
+
     /// The client for one step of a call. A later step must ask again, since the credential may have been
     /// replaced. All calls go to one client, which merges the transactions that wait for a hot key.
     pub(crate) fn client(&self) -> Client {

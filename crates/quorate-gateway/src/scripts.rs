@@ -10,12 +10,14 @@
 //! | `cache` | Keeps the compiled scripts, and what their runs have shown |
 //! | `run` | One run, on given contents |
 //! | `runner` | Chooses the thread for a run |
+//! | `workers` | Runs the slow ones |
 //! | `call` | Repeats runs until one counts |
 
 mod cache;
 mod call;
 mod run;
 mod runner;
+mod workers;
 
 use std::sync::Arc;
 

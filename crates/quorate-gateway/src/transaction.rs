@@ -15,7 +15,7 @@ use quorate_commands::{Effect, Pages};
 pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
-use crate::effort::Effort;
+use crate::effort::{Allows, Effort};
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
 use crate::resp::Reply;
@@ -350,7 +350,8 @@ impl Transaction {
         }
         let carried: usize = replies.iter().map(Reply::size).sum();
         let fits = |bytes| fits(carried + bytes);
-        let limits = (fits, &mut Effort::quick());
+        let effort = Effort::default();
+        let limits = (fits, &(|bytes| effort.allows(bytes)) as Allows);
         let mut outcome =
             self.evaluate(&mut cells, limits, |_, _| unreachable!("it has no script"));
         if cells.iter().any(|cell| cell.doubted_deadline.is_some()) {
@@ -381,11 +382,11 @@ impl Transaction {
     }
 
     /// Runs the commands on `cells`, and gives the reply, or why none of it may be applied. It halts
-    /// unless the size of the reply `fits`, the `effort` suffices and each `script` gives one.
+    /// unless the size of the reply `fits`, its thread `allows` each command, and each `script` gives one.
     pub(crate) fn evaluate(
         &self,
         cells: &mut Vec<Cell>,
-        (mut fits, effort): (impl FnMut(usize) -> bool, &mut Effort),
+        (mut fits, allows): (impl FnMut(usize) -> bool, Allows),
         mut script: impl FnMut(&Eval, &mut Vec<Cell>) -> Option<Reply>,
     ) -> Result<Result<Reply, String>, Halt> {
         // Each reply may keep a copy of a value alive, so the first that does not fit ends the run.
@@ -394,7 +395,7 @@ impl Transaction {
             let reply = match command {
                 Command::Data(places, effect) => {
                     let before = effect.written_size(cells, places);
-                    if !effort.allows(effect.cost(cells, places)) {
+                    if !allows(effect.cost(cells, places)) {
                         return Err(Halt::Slow);
                     }
                     let reply = effect.run(cells, places);

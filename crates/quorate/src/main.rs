@@ -1,7 +1,10 @@
 //! The `quorate` command.
 
+use mimalloc::MiMalloc;
+use quorate_gateway::Metered;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Metered<MiMalloc> = Metered(MiMalloc);
 
 fn main() -> std::process::ExitCode {
     // Under a low limit the command still runs, and reports any session that it can't open.

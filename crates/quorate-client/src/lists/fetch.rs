@@ -7,12 +7,18 @@ use std::collections::BTreeSet;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use quorate_commands::{List, PageId, Pages};
+use quorate_protocol::time::Now;
 
 use super::Record;
 use crate::{Client, Error};
 
 /// How many pages a call gets at once, and how many bytes.
 const AT_ONCE: (usize, usize) = (512, 4 << 20);
+
+/// How many all the calls of a client get at once, so that its other operations wait behind no more. A call that
+/// needs only a few is not counted.
+pub(super) const SHARED_GETS: usize = 2 * AT_ONCE.0;
+const FEW: usize = 8;
 
 /// Each with its likely size.
 type Wanted = Vec<(PageId, usize)>;
@@ -25,6 +31,16 @@ pub(super) async fn fetch(
     pages: &Pages,
 ) -> Result<bool, Error> {
     let (mut wanted, mut is_current) = (pages.wanted(), true);
+    let own = client();
+    let _turn = match wanted.len() {
+        ..=FEW => None,
+        count => {
+            let turn = own.lists().gets.clone().acquire_many_owned(count.min(AT_ONCE.0) as u32);
+            // A hurried write is likely to end as unknown.
+            let latest = Now::read().steady + own.timeout_micros() / 2;
+            Some(own.spawner().wait_for_room(latest, turn).await?)
+        }
+    };
     // A page is saved with the first head that uses it, and freed after the last. So it is lost only if a get
     // misses it between two that find such a head.
     for _ in 0..2 {

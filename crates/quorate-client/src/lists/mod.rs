@@ -19,13 +19,14 @@ mod turns;
 mod whole;
 
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_commands::{List, PageId};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Kind, Space};
 use quorate_protocol::record::Id;
+use tokio::sync::Semaphore;
 
 pub(crate) use self::fetch::get_pages;
 pub use self::pager::Pager;
@@ -52,6 +53,8 @@ pub(crate) struct Lists {
     turns: Mutex<turns::Turns>,
     /// The bytes of pages that calls hold.
     held: AtomicUsize,
+    /// A permit for each page that calls may be getting, unless they need only a few.
+    gets: Arc<Semaphore>,
     /// Taken to fetch much of a whole list.
     bulk: futures_util::lock::Mutex<()>,
     sweeps: Mutex<sweep::Pace>,
@@ -60,8 +63,9 @@ pub(crate) struct Lists {
 impl Lists {
     pub(crate) fn new(namer: &Namer) -> Self {
         let (turns, held, bulk, sweeps) = Default::default();
+        let gets = Semaphore::new(fetch::SHARED_GETS).into();
         // No status record has this name, so servers never see its id.
-        Self { prefix: namer.id(Space::Status, b"long lists"), turns, held, bulk, sweeps }
+        Self { prefix: namer.id(Space::Status, b"long lists"), turns, held, gets, bulk, sweeps }
     }
 
     pub(crate) fn name(&self, record: Record) -> Vec<u8> {

@@ -145,7 +145,7 @@ impl Pager {
     /// Gets what the last run lacked. Returns false if that was shown a head which is not current.
     async fn prepare(&self) -> Result<bool, Error> {
         let Shared { client, deadline, pages, held, plan, refusal, .. } = &*self.0;
-        let bytes = pages.bytes();
+        let bytes = pages.memory();
         let more = bytes.saturating_sub(held.fetch_max(bytes, Relaxed));
         let is_too_much = client.lists().held.fetch_add(more, Relaxed) + more > MAX_HELD;
         if let Some(reason) = lock(refusal).take() {

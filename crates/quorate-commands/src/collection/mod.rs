@@ -100,6 +100,9 @@ impl Arena {
 }
 
 impl Collection {
+    /// The memory that an element takes beyond its stored form.
+    pub(crate) const INDEX_BYTES: usize = size_of::<Span>();
+
     pub(crate) fn new(kind: Kind) -> Self {
         let arena = Arena { kind, stored: Bytes::new(), added: Vec::new() };
         let (spans, members, hasher, bytes, is_changed) = Default::default();

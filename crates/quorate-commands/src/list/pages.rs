@@ -54,6 +54,8 @@ struct State {
     wanted: BTreeMap<PageId, usize>,
     /// The likely size of both.
     bytes: usize,
+    /// How many elements have been in pages that were wanted.
+    elements: usize,
     limit: usize,
     fetches: usize,
 }
@@ -125,17 +127,26 @@ impl Pages {
         self.state().map_or(0, |state| state.bytes)
     }
 
+    /// About the memory that those take, with the index of their elements.
+    pub fn memory(&self) -> usize {
+        self.state().map_or(0, |state| state.bytes + state.elements * Collection::INDEX_BYTES)
+    }
+
     /// Notes the pages that these pieces lack, and returns whether there are any. It notes none if they
     /// would pass the limit.
     fn want<'a>(&self, pieces: impl Iterator<Item = Piece<'a>>) -> Result<bool, Reply> {
-        let mut pages = pieces.filter_map(|piece| piece.page());
+        let mut pages = pieces.filter_map(|piece| match piece.source {
+            Source::Page(page, size, _) => Some((page, size)),
+            Source::Inline(_) => None,
+        });
         let Some(mut state) = self.state() else { return Ok(pages.next().is_some()) };
         let (mut new, mut bytes, mut lacks) = (Vec::new(), state.bytes, false);
-        for (page, size) in pages.filter(|(page, _)| !state.held.contains_key(page)) {
+        let mut elements = state.elements;
+        for (page, (size, count)) in pages.filter(|(page, _)| !state.held.contains_key(page)) {
             lacks = true;
             if !state.wanted.contains_key(&page) {
                 new.push((page, size));
-                bytes += size;
+                (bytes, elements) = (bytes + size, elements + usize::from(count));
             }
             if bytes > state.limit {
                 return Err(Reply::past_limit(format_args!(
@@ -145,7 +156,7 @@ impl Pages {
             }
         }
         state.wanted.extend(new);
-        state.bytes = bytes;
+        (state.bytes, state.elements) = (bytes, elements);
         Ok(lacks)
     }
 
@@ -171,8 +182,8 @@ pub(super) struct Piece<'a> {
 #[derive(Clone, Copy)]
 enum Source<'a> {
     Inline(&'a Collection),
-    /// With its likely size, and the latest edition that it can have.
-    Page(PageId, usize, Edition),
+    /// With its likely size and number of elements, and the latest edition that it can have.
+    Page(PageId, (usize, u16), Edition),
 }
 
 impl Piece<'_> {
@@ -181,7 +192,7 @@ impl Piece<'_> {
     }
 
     fn page(&self) -> Option<(PageId, usize)> {
-        if let Source::Page(page, bytes, _) = self.source { Some((page, bytes)) } else { None }
+        if let Source::Page(page, (bytes, _), _) = self.source { Some((page, bytes)) } else { None }
     }
 
     fn bytes(&self) -> usize {
@@ -259,7 +270,11 @@ impl List {
                     Piece {
                         start: start + (own.start - wanted.start) as usize,
                         offsets: (own.start - origin) as usize..(own.end - origin) as usize,
-                        source: Source::Page(page, OVERHEAD + run.page_bytes as usize, run.edition),
+                        source: Source::Page(
+                            page,
+                            (OVERHEAD + run.page_bytes as usize, per_page),
+                            run.edition,
+                        ),
                     }
                 }
             })
@@ -293,12 +308,13 @@ impl List {
         self.pieces(positions).try_for_each(|piece| piece.visit(pages, &mut visit))
     }
 
-    /// Up to `most` positions of `element` among the first or last `within` elements, from that end.
+    /// Up to `most` positions of `element` among the first or last `within` elements, from that end and
+    /// after those that are `skipped`.
     pub(crate) fn find(
         &self,
         element: &[u8],
         (is_last, within): (bool, usize),
-        most: usize,
+        (mut skipped, most): (usize, usize),
         pages: &Pages,
     ) -> Result<Vec<usize>, Reply> {
         let (length, mut found) = (self.len(), Vec::new());
@@ -315,7 +331,9 @@ impl List {
             }
             piece.visit(pages, |source, offsets| {
                 let all = directed(is_last, piece.positions().zip(source.range(offsets)));
-                let equal = all.filter(|(_, it)| it.name == element).map(|(position, _)| position);
+                let mut equal =
+                    all.filter(|(_, it)| it.name == element).map(|(position, _)| position);
+                skipped -= equal.by_ref().take(skipped).count();
                 found.extend(equal.take(most - found.len()));
                 Ok(())
             })?;

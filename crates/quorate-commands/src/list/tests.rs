@@ -221,6 +221,35 @@ fn a_growing_stack_keeps_its_head_small() {
 }
 
 #[test]
+#[should_panic(expected = "no transaction can write this head")]
+fn known_issue_a_stack_of_long_runs_fills_its_head() {
+    let (mut store, push) =
+        (Store::default(), format!("rpush 0{}", format!(" {:0127}", 0).repeat(99)));
+    store.say(&push);
+    let (positions, edition) = (0..300 * 16, Edition::default());
+    let run = |series| Run {
+        series,
+        per_page: 16,
+        positions: positions.clone(),
+        page_bytes: 2048,
+        edition,
+    };
+    let stack = List { slot: Some(7), parts: (0..9000).map(run).map(Part::Run).collect() };
+    store.heads[0].as_mut().unwrap().bytes = stack.encode().unwrap();
+    store.say(&push);
+    assert!(store.head().len() <= 256 << 10, "no transaction can write this head");
+}
+
+#[test]
+fn the_positions_of_an_element_must_fit_a_reply() {
+    let mut store = Store::default();
+    (0..50).for_each(|_| _ = store.say(&format!("rpush 0{}", " x".repeat(10_000))));
+    assert!(store.say("lpos 0 x count 0").is_past_limit());
+    let last = Reply::Array(vec![Reply::Integer(499_998), Reply::Integer(499_999)]);
+    assert_eq!(store.say("lpos 0 x rank 499999 count 0"), last);
+}
+
+#[test]
 fn joining_the_runs_of_a_short_stack_does_not_swell_its_head() {
     for (shrink, push) in [("ltrim 0 0 -26", "rpush"), ("ltrim 0 25 -1", "lpush")] {
         let mut store = Store::default();

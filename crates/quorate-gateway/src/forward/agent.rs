@@ -60,11 +60,12 @@ impl Agent {
     async fn serve(&self, mut pipe: Pipe, settings: Settings) -> io::Result<()> {
         let (mut queue, mut ended) = (settings.clients.queue(), Vec::new());
         let (questions, mut unasked) = mpsc::unbounded_channel();
+        let account = Account::new(self.budget.clone());
         let host = Host {
             homes: self.homes.clone(),
-            resources: Resources { clients: settings.clients.clone(), budget: self.budget.clone() },
+            resources: Resources::new(settings.clients.clone(), &account.reservation()),
             scripts: self.scripts.clone(),
-            account: Account::new(self.budget.clone()),
+            account,
             questions,
             origin: rand::random(),
         };

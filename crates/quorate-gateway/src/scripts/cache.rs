@@ -25,6 +25,8 @@ pub(super) struct Habits {
     pub(super) strays: Flag,
     /// Whether the last one was too slow for the client's thread.
     pub(super) is_slow: Flag,
+    /// Whether one has needed a large heap.
+    pub(super) is_large: Flag,
 }
 
 #[derive(Default)]

@@ -15,9 +15,11 @@ use quorate_scripts::Stop;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::run::{Ran, Scope};
-use super::runner::{Clock, MAX_MEMORY, MAX_SEARCH, Runner};
+use super::runner::{Clock, Runner};
+use super::workers::MAX_SEARCH;
 use crate::call::{Fits, Proposed, by, settle, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::limits::LARGE_HEAP;
 use crate::order::SUPERSEDED;
 use crate::reading::{EarlyReading, Reading};
 use crate::resources::Resources;
@@ -59,7 +61,7 @@ pub(crate) async fn run(
     let runner = |keys: &[Declared], clock| {
         let pages = pager.pages().clone();
         let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
-        Runner::new(scope.into(), clock, deadline.into(), resources.budget.clone())
+        Runner::new(scope.into(), clock, deadline.into(), resources.clone())
     };
     let read_clock = async |keys: &[Declared]| {
         let reading = Reading::take(resources.client_until(deadline), first_name(keys));
@@ -94,7 +96,10 @@ pub(crate) async fn run(
         }
         match ended? {
             None => return Ok(Done::Reply(Reply::NullArray)),
-            Some(Ran::Done(reply, _)) => return Ok(Done::Reply(reply)),
+            Some(Ran::Done(reply, _)) => {
+                lock(&function).runner.forget();
+                return Ok(Done::Reply(Arc::unwrap_or_clone(reply)));
+            }
             Some(Ran::Refused(cause)) => return Err(Failure::not_applied(&cause)),
             Some(Ran::Stopped(stop)) => {
                 return Err(Failure::not_applied(&cause_of(stop, &transaction)));
@@ -142,7 +147,7 @@ fn first_name(keys: &[Declared]) -> Bytes {
 
 impl Proposed for Ran {
     fn replies(&self) -> Vec<Outcome> {
-        if let Self::Done(reply, _) = self { vec![Ok(reply.clone())] } else { Vec::new() }
+        if let Self::Done(reply, _) = self { vec![Ok(Reply::clone(reply))] } else { Vec::new() }
     }
 }
 
@@ -154,7 +159,7 @@ fn cause_of(stop: Stop, transaction: &Transaction) -> String {
         Stop::Memory if !has_script => NO_ROOM.into(),
         Stop::Memory => format!(
             "the script needs more than {} MiB, or passes over 8,000 values at once",
-            MAX_MEMORY >> 20
+            LARGE_HEAP >> 20
         ),
         Stop::Search => {
             format!(

@@ -13,7 +13,7 @@ use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 
 use super::Eval;
-use crate::effort::Effort;
+use crate::effort::Allows;
 use crate::resp::Reply;
 use crate::session;
 use crate::transaction::{Halt, Transaction};
@@ -37,7 +37,7 @@ pub(super) struct Scope {
 pub(super) enum Ran {
     /// This counts, if the keys still hold what the run was given. It has the new content of each
     /// key that was written, and whether that was replaced whole.
-    Done(Reply, BTreeMap<usize, (Option<Value>, bool)>),
+    Done(Arc<Reply>, BTreeMap<usize, (Option<Value>, bool)>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
     NeedsKeys(Vec<Declared>, Option<Times>),
     /// It writes the keys at these places, which were only read.
@@ -57,12 +57,10 @@ impl Scope {
         &self,
         values: &[Option<Value>],
         times: Option<Times>,
-        limits: Limits,
+        (limits, allows): (Limits, Allows),
     ) -> Ran {
         let began = Instant::now();
         let names = self.keys.iter().map(|key| Bytes::copy_from_slice(&key.name));
-        let time = limits.cpu.min(limits.deadline.saturating_duration_since(began));
-        let effort = || Effort::new(time, limits.search as usize);
         let mut run = Run {
             places: names.zip(0..).collect(),
             used: BTreeMap::new(),
@@ -75,15 +73,14 @@ impl Scope {
             lacks_pages: false,
             guesses: 0,
             room: limits.memory,
-            effort: effort(),
+            allows,
             ending: None,
         };
         let mut cells = Vec::from_iter(
             values.iter().map(|value| Cell::new(value.clone(), times).with_pages(&self.pages)),
         );
         let fits = |bytes| bytes <= limits.memory;
-        let mut effort = effort();
-        let reply = self.transaction.evaluate(&mut cells, (fits, &mut effort), |eval, cells| {
+        let reply = self.transaction.evaluate(&mut cells, (fits, allows), |eval, cells| {
             let limits = Limits { cpu: limits.cpu.saturating_sub(began.elapsed()), ..limits };
             run.script(eval, cells, limits)
         });
@@ -102,7 +99,7 @@ impl Scope {
                     |place| run.replaced.contains(&place) || self.transaction.may_replace(place);
                 let written = cells.into_iter().enumerate().filter(|(_, cell)| cell.is_written);
                 Ran::Done(
-                    reply,
+                    reply.into(),
                     written
                         .map(|(place, cell)| {
                             let is_replaced = is_replaced(place) || cell.was_deleted;
@@ -127,7 +124,7 @@ impl Scope {
     }
 }
 
-struct Run {
+struct Run<'a> {
     /// Where each key's cell is. A key that the run was not given is taken for absent, so that one
     /// run finds many of them.
     places: HashMap<Bytes, usize>,
@@ -146,11 +143,11 @@ struct Run {
     guesses: usize,
     /// By how many bytes its cells may still grow.
     room: usize,
-    effort: Effort,
+    allows: Allows<'a>,
     ending: Option<Ran>,
 }
 
-impl Run {
+impl Run<'_> {
     /// `None` ends the run.
     fn script(&mut self, eval: &Eval, cells: &mut Vec<Cell>, limits: Limits) -> Option<Reply> {
         let seed = (eval.invocation.seed as u64) << 32;
@@ -174,8 +171,8 @@ impl Run {
 }
 
 /// What one script's `redis.call` reaches.
-struct Commands<'a> {
-    run: &'a mut Run,
+struct Commands<'a, 'run> {
+    run: &'a mut Run<'run>,
     eval: &'a Eval,
     cells: &'a mut Vec<Cell>,
     /// For the next command's random choices.
@@ -184,7 +181,7 @@ struct Commands<'a> {
     refusal: Option<String>,
 }
 
-impl Host for Commands<'_> {
+impl Host for Commands<'_, '_> {
     fn call(&mut self, words: &[Bytes]) -> Option<Reply> {
         self.run.guesses += usize::from(self.cells.len() > self.run.given || self.run.lacks_pages);
         if self.run.guesses > MAX_GUESSES {
@@ -215,7 +212,7 @@ impl Host for Commands<'_> {
     }
 }
 
-impl Commands<'_> {
+impl Commands<'_, '_> {
     fn on_keys(&mut self, spec: &'static Spec, arguments: &[Bytes]) -> Option<Reply> {
         if !spec.is_read() && self.eval.is_read_only {
             return Some(Reply::error("Write commands are not allowed from read-only scripts."));
@@ -240,12 +237,14 @@ impl Commands<'_> {
         }
         let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
         let places = places?;
-        if !self.run.effort.allows(command.effect.cost(self.cells, &places)) {
+        if !(self.run.allows)(command.effect.cost(self.cells, &places)) {
             return self.run.end(Ran::Stopped(Stop::Time));
         }
         let size = |cells: &[Cell]| places.iter().map(|&place| cells[place].size()).sum::<usize>();
         let before = size(self.cells);
         let reply = command.effect.run(self.cells, &places);
+        // That frees what was set aside for the command, since the script may go on for long.
+        (self.run.allows)(0);
         match self.run.room.checked_sub(size(self.cells).saturating_sub(before)) {
             Some(room) => self.run.room = room,
             None => return self.run.end(Ran::Stopped(Stop::Memory)),

@@ -14,21 +14,20 @@ use quorate_commands::Value;
 use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 use super::run::{Ran, Scope};
-use crate::budget::{Account, Budget, Reservation};
+use super::workers;
+use crate::budget::{Account, NO_MEMORY, Reservation};
+use crate::effort::Effort;
 use crate::limits::CONNECTION_BYTES;
 use crate::reading::Reading;
+use crate::resources::Resources;
 
 /// For each script of a run, up to so many.
 const QUICK_CPU: Duration = Duration::from_micros(500);
 const QUICK_SCRIPTS: usize = 8;
 const QUICK_MEMORY: usize = 1 << 20;
 const QUICK_SEARCH: u64 = 1 << 20;
-const MAX_CPU: Duration = Duration::from_secs(5);
-pub(super) const MAX_MEMORY: usize = 64 << 20;
-pub(super) const MAX_SEARCH: u64 = 1 << 32;
 
 /// Where each run gets its one time.
 #[derive(Clone, Copy)]
@@ -45,6 +44,7 @@ pub(super) struct Runner {
     pub(super) clock: Clock,
     deadline: Instant,
     runtime: Handle,
+    resources: Resources,
     /// For the values that a slow run is given, and the client's copy of them.
     room: Reservation,
     /// The last run that was too slow, after what it was given.
@@ -62,14 +62,15 @@ impl Runner {
         scope: Arc<Scope>,
         clock: Clock,
         deadline: Instant,
-        budget: Arc<Budget>,
+        resources: Resources,
     ) -> Self {
         Self {
             scope,
             clock,
             deadline,
             runtime: Handle::current(),
-            room: Account::new(budget).reservation(),
+            room: Account::new(resources.budget.clone()).reservation(),
+            resources,
             slow: None,
         }
     }
@@ -93,7 +94,8 @@ impl Runner {
                 memory: QUICK_MEMORY,
                 search: QUICK_SEARCH,
             };
-            match scope.run(values, self.clock.now(), limits) {
+            let effort = Effort::at_least(limits.cpu);
+            match scope.run(values, self.clock.now(), (limits, &|bytes| effort.allows(bytes))) {
                 Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
                 ran => return Some(ran),
             }
@@ -101,14 +103,24 @@ impl Runner {
         let bytes: usize = values.iter().flatten().map(|value| 2 * value.bytes.len()).sum();
         self.room.clear();
         if !self.room.grow(bytes.min(CONNECTION_BYTES), true) {
-            return Some(Ran::Refused(
-                "the gateway has no memory left for the keys' values".into(),
-            ));
+            return Some(Ran::Refused(NO_MEMORY.into()));
         }
-        let workers = (self.runtime.clone(), self.room.budget().workers.clone());
-        let run = on_worker(scope, values.into(), (self.clock, deadline), workers);
+        let (clock, runtime) = (self.clock, self.runtime.clone());
+        let work = (scope.clone(), values.into());
+        let run = workers::run(work, (move || clock.now(), deadline), self.resources.clone());
+        let run = async move {
+            let Ok((ran, took)) = runtime.spawn(run).await else { return workers::failed() };
+            let is_slow = took > quick_cpu(&scope);
+            scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
+            ran
+        };
         self.slow = Some(((values.into(), version), maybe_done(run.boxed())));
         None
+    }
+
+    /// Drops its copy of the last result.
+    pub(super) fn forget(&mut self) {
+        self.slow = None;
     }
 
     pub(super) fn poll_slow(&mut self, context: &mut Context) -> Poll<()> {
@@ -148,34 +160,24 @@ fn quick_cpu(scope: &Scope) -> Duration {
     QUICK_CPU * scope.transaction.scripts().take(QUICK_SCRIPTS).count() as u32
 }
 
-async fn on_worker(
-    scope: Arc<Scope>,
-    values: Vec<Option<Value>>,
-    (clock, deadline): (Clock, Instant),
-    (runtime, workers): (Handle, Arc<Semaphore>),
-) -> Ran {
-    let permit = workers.acquire_owned().await;
-    let run = runtime.spawn_blocking(move || {
-        let (_permit, began) = (permit, Instant::now());
-        let limits = Limits { deadline, cpu: MAX_CPU, memory: MAX_MEMORY, search: MAX_SEARCH };
-        let ran = scope.run(&values, clock.now(), limits);
-        let is_slow = began.elapsed() > quick_cpu(&scope);
-        scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
-        ran
-    });
-    run.await.unwrap_or_else(|_| Ran::Refused("the script's interpreter failed".into()))
-}
-
 #[tokio::test]
 async fn a_slow_script_does_not_run_on_its_callers_thread() {
+    use quorate_client::keys::Role;
+
+    use crate::budget::Budget;
+    use crate::limits::SHARED_BYTES;
     use crate::resp::Reply;
     use crate::transaction::Transaction;
 
     let (scripts, hour) = (super::Scripts::default(), Duration::from_secs(3600));
+    let (clients, _servers) = crate::clients::tests::of_silent_servers(Role::Writer, 1);
+    let room = Account::new(Budget::new(SHARED_BYTES)).reservation();
+    let resources = Resources::new(tokio::sync::watch::channel(clients.into()).1, &room);
     for (source, is_quick) in [
         ("return 1", true),
         ("for i = 1, 1e6 do end return 1", false),
         ("return #string.rep('x', 2e6) / 2e6", false),
+        ("return #string.rep('x', 2e7) / 2e7", false),
         ("return string.find(string.rep('x', 2e3), string.rep('x', 1e3), 1, true)", false),
     ] {
         let form = super::Form { by_digest: false, is_read_only: false };
@@ -183,9 +185,9 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let transaction = Transaction::of_script(eval).unwrap().into();
         let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
         let mut runner =
-            Runner::new(scope.into(), Clock::Unread, Instant::now() + hour, Budget::new(0));
+            Runner::new(scope.into(), Clock::Unread, Instant::now() + hour, resources.clone());
         assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
         let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;
-        assert!(matches!(ran, Ran::Done(Reply::Integer(1), _)), "{source}");
+        assert!(matches!(ran, Ran::Done(it, _) if *it == Reply::Integer(1)), "{source}");
     }
 }

@@ -26,7 +26,7 @@ async fn the_largest_value_passes_and_a_larger_one_is_refused_before_it_is_sent(
     assert_eq!(peer.replies().await, format!("+OK|{refusal}"));
     peer.send(&larger[40..]).await;
     assert!(peer.ask("GET k").await == format!("$1048576|{}|", "v".repeat(MAX_VALUE)));
-    assert_eq!(gateway.0.budget.used(), 0);
+    assert_eq!(gateway.0.budget.buffered(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -56,10 +56,10 @@ async fn a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped() {
         let mut peer = gateway.connect();
         peer.send(commands).await;
         sleep(10 * SECOND).await;
-        assert!((MAX_VALUE..CONNECTION_BYTES).contains(&gateway.0.budget.used()));
+        assert!((MAX_VALUE..CONNECTION_BYTES).contains(&gateway.0.budget.buffered()));
         assert!(gateway.started().len() < 64, "it read values that it had no room for");
         assert_eq!(peer.closed().await.unwrap_err().kind(), ErrorKind::TimedOut);
-        assert_eq!(gateway.0.budget.used(), 0);
+        assert_eq!(gateway.0.budget.buffered(), 0);
     }
 }
 
@@ -82,7 +82,7 @@ async fn peers_that_never_read_leave_room_for_others_and_give_way() {
     first.send(each("GET", 100)).await;
     second.send(each("GET", 100)).await;
     sleep(SECOND / 2).await;
-    assert!(gateway.0.budget.is_scarce() && gateway.0.budget.used() < LIMIT);
+    assert!(gateway.0.budget.is_scarce() && gateway.0.budget.buffered() < LIMIT);
     other.send([set(MAX_VALUE), each("GET", 10).into()].concat()).await;
     assert_eq!(other.first_lines(11).await, [&["+OK"][..], &["$1048576"; 10]].concat());
     sleep(3 * SECOND).await;
@@ -94,7 +94,7 @@ async fn a_length_that_is_only_declared_takes_no_memory() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
     peer.send(&set(MAX_VALUE)[..40]).await;
-    assert_eq!((peer.replies().await, gateway.0.budget.used()), (String::new(), 0));
+    assert_eq!((peer.replies().await, gateway.0.budget.buffered()), (String::new(), 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -108,7 +108,7 @@ async fn requests_that_are_declared_together_cannot_overrun_the_budget() {
         }
         sleep(SECOND / 10).await;
     }
-    assert!((LIMIT / 2..=LIMIT).contains(&gateway.0.budget.used()));
+    assert!((LIMIT / 2..=LIMIT).contains(&gateway.0.budget.buffered()));
     assert!(peers[19].replies().await.starts_with("-ERR the command has more than"));
     assert_eq!(gateway.connect().ask("SET k 1|GET k").await, "+OK|$1|1|");
     sleep(SECOND).await;
@@ -129,7 +129,7 @@ async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
     gateway.started();
     assert_eq!(peer.ask(&format!("MGET{}", each("", 1000).replace('\n', ""))).await, refusal);
     assert!(gateway.started().len() < 64);
-    assert_eq!(gateway.0.budget.used(), 0);
+    assert_eq!(gateway.0.budget.buffered(), 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,7 +139,7 @@ async fn a_pipeline_is_answered_though_its_replies_would_not_fit_at_once() {
     let mut peer = gateway.connect();
     timeout(SECOND, peer.send(each("GET", 200_000))).await.expect("the gateway reads on");
     sleep(5 * SECOND).await;
-    assert!(gateway.0.budget.used() < CONNECTION_BYTES);
+    assert!(gateway.0.budget.buffered() < CONNECTION_BYTES);
     assert!(peer.first_lines(200_000).await.iter().all(|reply| reply == "$1000"));
 }
 
@@ -150,7 +150,7 @@ async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
     let echoes = request(&["ECHO", &"x".repeat(10_000)]).repeat(10_000);
     let sending = peer.send([&echoes[..], b"INCR n\nMULTI\n"].concat());
     timeout(2 * SECOND, sending).await.expect("the gateway reads on");
-    assert!(gateway.0.budget.used() < CONNECTION_BYTES);
+    assert!(gateway.0.budget.buffered() < CONNECTION_BYTES);
     let mut replies = peer.first_lines(10_002).await;
     replies.dedup();
     let refusal = "-NOTAPPLIED the pipeline is too long to be sent before its replies are read";

@@ -69,5 +69,5 @@ async fn blank_lines_between_commands_count_toward_the_pipelines_limit() {
     let padded = [request(&["GET", "k"]), vec![b' '; 15_000], b"\r\n".into()].concat();
     let mut peer = gateway.connect();
     let sending = timeout(Duration::from_secs(1), peer.send(padded.repeat(4000))).await;
-    assert!(sending.is_err() && gateway.0.budget.used() > 15 << 20);
+    assert!(sending.is_err() && gateway.0.budget.buffered() > 15 << 20);
 }

@@ -1,6 +1,9 @@
 //! What calls hold is counted, and bounded.
 
+use std::io::{BufRead, Write};
+
 use quorate_client::Client;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::{Gateway, Peer, patient_gateway};
 use crate::harness::{Dev, eventually};
@@ -80,4 +83,56 @@ fn watches_of_many_keys_take_turns() {
     let peak = gateway.peak_mebibytes();
     println!("the gateway's peak memory was {peak} MiB");
     assert!(peak < 1024);
+}
+
+#[test]
+fn a_gateway_that_is_capped_at_4_gib_survives_a_mix_of_the_largest_requests() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "");
+    let cap = Rlimit { current: Some(4 << 30), maximum: Some(4 << 30) };
+    prlimit(Some(Pid::from_child(&gateway.process.0)), Resource::Data, cap).unwrap();
+    let mut peer = Peer::connect(gateway.address);
+    let words = |prefix: &str, numbers: std::ops::Range<u32>| {
+        String::from_iter(numbers.map(|number| format!(" {prefix}{number:x}")))
+    };
+    for part in 0..320 {
+        let mut request =
+            format!("*12502\r\n$4\r\nSADD\r\n$4\r\nset{:x}\r\n", part / 20).into_bytes();
+        for member in part * 12_500..(part + 1) * 12_500 {
+            request.extend([b"$3\r\n", &u32::to_be_bytes(member)[1..], b"\r\n"].concat());
+        }
+        peer.0.get_mut().write_all(&request).unwrap();
+        assert_eq!(peer.reply(), ":12500");
+    }
+    (0..30).for_each(|key| assert_eq!(peer.ask(&format!("SETBIT blob{key:x} 8000000 1")), ":0"));
+    let large_heap = "local\tt={}for\ti=1,55\tdo\tt[i]=('x'):rep(1e6+i)end\treturn(t)";
+    let mut peers = Vec::new();
+    for (count, command) in [
+        (8, format!("ZUNION 16{} WITHSCORES", words("set", 0..16))),
+        (16, format!("EVAL {large_heap} 0")),
+        (16, format!("MGET{}", words("blob", 0..30))),
+        (8, format!("WATCH{}", words("", 0..8000))),
+        (40, "SRANDMEMBER set0 -300000".into()),
+    ] {
+        for _ in 0..count {
+            peers.push_mut(Peer::connect(gateway.address)).send_words(&command);
+        }
+    }
+    // Each reads only the start of its reply. A connection that holds scarce memory may be closed.
+    peers.iter_mut().for_each(|peer| _ = peer.0.fill_buf());
+    assert_eq!(peer.ask("PING"), "+PONG");
+    println!("the gateway's peak memory was {} MiB", gateway.peak_mebibytes());
+    drop(peers);
+    eventually("the memory is free again", || gateway.metric("allocated_bytes") < 256 << 20);
+    assert_eq!(peer.ask("STRLEN blob0"), ":1000001");
+}
+
+#[test]
+#[should_panic(expected = "bytes together")]
+fn known_issue_a_del_of_over_128_mib_is_refused() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "");
+    let (mut peer, keys) = (Peer::connect(gateway.address), (0..140).map(|n| format!("blob{n}")));
+    keys.clone().for_each(|key| assert_eq!(peer.ask(&format!("SETBIT {key} 8000000 1")), ":0"));
+    assert_eq!(peer.ask(&format!("DEL {}", Vec::from_iter(keys).join(" "))), ":140");
 }

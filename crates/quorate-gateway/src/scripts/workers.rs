@@ -1,0 +1,93 @@
+//! Runs what is too slow for the client's thread.
+//!
+//! Each run gets a thread, so that a short one waits for no long one. What limits them is the memory that is set
+//! aside first, for their scripts and for each wide command.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quorate_commands::Value;
+use quorate_protocol::client::Times;
+use quorate_scripts::{Limits, Stop};
+use tokio::runtime::Handle;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout_at;
+
+use super::run::{Ran, Scope};
+use crate::budget::{Budget, NO_MEMORY, Purpose};
+use crate::limits::{LARGE_HEAP, SMALL_HEAP, WORKERS};
+use crate::resources::Resources;
+
+const MAX_CPU: Duration = Duration::from_secs(5);
+pub(super) const MAX_SEARCH: u64 = 1 << 32;
+/// A run's own charge covers a command that goes through so many bytes.
+const NARROW: usize = 256 << 10;
+
+/// The most memory of a command that goes through so many `bytes`. The reply for a collection of tiny members is
+/// 16 times its size, and the union of the most members that may be combined takes about 640 MiB.
+fn memory_for(bytes: usize) -> usize {
+    (16 * bytes).min(16 << 20) + (3 * bytes).min(640 << 20)
+}
+
+pub(super) fn failed() -> Ran {
+    Ran::Refused("the script's interpreter failed".into())
+}
+
+/// Gives the result of a run, and how long that had its thread.
+pub(super) async fn run(
+    (scope, values): (Arc<Scope>, Arc<[Option<Value>]>),
+    (times, deadline): (impl Fn() -> Option<Times>, Instant),
+    resources: Resources,
+) -> (Ran, Duration) {
+    let habits = || scope.transaction.scripts().map(|eval| &eval.habits);
+    let has_script = habits().next().is_some();
+    let mut is_large = habits().any(|it| it.is_large.get());
+    loop {
+        // A script may encode as much as its heap holds.
+        let (memory, workers, purpose, bytes) = match (has_script, is_large) {
+            (false, _) => (LARGE_HEAP, 1, Purpose::Transaction, 2 * SMALL_HEAP),
+            (true, false) => (SMALL_HEAP, 1, Purpose::Script, 2 * SMALL_HEAP),
+            (true, true) => (LARGE_HEAP, WORKERS / 2, Purpose::Script, 2 * LARGE_HEAP),
+        };
+        let admitted = timeout_at(deadline.into(), async {
+            let workers = resources.workers.acquire_many(workers as u32).await;
+            Some((workers, resources.budget.charge(purpose, bytes).await?))
+        });
+        let _admitted = match admitted.await {
+            Ok(Some(admitted)) => admitted,
+            Ok(None) => return (Ran::Refused(NO_MEMORY.into()), Duration::MAX),
+            Err(_) => return (Ran::Stopped(Stop::Time), Duration::MAX),
+        };
+        let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
+        let (scope, values, times) = (scope.clone(), values.clone(), times());
+        let budget = resources.budget.clone();
+        match spawn_blocking(move || run_here(&scope, (&values, times), limits, &budget)).await {
+            Ok((Ran::Stopped(Stop::Memory), _)) if memory < LARGE_HEAP => is_large = true,
+            ended => return ended.unwrap_or_else(|_| (failed(), Duration::MAX)),
+        }
+        habits().for_each(|it| it.is_large.set(true));
+    }
+}
+
+fn run_here(
+    scope: &Scope,
+    (values, times): (&[Option<Value>], Option<Times>),
+    limits: Limits,
+    budget: &Arc<Budget>,
+) -> (Ran, Duration) {
+    let (began, charge, lacks_memory) = (Instant::now(), Cell::new(None), Cell::new(false));
+    let allows = |bytes| {
+        charge.set(None);
+        if bytes > NARROW {
+            let room = budget.charge(Purpose::Command, memory_for(bytes));
+            let room = Handle::current().block_on(timeout_at(limits.deadline.into(), room));
+            let Ok(room) = room else { return false };
+            lacks_memory.set(room.is_none());
+            charge.set(room);
+        }
+        !lacks_memory.get() && Instant::now() < limits.deadline.min(began + MAX_CPU)
+    };
+    let ran = scope.run(values, times, (limits, &allows));
+    (if lacks_memory.get() { Ran::Refused(NO_MEMORY.into()) } else { ran }, began.elapsed())
+}
