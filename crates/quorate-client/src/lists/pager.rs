@@ -193,10 +193,13 @@ impl Pager {
         records: &mut Records,
     ) -> bool {
         let changed = names.clone().zip(before).zip(after).filter(|((_, old), new)| old != new);
-        let changed = changed.map(|((name, old), content)| Changed {
-            name,
-            old_slot: old.as_ref().and_then(List::slot_of),
-            content,
+        let (slots, mut seen) =
+            (before.iter().flatten().filter_map(List::slot_of), BTreeSet::new());
+        let shared = BTreeSet::from_iter(slots.filter(|slot| !seen.insert(*slot)));
+        let changed = changed.map(|((name, old), content)| {
+            let old_slot = old.as_ref().and_then(List::slot_of);
+            let shares_slot = old_slot.is_some_and(|slot| shared.contains(&slot));
+            Changed { name, old_slot, shares_slot, content }
         });
         let counts = self.finish_changes((changed.collect(), before.len()), records);
         if !counts {
@@ -226,7 +229,7 @@ impl Pager {
     pub fn admits(&self, name: &[u8], written: Option<&Value>) -> bool {
         let mut content = written.filter(|it| it.kind == crate::Kind::List).map(Content::owned);
         let old_slot = content.as_ref().and_then(List::slot_of);
-        let changed = vec![Changed { name, old_slot, content: &mut content }];
+        let changed = vec![Changed { name, old_slot, shares_slot: false, content: &mut content }];
         self.finish_changes((changed, 1), &mut Records::new())
     }
 

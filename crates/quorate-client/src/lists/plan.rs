@@ -31,6 +31,9 @@ pub(super) struct Changed<'a> {
     pub(super) name: &'a [u8],
     /// That of the list that it held before.
     pub(super) old_slot: Option<u32>,
+    /// Whether another key of the run held a list of that slot, which this one may have taken. After a restore
+    /// of its group, an anchor need not name every key that has its slot.
+    pub(super) shares_slot: bool,
     pub(super) content: &'a mut Option<Content>,
 }
 
@@ -134,7 +137,8 @@ impl Plan {
         }
         let (is_urgent, mut is_finished) = (bytes > URGENT, true);
         for key in &mut changed {
-            let is_new_owner = slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot);
+            let is_new_owner =
+                slot_of(key).is_some_and(|slot| Some(slot) != key.old_slot || key.shares_slot);
             let Some(content) = key.content.as_mut().filter(|it| it.kind == Kind::List) else {
                 continue;
             };

@@ -193,6 +193,26 @@ fn a_list_that_fits_no_transaction_is_scanned_loaded_and_edited_whole() {
 }
 
 #[test]
+fn a_list_that_replaces_one_which_its_anchor_has_forgotten_keeps_its_pages() {
+    let cluster = TestCluster::start(1);
+    let client = &cluster.client();
+    for replace in [&["RENAME k j"][..], &["COPY k j REPLACE", "DEL k"]] {
+        run(client, List::new("k").push_back(lines(0..1000)));
+        let mut scan = client.scan().with_hidden_keys();
+        let mut entries = std::iter::from_fn(|| scan.wait_next()).map(Result::unwrap);
+        let anchor = entries.find(|it| it.value.starts_with(b"\x01\0\0\0\x01\0\0\0k")).unwrap();
+        _ = [say(client, "COPY k j"), say(client, "LPOP j")];
+        // So does a restore of the anchor's group.
+        client.put(anchor.name, anchor.value).wait().unwrap();
+        replace.iter().for_each(|command| _ = say(client, command));
+        swept(client);
+        assert_eq!(whole(client, "j"), lines(0..1000));
+        client.delete("j").wait().unwrap();
+        assert_eq!(swept(client), 0);
+    }
+}
+
+#[test]
 fn an_anchor_that_names_endless_pages_does_not_hold_up_a_sweep() {
     let cluster = TestCluster::start(1);
     let client = &cluster.client();
