@@ -38,6 +38,8 @@ struct Blocked<'a> {
     /// The lengths of their records, until the tracker names them again.
     lengths: BTreeMap<Id, usize>,
     due: VecDeque<(Id, usize)>,
+    /// The long lists whose heads there was no room to keep. They are due once no head waits.
+    lists: VecDeque<(Id, usize)>,
     batch: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
 }
 
@@ -48,12 +50,14 @@ pub(super) struct Gets<'a> {
     window: Window,
     /// The length of the longest record lately.
     largest: usize,
-    /// The keys that it has taken from the tracker, and not given back, apart from blocked ones.
+    /// The keys of `batches`.
     in_flight: usize,
     batches: FuturesUnordered<LocalBoxFuture<'a, Batch>>,
     blocked: Blocked<'a>,
     /// The long lists that wait for their turn, and those that are being read, each with its size.
+    /// Their pages may be in another group, so they take no room from gets.
     heads: VecDeque<(Id, Reading, Head)>,
+    head_bytes: usize,
     lists: FuturesUnordered<LocalBoxFuture<'a, (Id, Got, usize)>>,
     list_bytes: usize,
 }
@@ -62,7 +66,8 @@ impl<'a> Gets<'a> {
     pub(super) fn new(now: Micros, client: &'a Client, groups: usize) -> Self {
         let most = (client.room().count(0).min(MOST_GETS) * 4 / 5 / groups).max(1);
         let (window, largest) = (Window::new(now, 0), MAX_VALUE);
-        let (in_flight, batches, blocked, heads, lists, list_bytes) = Default::default();
+        let (in_flight, batches, blocked, heads, head_bytes, lists, list_bytes) =
+            Default::default();
         Self {
             client,
             most,
@@ -72,6 +77,7 @@ impl<'a> Gets<'a> {
             batches,
             blocked,
             heads,
+            head_bytes,
             lists,
             list_bytes,
         }
@@ -114,7 +120,7 @@ impl<'a> Gets<'a> {
         while self.blocked.batch.is_empty()
             && bytes < self.window.bytes()
             && ids.len() < self.most.div_ceil(4).min(BATCH)
-            && let Some((id, length)) = self.blocked.due.pop_front()
+            && let Some((id, length)) = self.next_blocked()
         {
             ids.push(id);
             bytes += length;
@@ -122,6 +128,11 @@ impl<'a> Gets<'a> {
         if !ids.is_empty() {
             self.blocked.batch.push(self.read(ids, now, self.client.timeout_micros()));
         }
+    }
+
+    fn next_blocked(&mut self) -> Option<(Id, usize)> {
+        let Blocked { due, lists, .. } = &mut self.blocked;
+        due.pop_front().or_else(|| lists.pop_front_if(|_| self.heads.is_empty()))
     }
 
     fn read(&self, ids: Vec<Id>, now: Micros, time: Micros) -> LocalBoxFuture<'a, Batch> {
@@ -138,6 +149,7 @@ impl<'a> Gets<'a> {
             && let Some((id, reading, head)) = self.heads.pop_front()
         {
             let (name, bytes) = (head.name.clone(), head.bytes.min(MOST_IN_MEMORY));
+            self.head_bytes -= head.content.bytes.len();
             self.list_bytes += bytes;
             self.lists.push(Box::pin(self.client.read_list(head).map(move |read| {
                 (id, read.map(|whole| (reading, Some(change(name, whole)))), bytes)
@@ -150,17 +162,16 @@ impl<'a> Gets<'a> {
         let mut ended = Vec::new();
         while let Some(Some((reads, began))) = self.batches.next().now_or_never() {
             self.pace(reads.iter().map(|(_, read)| read), began, now);
+            self.in_flight -= reads.len();
             self.end_batch(reads, &mut ended);
         }
         if let Some(Some((reads, _))) = self.blocked.batch.next().now_or_never() {
-            self.in_flight += reads.len();
             self.end_batch(reads, &mut ended);
         }
         while let Some(Some((id, got, bytes))) = self.lists.next().now_or_never() {
             self.list_bytes -= bytes;
             ended.push((id, got));
         }
-        self.in_flight -= ended.len();
         ended
     }
 
@@ -208,7 +219,13 @@ impl<'a> Gets<'a> {
         match Entry::of(&Direct(self.client), id, answer)?.map(Whole::of).transpose() {
             Ok(whole) => Ok(Some((reading, Some(change(name, whole))))),
             Err(head) => {
-                self.heads.push_back((id, reading, head));
+                let length = head.content.bytes.len();
+                if self.head_bytes < self.window.bytes() && self.heads.len() < self.most {
+                    self.head_bytes += length;
+                    self.heads.push_back((id, reading, head));
+                } else {
+                    self.blocked.lists.push_back((id, length));
+                }
                 Ok(None)
             }
         }

@@ -1,17 +1,54 @@
-//! A stream of changes while one of two groups answers nothing.
+//! A stream of changes whose keys must wait, as while one of two groups answers nothing.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use quorate_client::changes::{ChangesError, Event};
+use quorate_client::changes::{ChangesError, Cursor, Event};
+use quorate_client::collections::{Command, List};
 use quorate_client::keys::Role;
+use quorate_client::{Client, Options, Tuning};
 use quorate_protocol::composite::Declared;
 use quorate_protocol::envelope::Content;
+use quorate_protocol::map::GroupId;
 use quorate_protocol::wire::Request;
 
+use crate::long_lists::lines;
 use crate::support::{Meddled, PATIENCE, TestCluster};
 use crate::undecided_commits::committed_record;
 use crate::unknown::Loses;
+
+fn first_cursor(reader: &Client) -> Option<Cursor> {
+    let (mut stream, mut cursor) = (reader.changes(None), None);
+    while let Event::Cursor(next) = stream.wait_next().unwrap().unwrap() {
+        cursor = Some(next);
+    }
+    cursor
+}
+
+/// Puts `value` under keys of the other group, and waits for each to come in the stream.
+fn check_others(
+    cluster: &TestCluster,
+    (reader, cursor): (&Client, Option<Cursor>),
+    stalled: GroupId,
+    value: &[u8],
+) {
+    let (client, layout) = (cluster.client(), &cluster.map.layout);
+    let mut stream = reader.with_timeout(Duration::from_secs(1)).changes(cursor);
+    let (names, began) = ((0..).map(|index| format!("free-{index}")), Instant::now());
+    for name in names.filter(|name| layout.group_of(&client.id(name)) != stalled).take(20) {
+        client.put(&name, value).wait().unwrap();
+        loop {
+            assert!(began.elapsed() < 2 * PATIENCE, "the stream is starved at {name}");
+            match stream.wait_next().unwrap() {
+                Ok(Event::Written(entry)) if entry.name == name.as_bytes() => break,
+                Ok(_) | Err(ChangesError::Delayed(_)) => {}
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+}
 
 #[test]
 fn keys_that_wait_for_a_stalled_group_hold_up_no_other_change() {
@@ -33,11 +70,7 @@ fn keys_that_wait_for_a_stalled_group_hold_up_no_other_change() {
     }
     cluster.wait_until_voting();
     let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
-    let (mut stream, mut cursor) = (reader.changes(None), None);
-    while let Event::Cursor(next) = stream.wait_next().unwrap().unwrap() {
-        cursor = Some(next);
-    }
-    drop(stream);
+    let cursor = first_cursor(&reader);
 
     let declare = |name: String| Declared { name: name.into(), may_write: true, required: None };
     let payer = cluster.client();
@@ -46,18 +79,47 @@ fn keys_that_wait_for_a_stalled_group_hold_up_no_other_change() {
     });
     let record = arrival.recv_timeout(PATIENCE).unwrap();
     let stalled = *stalled.get_or_init(|| map.layout.group_of(&record));
+    check_others(&cluster, (&reader, cursor), stalled, b"v");
+}
 
-    let mut stream = reader.with_timeout(Duration::from_secs(1)).changes(cursor);
-    let (names, began) = ((0..).map(|index| format!("free-{index}")), Instant::now());
-    for name in names.filter(|name| map.layout.group_of(&client.id(name)) != stalled).take(20) {
-        client.put(&name, "v").wait().unwrap();
-        loop {
-            assert!(began.elapsed() < 2 * PATIENCE, "the stream is starved at {name}");
-            match stream.wait_next().unwrap() {
-                Ok(Event::Written(entry)) if entry.name == name.as_bytes() => break,
-                Ok(_) | Err(ChangesError::Delayed(_)) => {}
-                Err(error) => panic!("{error}"),
-            }
+#[test]
+fn lists_that_wait_for_a_stalled_groups_pages_hold_up_no_large_value() {
+    let mut cluster = TestCluster::start(2);
+    let (client, map) = (cluster.client(), cluster.map.clone());
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    let (cursor, (&stalled, members)) =
+        (first_cursor(&reader), map.layout.groups.first_key_value().unwrap());
+    let names = (0..).map(|index| format!("list-{index}"));
+    for name in names.filter(|name| map.layout.group_of(&client.id(name)) != stalled).take(100) {
+        client.execute(List::new(name).push_back(lines(0..500))).wait().unwrap();
+    }
+    let is_member = |key| members.iter().any(|it| map.nodes[it].key == key);
+    for server in cluster.servers.iter_mut().filter(|it| is_member(it.node.key)) {
+        server.start(|replica| Meddled(replica, Loses(|_: &Request| true)));
+    }
+    check_others(&cluster, (&reader, cursor), stalled, &vec![7; 900_000]);
+}
+
+#[test]
+fn a_stream_gives_more_lists_than_it_has_room_for() {
+    let cluster = TestCluster::start(1);
+    let tuning = Tuning { max_in_flight: NonZeroUsize::new(64), ..Tuning::default() };
+    let options = Options { timeout: PATIENCE, tuning, ..Options::default() };
+    let access = cluster.owner.issue(Role::Reader, None);
+    let reader = Client::new(cluster.map.clone(), &access, options).unwrap();
+    let (client, cursor) = (cluster.client(), first_cursor(&reader));
+    let mut left = BTreeSet::from_iter((0..200).map(|index| format!("list-{index}").into_bytes()));
+    client.execute(List::new("source").push_back(lines(0..2000))).wait().unwrap();
+    for name in &left {
+        client.execute(Command::raw([b"COPY", &b"source"[..], name])).wait().unwrap();
+    }
+    let (mut stream, began) = (reader.changes(cursor), Instant::now());
+    while !left.is_empty() {
+        assert!(began.elapsed() < 2 * PATIENCE, "{} lists have not come", left.len());
+        match stream.wait_next().unwrap() {
+            Ok(Event::Written(entry)) => _ = left.remove(&entry.name),
+            Ok(_) | Err(ChangesError::Delayed(_)) => {}
+            Err(error) => panic!("{error}"),
         }
     }
 }
