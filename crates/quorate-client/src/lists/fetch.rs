@@ -14,6 +14,8 @@ use crate::{Client, Error};
 
 /// How many pages a call gets at once, and how many bytes.
 const AT_ONCE: (usize, usize) = (512, 4 << 20);
+/// So many calls that get pages at once fit in the room of one bulk job.
+const CALLS: usize = 32;
 
 /// How many all the calls of a client get at once, so that its other operations wait behind no more. A call that
 /// needs only a few is not counted.
@@ -77,7 +79,8 @@ pub(crate) async fn get_pages(
         let name = client.lists().name(Record::Page(wanted.0));
         client.get_content(name).map_ok(move |found| (wanted, found))
     });
-    let mut gets = gets.buffer_unordered((AT_ONCE.1 / largest).clamp(1, AT_ONCE.0));
+    let most = (AT_ONCE.1 / largest).min(client().room().count(0) / CALLS);
+    let mut gets = gets.buffer_unordered(most.clamp(1, AT_ONCE.0));
     let mut absent = Vec::new();
     while let Some((wanted, found)) = gets.try_next().await? {
         match found {
