@@ -163,17 +163,16 @@ impl<C: Cipher> Client<C> {
             }
             _ => None,
         };
-        if writes
-            .get_mut(&id)
-            .is_some_and(|it| it.hear(cx, (place, clock, bytes), (bounds, tell), take_promise))
-        {
-            self.stir_writes(id, place);
+        let Some(writes) = writes.get_mut(&id) else { return };
+        let is_news = writes.is_news(place, &tell);
+        if writes.hear(cx, (place, clock, bytes), (bounds, tell), take_promise) {
+            self.stir_writes(id, place, is_news);
         }
     }
 
-    /// Has a key's writes act on what a member has said: at once, or soon if that member says too much.
-    fn stir_writes(&mut self, id: Id, place: usize) {
-        if self.writes.get_mut(&id).is_some_and(|writes| writes.admit_tell(place)) {
+    /// Has a key's writes act on what a member has said: at once, or soon if that member repeats itself or says too much.
+    fn stir_writes(&mut self, id: Id, place: usize, is_news: bool) {
+        if is_news && self.writes.get_mut(&id).is_some_and(|writes| writes.admit_tell(place)) {
             self.stirred.push(id);
         } else {
             self.cx.alarms.insert(((self.cx.now.steady + 1).next_multiple_of(CHATTER_PAUSE), id));
@@ -189,7 +188,7 @@ impl<C: Cipher> Client<C> {
         }
         if let Some(writes) = self.writes.get_mut(&id) {
             writes.declined(&mut self.cx, place, ballot, why);
-            self.stir_writes(id, place);
+            self.stir_writes(id, place, true);
         }
     }
 }

@@ -62,15 +62,8 @@ fn a_burst_of_tells_makes_a_client_go_over_a_prepare_once() {
 }
 
 #[test]
-#[should_panic(expected = "tells with no news cost reviews")]
-fn known_issue_repeated_tells_make_a_client_go_over_a_prepare_again() {
-    assert!(reviews_of_a_prepare(1000) <= 1, "tells with no news cost reviews");
-}
-
-#[test]
 fn repeated_tells_do_not_make_a_client_go_over_a_prepare_again() {
-    let reviews = reviews_of_a_prepare(1000);
-    assert!((1..=4).contains(&reviews), "{reviews}");
+    assert_eq!(reviews_of_a_prepare(1000), 1);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! goes on *alone*, with a round and timers.
 
 use super::patience::{Awaited, Patience};
+use super::repeats::Repeats;
 use crate::client::context::Context;
 use crate::client::jobs::{Job, JobId, Jobs, News};
 use crate::client::ops::lookup::Leaver;
@@ -33,6 +34,7 @@ struct Alone {
     round: Round,
     copies: Copies,
     patience: Patience,
+    repeats: Repeats,
     /// Whether some member has refused the present ballot.
     is_refused: bool,
     /// While it pauses between ballots: until when, and what the next must pass.
@@ -165,6 +167,10 @@ impl Call {
         self.alone.as_ref().map(|alone| &alone.round)
     }
 
+    pub(super) fn is_news(&mut self, place: usize, tell: &Tell) -> bool {
+        self.alone.as_mut().is_none_or(|alone| alone.repeats.is_news(place, tell))
+    }
+
     pub(super) fn admit_tell(&mut self, place: usize) -> bool {
         self.alone.as_mut().is_some_and(|alone| alone.round.admit_tell(place))
     }
@@ -177,6 +183,7 @@ impl Call {
                 round,
                 copies,
                 patience,
+                repeats: Repeats::default(),
                 is_refused: false,
                 pause: None,
                 alarm: 0,

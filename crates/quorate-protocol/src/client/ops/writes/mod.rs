@@ -6,7 +6,7 @@
 //! | Part | Its job |
 //! |---|---|
 //! | `admission` | When a key's operations may begin, and the column that they begin in |
-//! | `call`, `patience` | The rounds of one call |
+//! | `call`, `patience`, `repeats` | The rounds of one call |
 //! | `merge` | Running the operations' functions |
 //! | `kept`, `doubts` | Promises, and writes of unknown outcome, that outlast their calls |
 
@@ -16,6 +16,7 @@ mod doubts;
 mod kept;
 mod merge;
 mod patience;
+mod repeats;
 
 use std::sync::Arc;
 
@@ -96,6 +97,11 @@ impl Writes {
         if let Some(running) = self.running.as_ref().filter(|it| it.staked.is_some()) {
             cx.doubts.add(self.id, running.call.ballot());
         }
+    }
+
+    /// Whether this differs from the member's last message of its kind.
+    pub(crate) fn is_news(&mut self, place: usize, tell: &Tell) -> bool {
+        self.call().is_none_or(|call| call.is_news(place, tell))
     }
 
     /// See [`Round::admit_tell`].
