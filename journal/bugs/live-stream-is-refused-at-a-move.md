@@ -1,6 +1,6 @@
 # A live stream was refused as too old when a group was added
 
-**Found by** an independent tester, a model. It is still open, and gives an error but no gap.
+**Found by** an independent tester, a model. It gave an error but no gap.
 
 **How it showed.** One of two groups had been idle for over a grace. When a third was added, a stream that was up to date ended with "the cursor is older than the servers' grace".
 
@@ -15,4 +15,18 @@ Servers would have to wait out a grace before they widen a horizon to other slot
 The test then got no error in 28 of 33 runs, most of them on crowded cores. Of the five others, the two that were timed failed 10 and 12 s after the change began, with a grace of 20 s. So the first guess, that slow runs had simply outlasted the grace, was wrong.
 The likely cause is that the idle slots' watermark rises during the switch, before the join. The bound would then have to be what each part had claimed a grace ago, which a join forgets. That was not tried.
 
-**The test** is `known_issue_a_fresh_cursor_is_refused_once_an_idle_groups_slots_join_a_busy_ones`.
+**The fix** keeps the idle group's cursor moving. A ceiling is signed for a whole namespace, so the stream relays a busy group's to each server whose own is over five seconds lower (`changes/ceilings.rs`).
+A replica takes one only if its writer could bring it itself. The stream picks a valid one that f+1 servers have reached, and none whose clock is ahead of its own.
+
+| Option that lost | Why |
+|---|---|
+| Never widening a ripe horizon at a join | Head starts would last a day and not seconds. A restore forgets them, so that would trade an error for a risk to data |
+| Trusting that later writes have ballots near the present time | A writer with a slow clock would leave a gap |
+| Having writers send their ceilings to all groups | Every short command would connect to every server |
+
+**The cost** is one small commit every five seconds on each idle server, while a stream runs and another group is written.
+
+**What is left.** The idle group's cursor follows about fifteen seconds later. A first run of `--until-now` that ends sooner saves the old one, and a move before its next run can still refuse that.
+
+**The tests** are `a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones`, which was an expected failure, and `a_relayed_ceiling_counts_only_if_its_writer_could_bring_it`.
+`known_issue_a_short_streams_cursor_is_refused_once_an_idle_groups_slots_move` shows what is left.

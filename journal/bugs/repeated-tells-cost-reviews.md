@@ -16,9 +16,12 @@ Each member may wake a round eight times between two questions. Its further mess
 
 Dropping a message that repeats the member's last was turned down. A liar need only alternate between two, and dropping an honest member's verdict by mistake would hold up a hot key.
 
+A second reader then asked that an exact repeat wake nothing. A write now keeps a hash of the start of each member's last message of each kind (`writes/repeats.rs`). It takes a repeat in, and goes over it within 2 ms, so a mistake drops nothing.
+A liar that varies its messages still gets its eight, since those look like news.
+
 ## Tests and cost
 
 `repeated_tells_do_not_make_a_client_go_over_a_prepare_again`, `changing_refusals_do_not_make_a_client_go_over_a_write_again` and `changing_tells_do_not_make_a_client_go_over_a_get_again` each counted a thousand reviews before.
-The first allowed one review while it was an expected failure, and now allows four, as its neighbours do.
+The first allows one review, and was an expected failure until repeats were told apart.
 
 A call whose turn is recalled more than three times may wait 2 ms longer for each further one. A client still decrypts and decodes whatever a liar sends.

@@ -161,6 +161,9 @@ pub enum Request {
     /// From a writer: asks for a horizon at this ballot with no grace, which ends the unfinished writes below it.
     /// It has no reply, and is ignored until the replica's watermark has got there.
     Hurry(Ballot),
+    /// From a client: passes on a writer's ceiling from another group, so that an idle group's watermark keeps up. It has
+    /// no reply.
+    Relay(Box<(Credential, Signed<Ceiling>)>),
 }
 
 impl Request {
@@ -176,6 +179,7 @@ impl Request {
             | Self::Votes(_)
             | Self::Ping
             | Self::Hurry(_)
+            | Self::Relay(_)
             | Self::Sync => None,
             Self::Lookup { request, .. }
             | Self::Write { request, .. }

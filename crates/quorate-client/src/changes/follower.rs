@@ -15,6 +15,7 @@ use quorate_protocol::map::{Map, SLOTS, SlotSet};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
 
+use super::ceilings::Ceilings;
 use super::gets::{BATCH, Gets};
 use super::group::Group;
 use super::{ChangesError, Cursor, Event, Item, Spooled};
@@ -178,11 +179,13 @@ impl Follower<'_> {
         let mut gets = Vec::from_iter(groups.iter().map(of_group));
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         groups.iter().flat_map(Group::members).for_each(|it| endpoint.connect(it, &map.nodes[&it]));
+        let mut ceilings = Ceilings::new(map, self.client.namespace());
         while !self.outlet.is_closed() {
             let now = Now::read().steady;
             if next_review <= now {
                 next_review = now + REVIEW_INTERVAL;
                 self.review(now, &mut groups)?;
+                ceilings.pass_on(Now::read(), &mut endpoint);
                 if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
                     return Ok(None);
                 } else if self.client.map().epoch() > map.epoch() {
@@ -222,6 +225,7 @@ impl Follower<'_> {
                     && let Some(group) =
                         groups.iter_mut().find(|it| it.members().any(|it| it == node))
                 {
+                    ceilings.hear(&event);
                     group.hear(now, event);
                 }
             })?;

@@ -1,5 +1,6 @@
 //! Follows the changes of a namespace. See [`Client::changes`].
 
+mod ceilings;
 mod follower;
 mod gets;
 mod group;

@@ -162,8 +162,17 @@ fn a_stream_that_stops_among_its_first_keys_resumes_with_their_deletes() {
 }
 
 #[test]
+fn a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones() {
+    resume_after_idle_slots_move(true);
+}
+
+#[test]
 #[should_panic(expected = "TooOld")]
-fn known_issue_a_fresh_cursor_is_refused_once_an_idle_groups_slots_join_a_busy_ones() {
+fn known_issue_a_short_streams_cursor_is_refused_once_an_idle_groups_slots_move() {
+    resume_after_idle_slots_move(false);
+}
+
+fn resume_after_idle_slots_move(is_live: bool) {
     let mut cluster = Fixture::start(1, |args| {
         args.dev.groups = Some(2);
         args.dev.replica_tuning.push("grace_seconds=20".into());
@@ -171,12 +180,17 @@ fn known_issue_a_fresh_cursor_is_refused_once_an_idle_groups_slots_join_a_busy_o
     let (client, mut copy) = (cluster.client(), Copy::default());
     // A writer that stayed connected to the idle group would keep its watermark moving.
     put_all(&cluster.client(), 0..50, 0);
-    let mut changes = copy.catch_up(&cluster.client());
+    let mut changes = is_live.then(|| copy.catch_up(&cluster.client()));
     // The busy group's horizon passes the idle one's last ceiling.
     for round in 0..140 {
         client.put("busy", [round]).wait().unwrap();
-        copy.follow(&mut changes, |copy, _| copy.keys.get(&b"busy"[..]) == Some(&vec![round]));
+        if let Some(changes) = &mut changes {
+            copy.follow(changes, |copy, _| copy.keys.get(&b"busy"[..]) == Some(&vec![round]));
+        }
         std::thread::sleep(Duration::from_millis(300));
+    }
+    if !is_live {
+        drop(copy.catch_up(&cluster.client()));
     }
     assert!(grow(&mut cluster));
     for round in 1..10 {

@@ -124,6 +124,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("batches", pass(pass::Request::Batches(vec![(namespace, root)]))),
         ("status", Request::Status { request }),
         ("sync", Request::Sync),
+        ("relay", Request::Relay((crate::samples::credential(Role::Writer), ceiling()).into())),
         ("hurry", Request::Hurry(bounds().watermark)),
         ("lock", Request::Lock { request }),
         (

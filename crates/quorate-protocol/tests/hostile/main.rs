@@ -39,6 +39,7 @@ mod passes;
 mod read_errors;
 mod reconnects;
 mod register;
+mod relays;
 mod renames;
 mod repair;
 mod reservations;

@@ -95,6 +95,9 @@ impl<S: Storage> Replica<S> {
                 }
                 outcome => {
                     let Asked { session, request, cursor: next, ids, fingerprints, .. } = asked;
+                    for set in self.sets.ids().filter(|_| fingerprints.is_some()) {
+                        self.tell_ceiling(session, set, namespace);
+                    }
                     let fingerprints = fingerprints.unwrap_or_default();
                     self.serving.lists.sessions.remove(&session);
                     self.tell_bounds(Account { session, namespace });

@@ -61,8 +61,8 @@ impl<S: Storage> Replica<S> {
         Ok(())
     }
 
-    /// Shows a writer that a ballot which is above its own is not made up.
-    fn tell_ceiling(&mut self, session: SessionId, set: SetId, namespace: Namespace) {
+    /// Shows a writer that a ballot which is above its own is not made up. A stream passes it on to idle groups.
+    pub(super) fn tell_ceiling(&mut self, session: SessionId, set: SetId, namespace: Namespace) {
         if let Some(signed) = self.sets[set].signed_ceiling(&namespace)
             && let Some(open) = self.sessions.get(session)
             && open.told.ceiling < signed.body.ballot()

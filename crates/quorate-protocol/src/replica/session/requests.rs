@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use crate::audit::MAX_CHALLENGES;
 use crate::credential::{Credential, Holder, Role};
+use crate::crypto::Signed;
 use crate::crypto::{PublicKey, Verified};
 use crate::fact::Fact;
 use crate::formats::ballot::Ballot;
+use crate::formats::bounds::Ceiling;
 use crate::formats::messages::Ask;
 use crate::map::Epoch;
 use crate::replica::serve::columns::Asked;
@@ -189,6 +191,12 @@ impl<S: Storage> Replica<S> {
                 }
                 Ok(())
             }
+            Request::Relay(relayed) if relayed.0.holder().namespace == namespace => {
+                match self.take_relayed(session, *relayed) {
+                    Err(RequestError::Refused(_)) => Ok(()),
+                    outcome => outcome,
+                }
+            }
             Request::Sync => {
                 if self.state.is_voting() {
                     self.staging.test_disk();
@@ -233,6 +241,21 @@ impl<S: Storage> Replica<S> {
         self.admit_writer(session)?;
         let ceiling = self.sessions.get(session).and_then(|open| open.early_ceiling.take());
         ceiling.map_or(Ok(()), |ceiling| self.raise_ceiling(session, writer, *ceiling))
+    }
+
+    /// Takes in another writer's ceiling, if that writer could bring it itself.
+    fn take_relayed(
+        &mut self,
+        session: SessionId,
+        (credential, ceiling): (Credential, Signed<Ceiling>),
+    ) -> Outcome {
+        let writer = credential.holder();
+        if self.check_access(&credential).is_err() || self.is_surplus(&credential) {
+            return Ok(());
+        }
+        let credential = self.authenticate(writer.key, credential)?;
+        _ = self.learn(Fact::Writer(credential.into_inner().into()));
+        self.raise_ceiling(session, writer, ceiling)
     }
 
     /// Peers and the operator are known by their keys.
