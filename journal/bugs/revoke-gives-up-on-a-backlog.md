@@ -15,4 +15,8 @@
 
 **What is left.** The command takes as long as those writes do. In the tester's script, on three crowded cores, it succeeded after 508 s, and the script allows 45. The thief's sessions end at once, as before.
 
+**A second attempt** guessed that the client's bounds on offers were the cause. A trial build ran 512 of each member's at once, with no limit on their rate and room for 262,144.
+It took 144 s where the plain build took 222 s, in one run each on three busy cores. That is far from 45 s, and those bounds keep [offers from stalling a gateway](offers-after-a-restore-stall-a-gateway.md), so it was not kept.
+The replicas' bound on hints and their pauses between offers were not varied. `known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed` shows the cause.
+
 **The test** of the rule is `only_new_keys_at_more_than_f_members_are_headway`. Only the tester's script has the whole case.

@@ -75,7 +75,11 @@ impl Memory {
 
     /// Stores a write behind its replica's back, which then lies that the write is final.
     pub fn plant(&self, write: Held) {
-        self.0.borrow_mut().store.store(write, State::Final);
+        self.plant_as(write, State::Final);
+    }
+
+    pub fn plant_as(&self, write: Held, state: State) {
+        self.0.borrow_mut().store.store(write, state);
     }
 
     /// From now on, writes and new notes come out of this reserve, and nothing refills it.

@@ -3,14 +3,16 @@
 use quorate_protocol::credential::{Grant, Role};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::ballot::{Ballot, Form};
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::record::Key;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request};
 
 use crate::eras::{self, revoke};
-use crate::group::{Group, OPERATOR, id, key};
-use crate::writes;
+use crate::group::{Group, NEVER, OPERATOR, id, key};
 use crate::writes::Writer;
+use crate::{passes, writes};
 
 /// Saves a record, revokes its writer, and wipes member 3. Returns as soon as that votes again.
 fn revoked_then_rebuilt() -> (Group, Writer) {
@@ -102,4 +104,21 @@ fn a_reader_cannot_plant_the_record_of_a_revoked_or_expired_writer() {
     let expired = Grant { expires: Some(1), ..writer.credential.grant.body };
     writer.credential.grant = Signed::new(&cluster, &key(101), expired);
     assert!(!is_planted(Group::new(), &writer));
+}
+
+/// Member 3 missed a record that 0.3.0 saved, and member 0 is silent after the upgrade.
+#[test]
+#[should_panic(expected = "the era never completed")]
+fn known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|at| assert!(passes::write(&mut group, &writer, at, passes::put(2, 1))));
+    group.set_script(|from, _, _| if from == 0 { NEVER } else { MILLISECOND });
+    let ballot = Ballot { form: Form::Record, ..writes::ballot(1) };
+    for member in 0..3 {
+        group.disks[member]
+            .plant_as(writer.sign(writes::item(id(1), ballot, "saved")), State::Accepted);
+    }
+    (0..4).for_each(|member| group.restart(member));
+    eras::revoke_for_good(&mut group, 1..4, &writer.sibling(key(77)));
 }
