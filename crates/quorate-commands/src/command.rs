@@ -20,27 +20,29 @@ pub struct Spec {
     pub arity: i64,
     /// Which of its arguments are keys.
     pub keys: Keys,
-    pub(crate) flags: u8,
+    pub(crate) flags: u16,
     pub(crate) handler: Handler,
 }
 
 /// It may change its first key.
-pub(crate) const STORE: u8 = 1;
+pub(crate) const STORE: u16 = 1;
 /// It may change its other keys.
-pub(crate) const COPY: u8 = 2;
-pub(crate) const WRITE: u8 = STORE | COPY;
+pub(crate) const COPY: u16 = 2;
+pub(crate) const WRITE: u16 = STORE | COPY;
 /// It has one key, and its reply may be as large as a value.
-pub(crate) const VALUE: u8 = 4;
+pub(crate) const VALUE: u16 = 4;
 /// It has several keys, and needs the time.
-pub(crate) const TIME: u8 = 8;
+pub(crate) const TIME: u16 = 8;
 /// It has one key, which it takes for a list.
-pub(crate) const LIST: u8 = 16;
+pub(crate) const LIST: u16 = 16;
 /// It goes through every member of its sources.
-pub(crate) const COMBINE: u8 = 32;
+pub(crate) const COMBINE: u16 = 32;
 /// It looks for the members of its smallest source in each of them.
-pub(crate) const INTERSECT: u8 = 64;
+pub(crate) const INTERSECT: u16 = 64;
 /// It looks for an element of a list.
-pub(crate) const SEARCH: u8 = 128;
+pub(crate) const SEARCH: u16 = 128;
+/// It looks for the members of its first source in each of them, or else goes through them all.
+pub(crate) const SUBTRACT: u16 = 256;
 
 /// How many times longer it takes to search for each member of a set than to go through its bytes.
 const SEARCH_COST: usize = 7;
@@ -276,6 +278,10 @@ impl Invocation {
         let more = match self.spec.name {
             _ if flags & COMBINE != 0 => SEARCH_COST * sources.sum::<usize>(),
             _ if flags & INTERSECT != 0 => SEARCH_COST * sources.len() * sources.min().unwrap_or(0),
+            _ if flags & SUBTRACT != 0 => {
+                let searched = sources.len() * sources.clone().next().unwrap_or(0);
+                SEARCH_COST * searched.min(sources.sum())
+            }
             "lpos" | "lrem" | "linsert" | "lrange" | "lpop" | "rpop" | "lmpop" => {
                 cells.map(Cell::paged_size).sum()
             }
@@ -376,7 +382,9 @@ fn only_the_sets_that_a_command_walks_cost_more_than_their_size() {
         ("RENAME large out", &[2, 0], false),
         ("SINTERSTORE out large large", &[0, 2, 2], true),
         ("SUNION small large", &[1, 2], true),
-        ("ZDIFF 2 small large", &[1, 2], true),
+        ("ZDIFF 2 small large", &[1, 2], false),
+        ("SDIFFSTORE out small large", &[0, 1, 2], false),
+        ("SDIFF large small", &[2, 1], true),
     ] {
         assert_eq!(effect(line).cost(&cells, places) > 4 * cells[2].size(), is_costly, "{line}");
     }

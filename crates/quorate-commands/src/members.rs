@@ -204,9 +204,14 @@ pub(crate) fn common<'a>(sources: &[&'a Collection]) -> impl Iterator<Item = Ent
 
 /// The entries of the first source that none of the others has.
 pub(crate) fn difference<'a>(sources: &[&'a Collection]) -> impl Iterator<Item = Entry<'a>> {
-    let others = sources[1..].iter().flat_map(|source| source.iter()).map(|entry| entry.name);
-    let others = foldhash::HashSet::from_iter(others);
-    sources[0].iter().filter(move |entry| !others.contains(entry.name))
+    let first = sources[0];
+    // It searches those that are larger than the first, and gathers the members of the rest.
+    let (larger, rest): (Vec<&Collection>, Vec<_>) =
+        sources[1..].iter().partition(|it| it.len() > first.len());
+    let rest = foldhash::HashSet::from_iter(rest.iter().flat_map(|it| it.iter()).map(|it| it.name));
+    first.iter().filter(move |entry| {
+        !rest.contains(entry.name) && larger.iter().all(|source| source.get(entry.name).is_none())
+    })
 }
 
 /// `SINTERCARD` and `ZINTERCARD`, given the options after their keys.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_protocol::envelope::Kind::Set;
 
 use crate::collection::{Collection, by_name};
-use crate::command::{COMBINE, Cells, INTERSECT, Outcome, STORE, Spec, VALUE, WRITE};
+use crate::command::{COMBINE, Cells, INTERSECT, Outcome, STORE, SUBTRACT, Spec, VALUE, WRITE};
 use crate::members::{self, bulk, name, sources};
 use crate::table::{READ, joint, one};
 use crate::words::{count, counted_keys};
@@ -24,10 +24,10 @@ pub(crate) static SPECS: &[Spec] = &[
     joint("smove", 4, WRITE, Keys::Two, shift),
     joint("sinter", -2, INTERSECT, Keys::All, |cells, _| show(cells, intersection)),
     joint("sunion", -2, COMBINE, Keys::All, |cells, _| show(cells, union)),
-    joint("sdiff", -2, COMBINE, Keys::All, |cells, _| show(cells, difference)),
+    joint("sdiff", -2, SUBTRACT, Keys::All, |cells, _| show(cells, difference)),
     joint("sinterstore", -3, STORE | INTERSECT, Keys::All, |cells, _| store(cells, intersection)),
     joint("sunionstore", -3, STORE | COMBINE, Keys::All, |cells, _| store(cells, union)),
-    joint("sdiffstore", -3, STORE | COMBINE, Keys::All, |cells, _| store(cells, difference)),
+    joint("sdiffstore", -3, STORE | SUBTRACT, Keys::All, |cells, _| store(cells, difference)),
     joint("sintercard", -3, INTERSECT, Keys::Movable(counted), count_common),
 ];
 

@@ -10,7 +10,7 @@ use crate::words::counted_keys;
 use crate::{Action, Cell, Gather, Invocation, Keys, Reply, Spec};
 use crate::{bits, hashes, keys, lists, sets, sorted_sets, strings};
 
-pub(crate) const READ: u8 = 0;
+pub(crate) const READ: u16 = 0;
 /// The keys of `LMPOP` and `ZMPOP`.
 pub(crate) const COUNTED: Keys =
     Keys::Movable(|_, arguments| counted_keys(arguments)?.ok_or_else(Reply::syntax_error));
@@ -19,7 +19,7 @@ const LONGEST_NAME: usize = 32;
 pub(crate) const fn action(
     name: &'static str,
     arity: i64,
-    flags: u8,
+    flags: u16,
     parse: fn(&[Bytes]) -> Result<Action, Reply>,
 ) -> Spec {
     Spec { name, arity, keys: Keys::One, flags, handler: Handler::Action(parse) }
@@ -28,7 +28,7 @@ pub(crate) const fn action(
 pub(crate) const fn one(
     name: &'static str,
     arity: i64,
-    flags: u8,
+    flags: u16,
     function: fn(&mut Cell, &Invocation) -> Outcome,
 ) -> Spec {
     Spec { name, arity, keys: Keys::One, flags, handler: Handler::One(function) }
@@ -36,7 +36,7 @@ pub(crate) const fn one(
 
 pub(crate) const fn each(
     name: &'static str,
-    flags: u8,
+    flags: u16,
     action: fn() -> Action,
     gather: Gather,
 ) -> Spec {
@@ -46,7 +46,7 @@ pub(crate) const fn each(
 pub(crate) const fn joint(
     name: &'static str,
     arity: i64,
-    flags: u8,
+    flags: u16,
     keys: Keys,
     function: fn(&mut Cells, &Invocation) -> Outcome,
 ) -> Spec {

@@ -56,8 +56,20 @@ struct State {
     bytes: usize,
     /// How many elements have been in pages that were wanted.
     elements: usize,
+    /// The likely size of those that have been wanted, by their lists' slots.
+    by_slot: HashMap<u32, usize>,
+    /// Those that were read ahead and that no command has needed yet, and their size. The limit is for the others.
+    ahead: HashMap<PageId, usize>,
+    ahead_bytes: usize,
     limit: usize,
     fetches: usize,
+}
+
+impl State {
+    /// Notes that a page no longer counts as read ahead.
+    fn reach(&mut self, page: PageId) {
+        self.ahead_bytes -= self.ahead.remove(&page).unwrap_or(0);
+    }
 }
 
 impl Pages {
@@ -100,13 +112,17 @@ impl Pages {
         let Some(mut state) = self.state() else { return };
         for (page, bytes) in std::mem::take(&mut state.unsaved) {
             state.held.remove(&page);
+            state.reach(page);
             state.bytes -= bytes;
         }
     }
 
     /// Stops wanting a page that is absent, since the head that named it is not the key's.
     pub fn pass_over(&self, page: PageId) {
-        self.answer(page, |state, bytes| state.bytes -= bytes);
+        self.answer(page, |state, bytes| {
+            state.reach(page);
+            state.bytes -= bytes;
+        });
     }
 
     /// Ends the want of a page. `note` is given its likely size.
@@ -148,25 +164,47 @@ impl Pages {
                 new.push((page, size));
                 (bytes, elements) = (bytes + size, elements + usize::from(count));
             }
-            if bytes > state.limit {
+            if bytes > state.limit + state.ahead_bytes {
                 return Err(Reply::past_limit(format_args!(
                     "a command or transaction may read {} MiB of long lists",
                     state.limit >> 20
                 )));
             }
         }
+        new.iter().for_each(|(page, size)| *state.by_slot.entry(page.slot).or_default() += size);
         state.wanted.extend(new);
         (state.bytes, state.elements) = (bytes, elements);
         Ok(lacks)
     }
 
-    /// Also wants the pages that a reader is coming to, so that it needs few fetches to go far.
-    fn read_ahead<'a>(&self, pieces: impl Iterator<Item = Piece<'a>>) {
-        let room = |state: MutexGuard<State>| (7 * state.bytes).min(state.limit - state.bytes);
-        let mut room = self.state().map_or(0, room);
+    /// About the size of the pages of one list that have been wanted.
+    fn bytes_of(&self, list: &List) -> usize {
+        self.state().and_then(|state| state.by_slot.get(&list.slot?).copied()).unwrap_or(0)
+    }
+
+    /// Also wants the pages that a reader of `list` is coming to, so that it needs few fetches to go far.
+    fn read_ahead<'a>(&self, list: &List, pieces: impl Iterator<Item = Piece<'a>>) {
+        let stride = 7 * self.bytes_of(list);
+        let Some(mut state) = self.state() else { return };
+        let left = state.limit.saturating_sub(state.bytes);
+        let mut room = stride.min(left).min((state.limit / 4).saturating_sub(state.ahead_bytes));
         let fits =
             |piece: &Piece| room.checked_sub(piece.bytes()).map(|left| room = left).is_some();
-        _ = self.want(pieces.take_while(fits));
+        let is_new =
+            |(page, _)| !state.held.contains_key(&page) && !state.wanted.contains_key(&page);
+        let new =
+            Vec::from_iter(pieces.take_while(fits).filter(|it| it.page().is_some_and(is_new)));
+        drop(state);
+        if self.want(new.iter().cloned()).is_err() {
+            return;
+        }
+        state = self.state().expect("it has just had one");
+        for (page, bytes) in new.iter().filter_map(Piece::page) {
+            // Two runs can share a page.
+            state.reach(page);
+            state.ahead.insert(page, bytes);
+            state.ahead_bytes += bytes;
+        }
     }
 }
 
@@ -226,7 +264,10 @@ impl Piece<'_> {
         match self.source {
             Source::Inline(inline) => visit(inline, self.offsets.clone()),
             Source::Page(page, _, latest) => {
-                let held = pages.state().and_then(|state| state.held.get(&page).cloned());
+                let held = pages.state().and_then(|mut state| {
+                    state.reach(page);
+                    state.held.get(&page).cloned()
+                });
                 let held = held.ok_or_else(Reply::lacks_pages)?;
                 let own = held.filter(|(edition, _)| *edition <= latest).map(|it| it.1);
                 let sound = own.filter(|page| self.offsets.end <= page.len());
@@ -289,18 +330,18 @@ impl List {
         mut visit: impl FnMut(&Collection, Range<usize>) -> Result<(), Reply>,
     ) -> Result<(), Reply> {
         if self.slot.is_some() {
-            let is_first = !pages.are_lacking();
+            let (is_first, has_begun) = (!pages.are_lacking(), pages.bytes_of(self) > 0);
             if pages.want(self.pieces(positions.clone()))? {
                 let before = || self.pieces(0..positions.start).rev().filter(Piece::is_paged);
                 let after = || self.pieces(positions.end..self.len()).filter(Piece::is_paged);
                 // At an end of the list, pops may have taken the pages that were read.
                 let was_read = |neighbour: Option<Piece>| {
-                    is_first && neighbour.map_or(pages.version() > 0, |it| it.is_held(pages))
+                    is_first && neighbour.map_or(has_begun, |it| it.is_held(pages))
                 };
                 if was_read(before().next()) {
-                    pages.read_ahead(after());
+                    pages.read_ahead(self, after());
                 } else if was_read(after().next()) {
-                    pages.read_ahead(before());
+                    pages.read_ahead(self, before());
                 }
                 return Err(Reply::lacks_pages());
             }
@@ -326,7 +367,7 @@ impl List {
             if !piece.is_held(pages) {
                 let is_first = !pages.are_lacking();
                 pages.want([piece].into_iter())?;
-                pages.read_ahead(pieces.take_while(|_| is_first));
+                pages.read_ahead(self, pieces.take_while(|_| is_first));
                 return Err(Reply::lacks_pages());
             }
             piece.visit(pages, |source, offsets| {

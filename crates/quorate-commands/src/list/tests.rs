@@ -241,6 +241,27 @@ fn known_issue_a_stack_of_long_runs_fills_its_head() {
 }
 
 #[test]
+fn reading_ahead_in_some_lists_leaves_room_for_the_pages_of_others() {
+    let mut store = Store::default();
+    store.push_numbers("rpush", 20_000);
+    let list = List::open(store.head().clone()).unwrap();
+    // They need a fortieth of the limit, and then half of it.
+    for (elements, most) in [(1, 64 << 10), (1700, 5 << 18)] {
+        let pages = Pages::new(1 << 20);
+        for (slot, at) in (0..12).flat_map(|slot| (0..elements).map(move |at| (slot, at))) {
+            let own = List { slot: Some(slot), ..list.clone() };
+            while let Err(error) = own.read(at..at + 1, &pages, |_, _| Ok(())) {
+                assert!(error.is_lack_of_pages(), "{error:?}");
+                for (page, _) in pages.wanted() {
+                    pages.supply(page, store.pages.get(&page.at(7)).cloned());
+                }
+            }
+        }
+        assert!(pages.bytes() <= most);
+    }
+}
+
+#[test]
 fn the_positions_of_an_element_must_fit_a_reply() {
     let mut store = Store::default();
     (0..50).for_each(|_| _ = store.say(&format!("rpush 0{}", " x".repeat(10_000))));

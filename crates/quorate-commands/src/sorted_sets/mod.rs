@@ -10,7 +10,7 @@ use quorate_protocol::envelope::Kind::SortedSet;
 use self::combine::{Operation, SOURCES, TARGET_AND_SOURCES};
 use self::ranges::By;
 use crate::collection::{Collection, Entry, Score, TooLarge};
-use crate::command::{COMBINE, INTERSECT, Outcome, STORE, Spec, VALUE, WRITE};
+use crate::command::{COMBINE, INTERSECT, Outcome, STORE, SUBTRACT, Spec, VALUE, WRITE};
 use crate::floats::double;
 use crate::members::{self, with_score};
 use crate::table::{COUNTED, READ, joint, one};
@@ -46,10 +46,10 @@ pub(crate) static SPECS: &[Spec] = &[
     joint("zmpop", -4, WRITE, COUNTED, |cells, it| members::pop_first_present(cells, it, ["min", "max"], |cell, end| members::pop(cell, SortedSet, end, nested))),
     joint("zunion", -3, COMBINE, SOURCES, |cells, it| combine::show(cells, it, Operation::Union)),
     joint("zinter", -3, INTERSECT, SOURCES, |cells, it| combine::show(cells, it, Operation::Intersection)),
-    joint("zdiff", -3, COMBINE, SOURCES, |cells, it| combine::show(cells, it, Operation::Difference)),
+    joint("zdiff", -3, SUBTRACT, SOURCES, |cells, it| combine::show(cells, it, Operation::Difference)),
     joint("zunionstore", -4, STORE | COMBINE, TARGET_AND_SOURCES, |cells, it| combine::store(cells, it, Operation::Union)),
     joint("zinterstore", -4, STORE | INTERSECT, TARGET_AND_SOURCES, |cells, it| combine::store(cells, it, Operation::Intersection)),
-    joint("zdiffstore", -4, STORE | COMBINE, TARGET_AND_SOURCES, |cells, it| combine::store(cells, it, Operation::Difference)),
+    joint("zdiffstore", -4, STORE | SUBTRACT, TARGET_AND_SOURCES, |cells, it| combine::store(cells, it, Operation::Difference)),
     joint("zintercard", -3, INTERSECT, SOURCES, combine::count),
 ];
 
