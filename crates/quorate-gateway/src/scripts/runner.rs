@@ -14,6 +14,7 @@ use quorate_commands::Value;
 use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::run::{Ran, Scope};
 use super::workers;
@@ -109,7 +110,8 @@ impl Runner {
         let work = (scope.clone(), values.into());
         let run = workers::run(work, (move || clock.now(), deadline), self.resources.clone());
         let run = async move {
-            let Ok((ran, took)) = runtime.spawn(run).await else { return workers::failed() };
+            let run = AbortOnDropHandle::new(runtime.spawn(run));
+            let Ok((ran, took)) = run.await else { return workers::failed() };
             let is_slow = took > quick_cpu(&scope);
             scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
             ran

@@ -51,10 +51,10 @@ pub(super) async fn run(
             (true, true) => (LARGE_HEAP, WORKERS / 2, Purpose::Script, 2 * LARGE_HEAP),
         };
         let admitted = timeout_at(deadline.into(), async {
-            let workers = resources.workers.acquire_many(workers as u32).await;
+            let workers = resources.workers.clone().acquire_many_owned(workers as u32).await;
             Some((workers, resources.budget.charge(purpose, bytes).await?))
         });
-        let _admitted = match admitted.await {
+        let admitted = match admitted.await {
             Ok(Some(admitted)) => admitted,
             Ok(None) => return (Ran::Refused(NO_MEMORY.into()), Duration::MAX),
             Err(_) => return (Ran::Stopped(Stop::Time), Duration::MAX),
@@ -62,7 +62,12 @@ pub(super) async fn run(
         let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
         let (scope, values, times) = (scope.clone(), values.clone(), times());
         let budget = resources.budget.clone();
-        match spawn_blocking(move || run_here(&scope, (&values, times), limits, &budget)).await {
+        let run = spawn_blocking(move || {
+            // It runs on if its result is no longer wanted.
+            let _admitted = admitted;
+            run_here(&scope, (&values, times), limits, &budget)
+        });
+        match run.await {
             Ok((Ran::Stopped(Stop::Memory), _)) if memory < LARGE_HEAP => is_large = true,
             ended => return ended.unwrap_or_else(|_| (failed(), Duration::MAX)),
         }
