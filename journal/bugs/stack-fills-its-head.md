@@ -9,7 +9,7 @@ The parts stay near the square root of the pages. By the same rule, a head that 
 
 Joining in the pop lost: a queue that is drained would rewrite what it is about to remove. Joining whatever fits would rewrite one growing run after each eight pages.
 
-**What is left.** Runs of over 512 KiB are not joined, so a stack of some 3 GiB can still fill its head.
+**What is left.** Runs of over 512 KiB are not joined, so a stack of some 3 GiB can still fill its head. Joining more would only move that point, and a spill of tens of megabytes would time out. A fix needs a head of several levels, which was not built. `known_issue_a_stack_of_long_runs_fills_its_head` shows it.
 
 **Tests.** `a_growing_stack_keeps_its_head_small` failed at round 528 of 3,000, and `the_short_runs_of_a_stack_are_joined` failed on a real cluster. **The cost** is that a stack writes each element up to a few times. A list that only grows has one run, and pays nothing.
 
