@@ -112,8 +112,9 @@ impl Runner {
         let run = async move {
             let run = AbortOnDropHandle::new(runtime.spawn(run));
             let Ok((ran, took)) = run.await else { return workers::failed() };
-            let is_slow = took > quick_cpu(&scope);
-            scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
+            if let Some(is_slow) = took.map(|cpu| cpu > quick_cpu(&scope)) {
+                scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
+            }
             ran
         };
         self.slow = Some(((values.into(), version), maybe_done(run.boxed())));

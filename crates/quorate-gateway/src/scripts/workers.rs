@@ -16,6 +16,7 @@ use tokio::time::timeout_at;
 
 use super::run::{Ran, Scope};
 use crate::budget::{Budget, NO_MEMORY, Purpose};
+use crate::effort::thread_cpu;
 use crate::limits::{LARGE_HEAP, SMALL_HEAP, WORKERS};
 use crate::resources::Resources;
 
@@ -34,12 +35,12 @@ pub(super) fn failed() -> Ran {
     Ran::Refused("the script's interpreter failed".into())
 }
 
-/// Gives the result of a run, and how long that had its thread.
+/// Gives the result of a run, and its CPU time if it began.
 pub(super) async fn run(
     (scope, values): (Arc<Scope>, Arc<[Option<Value>]>),
     (times, deadline): (impl Fn() -> Option<Times>, Instant),
     resources: Resources,
-) -> (Ran, Duration) {
+) -> (Ran, Option<Duration>) {
     let habits = || scope.transaction.scripts().map(|eval| &eval.habits);
     let has_script = habits().next().is_some();
     let mut is_large = habits().any(|it| it.is_large.get());
@@ -56,8 +57,8 @@ pub(super) async fn run(
         });
         let admitted = match admitted.await {
             Ok(Some(admitted)) => admitted,
-            Ok(None) => return (Ran::Refused(NO_MEMORY.into()), Duration::MAX),
-            Err(_) => return (Ran::Stopped(Stop::Time), Duration::MAX),
+            Ok(None) => return (Ran::Refused(NO_MEMORY.into()), None),
+            Err(_) => return (Ran::Stopped(Stop::Time), None),
         };
         let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
         let (scope, values, times) = (scope.clone(), values.clone(), times());
@@ -69,7 +70,7 @@ pub(super) async fn run(
         });
         match run.await {
             Ok((Ran::Stopped(Stop::Memory), _)) if memory < LARGE_HEAP => is_large = true,
-            ended => return ended.unwrap_or_else(|_| (failed(), Duration::MAX)),
+            ended => return ended.unwrap_or_else(|_| (failed(), None)),
         }
         habits().for_each(|it| it.is_large.set(true));
     }
@@ -80,7 +81,7 @@ fn run_here(
     (values, times): (&[Option<Value>], Option<Times>),
     limits: Limits,
     budget: &Arc<Budget>,
-) -> (Ran, Duration) {
+) -> (Ran, Option<Duration>) {
     let (began, charge, lacks_memory) = (Instant::now(), Cell::new(None), Cell::new(false));
     let allows = |bytes| {
         charge.set(None);
@@ -93,6 +94,10 @@ fn run_here(
         }
         !lacks_memory.get() && Instant::now() < limits.deadline.min(began + MAX_CPU)
     };
+    let cpu = thread_cpu();
     let ran = scope.run(values, times, (limits, &allows));
-    (if lacks_memory.get() { Ran::Refused(NO_MEMORY.into()) } else { ran }, began.elapsed())
+    (
+        if lacks_memory.get() { Ran::Refused(NO_MEMORY.into()) } else { ran },
+        Some(thread_cpu() - cpu),
+    )
 }
