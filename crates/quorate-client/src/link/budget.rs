@@ -9,6 +9,9 @@ use quorate_protocol::record::Id;
 /// takes the last from the others.
 const HELD_PER_FREE_BYTE: usize = 8;
 
+/// Operations of over this size leave the last sixteenth to smaller ones.
+const SMALL: usize = 64 << 10;
+
 /// What an operation holds until it ends.
 #[derive(Clone, Copy)]
 pub(crate) struct Charge {
@@ -34,7 +37,8 @@ impl Budget {
         let group = layout.group_of(id);
         let own = self.by_group.entry(group).or_default();
         let is_greedy = layout.groups.len() > 1 && *own > free.saturating_mul(HELD_PER_FREE_BYTE);
-        (has_begun || free > 0 && !is_greedy).then(|| {
+        let kept = if bytes > SMALL { self.most / 16 } else { 0 };
+        (has_begun || free > kept && !is_greedy).then(|| {
             *own += bytes;
             self.held += bytes;
             Charge { group, bytes }

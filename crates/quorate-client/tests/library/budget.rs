@@ -64,6 +64,26 @@ fn a_stalled_group_leaves_bytes_for_the_others() {
     client.put(&names[1], VALUE).wait().unwrap();
 }
 
+#[test]
+fn large_values_leave_bytes_for_small_ones() {
+    let cluster = TestCluster::start(1);
+    let mut options = Options { timeout: PATIENCE, ..Options::default() };
+    options.tuning.max_bytes_in_flight = NonZeroUsize::new(8 * BUDGET);
+    let access = cluster.owner.issue(Role::Writer, None);
+    let client = Client::new(cluster.map.clone(), &access, options).unwrap();
+    // Holds the client's thread, so that nothing ends.
+    let ((entered, held), (release, released)) = (channel(), channel::<()>());
+    let _blocker = client.update("blocker", move |_| {
+        _ = (entered.send(()), released.recv());
+        Change::Keep
+    });
+    held.recv().unwrap();
+    while client.put("large", VALUE.repeat(8)).now_or_never().is_none() {}
+    let small = client.put("small", "value");
+    drop(release);
+    small.wait().unwrap();
+}
+
 /// Calls its client as it is dropped, and then says so.
 struct Guard(Client, Sender<()>);
 
