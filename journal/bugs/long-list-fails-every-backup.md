@@ -21,7 +21,7 @@
 
 **`import --from`, `get` and `settle` followed later.** For ten million short elements the first took 1.4 GB and the second 1.05 GB, and each now stays under the tests' 400 MB.
 The import had read each key in a transaction, which a Redis at its `maxmemory` refuses. It now [reads the source twice](copies-pass-over-concurrent-writes.md), so it needs none, and can read a list in parts.
-`it_never_holds_all_of_a_long_list` and `no_command_holds_all_of_a_long_list` failed before. The library's scans still give whole values, as their type says.
+`it_never_holds_all_of_a_long_list` and `no_command_holds_all_of_a_long_list` failed before. The library's scans still give whole values, as their type says, which `known_issue_a_scan_holds_all_of_a_long_list` shows. Parts would need a new API.
 
 **A second bug** showed in the code that puts a list. It took any change of the key's version for "the key holds something else", though an expiry, a drop or a delete changes that too.
 `import --keep-changes` would then have left the key out. It now reads the key again, and keeps its draft.

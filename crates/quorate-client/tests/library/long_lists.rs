@@ -301,3 +301,13 @@ fn one_transaction_makes_more_lists_long_than_there_are_slots() {
     client.transact_declared((0..300).map(key).collect(), fill).wait().unwrap();
     assert!((0..300).all(|key| whole(client, &key.to_string()) == lines(0..90)));
 }
+
+#[test]
+#[should_panic(expected = "the scan holds the whole list")]
+fn known_issue_a_scan_holds_all_of_a_long_list() {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put_whole("k", Data::List(lines(0..100_000)).encode().unwrap()).wait().unwrap();
+    let held = client.scan().wait_next().unwrap().unwrap().value.len();
+    assert!(held <= quorate_client::spooled::MOST_IN_MEMORY, "the scan holds the whole list");
+}
