@@ -354,6 +354,19 @@ fn a_crowd_lengthens_a_turn() {
     assert_eq!(writes::verdict(&group.answers(crowd)[0]), Some((10, Verdict::Lapsed)));
 }
 
+/// Otherwise each lapse would shorten the next turn, and a slow crowd would never save a write.
+#[test]
+fn a_crowd_that_a_lapse_has_sent_away_lengthens_turns_for_a_while() {
+    for (away, lapses) in [(0, false), (4 * SECOND, true)] {
+        let (mut group, crowd) = crowd();
+        group.run(3 * SECOND / 2 + away);
+        [1001, 1003].into_iter().for_each(|counter| prepare(&mut group, crowd, counter));
+        group.answers(crowd);
+        group.run(SECOND);
+        assert_eq!(!group.answers(crowd).is_empty(), lapses);
+    }
+}
+
 #[test]
 fn a_prepare_that_a_crowd_has_delayed_keeps_its_place() {
     let (mut group, crowd) = crowd();

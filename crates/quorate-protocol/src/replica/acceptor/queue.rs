@@ -20,6 +20,8 @@ const PER_WAITER: Micros = 500;
 const FEW: usize = 64;
 /// The most that they add.
 const FOR_A_CROWD: Micros = SECOND;
+/// For how long a crowd that a lapse has sent away still counts.
+const RETURN_WITHIN: Micros = 3 * SECOND;
 /// Of a longer turn, rivals wait only for this much. Its writer may be dead, or its write refused.
 const LONGEST_WAIT: Micros = 2 * SECOND;
 /// What is left of a turn once its own session prepares a higher ballot. A write that it sent first is being checked.
@@ -102,6 +104,8 @@ pub(super) struct Queue {
     tail: Ballot,
     /// Present once somebody has had to wait.
     seniority: Option<Box<Seniority>>,
+    /// Until when a crowd that a lapse has sent away still counts.
+    crowd_until: Micros,
 }
 
 impl Queue {
@@ -139,8 +143,10 @@ impl Queue {
 
     fn end_of(&self, turn: Turn) -> Micros {
         let excess = turn.waiter.length.saturating_sub(LONGEST_WAIT);
-        turn.ends - excess
-            + FOR_A_CROWD.min(PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros)
+        // A crowd that is slow enough to let a turn lapse is also slow to ask again.
+        let is_returning = turn.ends - excess < self.crowd_until;
+        let for_waiters = PER_WAITER * self.waiters.len().saturating_sub(FEW) as Micros;
+        turn.ends - excess + FOR_A_CROWD.min(if is_returning { Micros::MAX } else { for_waiters })
     }
 
     /// Whether a prepare or a write waits.
@@ -184,7 +190,7 @@ impl Queue {
         said: &mut Said,
     ) -> Verdict {
         if self.turn.is_some_and(|turn| turn.ballot != ballot && self.end_of(turn) <= scene.now) {
-            self.lapse(said);
+            self.lapse(scene.now, said);
         }
         if self.is_passed(ballot, scene) {
             return Verdict::Preempted;
@@ -279,16 +285,19 @@ impl Queue {
             said.push((turn.waiter.session, turn.ballot, Verdict::Preempted));
         }
         if self.lapses_at().is_some_and(|at| at <= scene.now) {
-            self.lapse(said);
+            self.lapse(scene.now, said);
         }
         self.deferred.take_if(|_| self.turn.is_none())
     }
 
     /// The turn's writer may have signed, so its promise stays. The waiters may be as dead as that
     /// writer, so live ones must ask again.
-    fn lapse(&mut self, said: &mut Said) {
+    fn lapse(&mut self, now: Micros, said: &mut Said) {
         let Some(turn) = self.turn.take() else { return };
         self.bind(turn.ballot);
+        if self.waiters.len() > FEW {
+            self.crowd_until = now + RETURN_WITHIN;
+        }
         let lapsed =
             [(turn.ballot, turn.waiter)].into_iter().chain(std::mem::take(&mut self.waiters));
         said.extend(lapsed.map(|(ballot, waiter)| (waiter.session, ballot, Verdict::Lapsed)));
