@@ -14,6 +14,7 @@ mod known_faults;
 mod liar_metrics;
 mod lifetimes;
 mod listing;
+mod live_changes;
 mod privacy;
 mod recovery;
 mod resources;

@@ -24,14 +24,20 @@ pub fn eval(source: &str, keys: &[&str]) -> Cmd {
 /// A cluster whose gateway has so long a timeout that a busy machine fails no command.
 pub fn patient() -> (Fixture, SocketAddr) {
     let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
-    let (config, gateway) = (cluster.manifest().client_config, Rig::gateway_name(0));
+    make_patient(&mut cluster);
+    let address = cluster.manifest().gateways[0].address;
+    (cluster, address)
+}
+
+pub fn make_patient(cluster: &mut Fixture) {
+    let config = cluster.manifest().client_config;
     let settings = fs::read_to_string(&config).unwrap();
     fs::write(config, format!("timeout_ms = {}\n{settings}", PATIENCE.as_millis())).unwrap();
-    cluster.kill(&[&gateway]).unwrap();
-    cluster.revive(&gateway).unwrap();
-    let address = cluster.manifest().gateways[0].address;
-    cluster.eventually("the gateway listens", |_| connect(address).is_ok());
-    (cluster, address)
+    for (index, gateway) in cluster.manifest().gateways.iter().enumerate() {
+        cluster.kill(&[Rig::gateway_name(index)]).unwrap();
+        cluster.revive(&Rig::gateway_name(index)).unwrap();
+        cluster.eventually("the gateway listens", |_| connect(gateway.address).is_ok());
+    }
 }
 
 fn get(connection: &mut Connection, key: &str) -> Option<String> {
