@@ -35,9 +35,11 @@ These are from the tester's scripts, with four servers and the callers on four c
 The second run of the last column is past two of the scripts' limits, which are 50% for pushes and 1% for pipelines. All controls passed.
 The 5,000 pushers saved 101% and 76% of what 500 did, and 5,000 callers of the limiter got 130%. So the aim of 80% was met in most runs, but not in all. Two hundred new seeds of the simulator passed.
 
-## What is left
+## Pipelines to separate merchants
 
-With a merchant for each of the 16 pipelines, 4% to 12% of payments are still refused. By reading, admission sheds a merged call and holds the refusal for seven eighths of the timeout, so no time is left to try a smaller one. Refusing a merged call at once is the next thing to try. No test shows this, since it needs the CPU to be short.
+With a merchant for each of the 16 pipelines, 4% to 12% of payments were still refused, and in one later run 34%, with 61 unknown. Admission shed a merged call and held the refusal for seven eighths of the timeout, so no time was left to try a smaller one.
+A merged call now hears of its refusal at once, and the refusal lowers the shared limit on load. A call that is not merged is still held, so retries can't spin. The tester's script then failed none of 16,750.
+`a_caller_that_can_divide_its_transaction_is_refused_in_time_to_do_so` fails with the rule turned off. [The benchmark of crowds](../crowds.md) has later figures.
 
 ## Tests and cost
 

@@ -22,4 +22,6 @@ Raising that second to three lost: it does nothing for a queue that a lapse has 
 | Before | 5,000, 5,000, 4,984 | Over 140 |
 | After | 5,000, 5,000, 4,968 | Over 140 |
 
+In the last two rows the machine had also run out of memory.
+
 **The cost.** A writer that falls silent within three seconds of such a lapse holds the key for a second longer.

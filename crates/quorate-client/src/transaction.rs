@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, TryFutureExt};
-use quorate_protocol::composite::{self, Commitment, Committed, Consent, Spawned, Transaction};
+use quorate_protocol::composite::{self, Commitment, Committed, Spawned, Spawner, Transaction};
 use quorate_protocol::credential::Role;
 use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
@@ -162,7 +162,7 @@ impl Client {
         + 'static,
     ) -> Running<Option<Committed<T>>> {
         let (call, commitment) = self.transact_revocably(
-            (bytes, None, false),
+            self.spawner().clone().holding_at_most(bytes),
             keys,
             move |context, contents, annotations, marks| {
                 let before = (contents.to_vec(), annotations.to_vec());
@@ -186,7 +186,7 @@ impl Client {
 
     pub(crate) fn transact_revocably<T: Send + 'static>(
         &self,
-        (bytes, consent, has_priority): (usize, Option<Consent>, bool),
+        spawner: Spawner,
         keys: Vec<Declared>,
         function: impl FnMut(
             &mut Context,
@@ -200,12 +200,7 @@ impl Client {
         let keys = keys.into_iter().map(|Declared { name, may_write, required }| {
             composite::Declared { name, may_write, required: required.map(|version| version.0) }
         });
-        let spawner = self.spawner().clone().holding_at_most(bytes).needing(consent);
-        spawner.with_priority(has_priority).transact_revocably(
-            self.deadline(),
-            keys.collect(),
-            function,
-        )
+        spawner.transact_revocably(self.deadline(), keys.collect(), function)
     }
 
     /// Reads keys as they all were at one instant. A reader's credential is enough.

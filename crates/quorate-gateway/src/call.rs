@@ -214,16 +214,16 @@ async fn run_quickly(
     (deadline, latest): (Instant, Instant),
     mut fits: impl FnMut(usize) -> bool + Send + 'static,
 ) -> Result<Result<Reply, Halt>, Failure> {
-    let (judge, must_resolve, lacks_time, max_held) = {
+    let (judge, must_resolve, lacks_time, max_held, is_merged) = {
         let it = transaction.lock().expect("never poisoned");
         if keys.is_empty() {
             return Ok(it.run(&mut [], &mut [], (&mut [], &Pages::default()), fits));
         }
-        (it.judge().clone(), it.must_resolve, it.lacks_time(), it.max_held())
+        (it.judge().clone(), it.must_resolve, it.lacks_time(), it.max_held(), it.is_merged)
     };
     let (client, transaction) = (resources.client_until(deadline), transaction.clone());
     let begin = || EarlyReading::begin(client.clone(), keys[0].name.clone().into());
-    let (mut reading, pager) = (lacks_time.then(begin), Pager::new(&client));
+    let (mut reading, pager) = (lacks_time.then(begin), Pager::new(&client).divisible(is_merged));
     let pages = pager.pages().clone();
     let run =
         move |cx: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {

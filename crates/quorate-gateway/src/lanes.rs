@@ -336,6 +336,7 @@ impl<S: Store> Lanes<S> {
             }
             self.take_riders(first, hurried, room);
         }
+        let hurried = hurried + self.extra_margin(first);
         let Some(cause) = (first..self.joins[&first].end).find_map(|id| self.obstacle(id, hurried))
         else {
             return Some(first);
@@ -592,6 +593,7 @@ impl<S: Store> Lanes<S> {
             self.deadlines.timed_out(self.steps.ids().end);
         }
         if self.steps[first].action == Action::Join {
+            self.merges.has_run_out |= is_overdue;
             return self.end_call(first, Err(failure));
         }
         let step = &self.steps[first];

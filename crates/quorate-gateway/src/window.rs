@@ -163,8 +163,7 @@ impl Window {
         self.load += count * RIDER_LOAD;
     }
 
-    /// They raise the limit on load slowly, and only while they are quick. A client sheds a transaction that
-    /// has queued for a fifth of the timeout, and the rest of its pipeline then fails too.
+    /// They raise the limit on load slowly, and only while they are quick.
     pub(crate) fn riders_ended(&mut self, count: usize, duration: Duration) {
         let load = count * RIDER_LOAD;
         self.load -= load;

@@ -4,7 +4,7 @@
 //! outcome ends the call, so no write is made twice.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -42,6 +42,7 @@ struct Shared {
     deadline: Micros,
     /// Until then it makes spills that could wait.
     slack_until: AtomicU64,
+    is_divisible: AtomicBool,
     pages: Pages,
     /// The keys whose heads may have named those.
     holders: Mutex<BTreeSet<Vec<u8>>>,
@@ -80,13 +81,31 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (holders, held, plan, seat, refusal)) =
+        let (pages, (is_divisible, holders, held, plan, seat, refusal)) =
             (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
         Self(
-            Shared { client, deadline, slack_until, pages, holders, held, plan, seat, refusal }
-                .into(),
+            Shared {
+                client,
+                deadline,
+                slack_until,
+                is_divisible,
+                pages,
+                holders,
+                held,
+                plan,
+                seat,
+                refusal,
+            }
+            .into(),
         )
+    }
+
+    /// The same, for a caller that tries less after a refusal if it `is_divisible`. It then hears of that at once.
+    #[must_use]
+    pub fn divisible(self, is_divisible: bool) -> Self {
+        self.0.is_divisible.store(is_divisible, Relaxed);
+        self
     }
 
     /// What the call's cells must be given.
@@ -346,7 +365,10 @@ impl Pager {
         let declare =
             |&it| Declared { name: client.lists().name(it), may_write: true, required: None };
         let keys = call.0.iter().cloned().chain(records.iter().map(declare)).collect();
-        let terms = (bytes, consent, lock(&self.0.plan).has_priority());
+        let spawner = client.spawner().clone().holding_at_most(bytes).needing(consent);
+        let terms = spawner
+            .with_priority(lock(&self.0.plan).has_priority())
+            .divisible(self.0.is_divisible.load(Relaxed));
         client.transact_revocably(terms, keys, move |context, contents, annotations, marks| {
             let ((keys, function), count) = (&*call, call.0.len());
             let (own, hidden) = contents.split_at_mut(count);

@@ -5,6 +5,7 @@
 //! one instant. If that is not applied, they start again in smaller groups, so that each fails only by itself.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use tokio::time::Instant;
@@ -15,6 +16,7 @@ use crate::order::Received;
 use crate::resp::Reply;
 use crate::steps::{Outcome, Run, State, StepId};
 use crate::store::{Done, Found, Store};
+use crate::transaction::Transaction;
 
 const MOST_MERGED: usize = 128;
 
@@ -24,6 +26,8 @@ pub(super) struct Merges {
     riders: HashMap<StepId, Vec<StepId>>,
     /// How often [`MOST_MERGED`] is halved, for the groups that have failed of late.
     halvings: u32,
+    /// Whether a call has run out of time, and none has succeeded since.
+    pub(super) has_run_out: bool,
 }
 
 impl Merges {
@@ -34,16 +38,29 @@ impl Merges {
     /// Notes how a call has ended.
     pub(super) fn note(&mut self, outcome: &Outcome) {
         self.halvings = self.halvings.saturating_sub(outcome.is_ok().into());
+        self.has_run_out &= outcome.is_err();
     }
 }
 
 impl<S: Store> Lanes<S> {
+    /// How much more time than usual a call needs to start. In a standing queue it would have as little as the last
+    /// that ran out, and so would all that ride on it.
+    pub(super) fn extra_margin(&self, first: StepId) -> Duration {
+        let is_queued = self.merges.has_run_out && self.followed(first).is_some();
+        if is_queued { 3 * self.deadlines.margin() } else { Duration::ZERO }
+    }
+
+    /// The transaction that starts at `first`, if any step waits for it.
+    fn followed(&self, first: StepId) -> Option<&Transaction> {
+        let join = &self.joins[&first];
+        let Some(Call::Transact(own)) = &join.call else { return None };
+        (first..join.end).any(|step| self.steps[step].next.is_some()).then_some(own)
+    }
+
     /// The call that starts at `first` together with those that wait only for it and each other, and
     /// when they were received. It is `None` if there are no others.
     pub(super) fn merge(&mut self, first: StepId, hurried: Instant) -> Option<(Call, Received)> {
-        let join = &self.joins[&first];
-        let is_followed = (first..join.end).any(|step| self.steps[step].next.is_some());
-        let (Some(Call::Transact(own)), true) = (&join.call, is_followed) else { return None };
+        let own = self.followed(first)?;
         let (mut merged, mut members) = (own.for_merging(), Vec::new());
         // For each call, how many of its steps are next behind those of the members.
         let mut behind = BTreeMap::from([(first, 0)]);
@@ -82,7 +99,9 @@ impl<S: Store> Lanes<S> {
     /// Ends the calls of a merged operation, or has them start again.
     pub(super) fn end_merged(&mut self, first: StepId, run: Run, found: Found, now: Instant) {
         let riders = self.merges.riders.remove(&first).expect("it is merged");
-        self.window.riders_ended(riders.len(), now - run.began);
+        let is_shed = found.as_ref().is_err_and(|failure| failure.is_overload);
+        self.window
+            .riders_ended(riders.len(), if is_shed { Duration::MAX } else { now - run.began });
         match found {
             Ok(Done::Reply(Reply::Array(replies))) => {
                 let mut replies = replies.into_iter();
@@ -96,6 +115,10 @@ impl<S: Store> Lanes<S> {
             Err(failure) if failure.outcome_unknown => {
                 self.fail(first, run, failure.clone(), now);
                 riders.into_iter().for_each(|id| self.end_call(id, Err(failure.clone())));
+            }
+            Err(_) if run.due <= now + self.deadlines.margin() && run.due == run.deadline => {
+                self.merges.has_run_out = true;
+                return self.resume(Some(first));
             }
             _ => {
                 self.merges.halvings = MOST_MERGED.ilog2() - riders.len().ilog2();

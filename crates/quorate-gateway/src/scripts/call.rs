@@ -57,7 +57,7 @@ pub(crate) async fn run(
     fits: Fits,
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
-    let pager = Pager::new(&resources.client_until(deadline));
+    let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
     let runner = |keys: &[Declared], clock| {
         let pages = pager.pages().clone();
         let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };

@@ -254,3 +254,17 @@ async fn a_transaction_keeps_its_place_while_it_reads_the_time() {
     let replies = peer.ask("MSETEX 2 k 3 j 3 EX 100|GET j").await;
     assert!(replies.starts_with("-NOTAPPLIED") && replies.ends_with("|$1|2|"), "{replies}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_connections_transactions_recover_from_one_slow_call() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.state().usual_fate = Some(Fate::Needs(400));
+    gateway.script([Fate::Needs(1250)]);
+    for _ in 0..500 {
+        peer.send("MSET shop 1 payer 1\n").await;
+        sleep(Duration::from_millis(20)).await;
+    }
+    let replies = peer.first_lines(500).await;
+    assert_eq!(replies[100..].iter().filter(|reply| *reply != "+OK").count(), 0);
+}

@@ -90,6 +90,8 @@ enum Fate {
     Queued(u64),
     /// It never ends.
     Hung,
+    /// It takes so many milliseconds, and is not applied if its deadline comes first.
+    Needs(u64),
 }
 
 type Values = HashMap<Bytes, Option<Value>>;
@@ -142,6 +144,7 @@ impl Memory {
         state.in_flight += 1;
         state.most_in_flight = state.most_in_flight.max(state.in_flight);
         let fate = state.fates.pop_front().or(state.usual_fate).unwrap_or(Fate::After(1));
+        let is_hopeless = matches!(fate, Fate::Needs(it) if Instant::now() + Duration::from_millis(it) > deadline);
         let queue = state.in_flight as u64;
         // Like a client, it keeps the order of a key's updates, and lets no transaction pass anything.
         let (ended, mut ahead, is_call) = (CancellationToken::new(), Vec::new(), kind == "call");
@@ -160,6 +163,9 @@ impl Memory {
                     sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))).await
                 }
                 Fate::Queued(each) => sleep(Duration::from_micros(each * queue)).await,
+                Fate::Needs(time) => {
+                    sleep_until(deadline.min(Instant::now() + Duration::from_millis(time))).await
+                }
                 Fate::Stalled => sleep_until(deadline).await,
                 Fate::Hung => std::future::pending().await,
             }
@@ -169,7 +175,10 @@ impl Memory {
             let apply = || effect(&mut state);
             let unknown = Failure::unknown("deadline");
             match fate {
-                Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) => Ok(apply()),
+                Fate::Needs(_) if is_hopeless => Err(Failure::not_applied("deadline")),
+                Fate::After(_) | Fate::Overtaken(_) | Fate::Queued(_) | Fate::Needs(_) => {
+                    Ok(apply())
+                }
                 Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
                 Fate::Shed(_) => Err(Failure { is_overload: true, ..Failure::not_applied("busy") }),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),

@@ -70,6 +70,7 @@ pub struct Spawner {
     max_held: usize,
     pub(super) consent: Option<Consent>,
     has_priority: bool,
+    is_divisible: bool,
 }
 
 /// The tasks that a [`Spawner`] has sent.
@@ -86,6 +87,7 @@ impl Spawner {
                 max_held: usize::MAX,
                 consent: None,
                 has_priority: false,
+                is_divisible: false,
             },
             Jobs(receiver),
         )
@@ -114,6 +116,13 @@ impl Spawner {
     #[must_use]
     pub fn with_priority(self, have_priority: bool) -> Self {
         Self { has_priority: have_priority, ..self }
+    }
+
+    /// The same, whose transactions hear of a refusal at once if they `are_divisible`, since their callers need
+    /// the time to try smaller ones.
+    #[must_use]
+    pub fn divisible(self, are_divisible: bool) -> Self {
+        Self { is_divisible: are_divisible, ..self }
     }
 
     /// Waits for `room`, and fails as overloaded at `deadline`.
@@ -161,9 +170,10 @@ impl Spawner {
         (deadline, stopped): (Micros, fn(Reason) -> Error),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
-        let ((sender, receiver), &Self { max_held, has_priority, .. }) = (oneshot::channel(), self);
+        let ((sender, receiver), &Self { max_held, has_priority, is_divisible, .. }) =
+            (oneshot::channel(), self);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
-            let own = Handle { max_held, has_priority, ..handle.until(deadline) };
+            let own = Handle { max_held, has_priority, is_divisible, ..handle.until(deadline) };
             handle.spawn(task(own).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
@@ -279,6 +289,7 @@ impl Executor {
                 max_held: usize::MAX,
                 is_admitted: false,
                 has_priority: false,
+                is_divisible: false,
             },
             jobs,
             blocked,
@@ -467,6 +478,8 @@ pub(super) struct Handle {
     is_admitted: bool,
     /// Whether its transaction passes those that wait.
     pub(super) has_priority: bool,
+    /// Whether its caller tries a smaller transaction after a refusal.
+    pub(super) is_divisible: bool,
 }
 
 impl Handle {

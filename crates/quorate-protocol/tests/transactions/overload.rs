@@ -149,3 +149,20 @@ fn a_transaction_with_priority_passes_a_crowd_that_is_refused() {
     let spill = world.set(&client.with_priority(true), "hot page", (2, None));
     assert!(world.wait(spill).is_ok() && world.wait(last).is_err());
 }
+
+#[test]
+fn a_caller_that_can_divide_its_transaction_is_refused_in_time_to_do_so() {
+    let refused = [false, true].map(|is_divisible| {
+        let mut world = World::new();
+        let (client, room) =
+            (world.client(true, PATIENCE).divisible(is_divisible), limit(&mut world));
+        let pay = |key| world.set(&client, &format!("a{key} b{key}"), (1, None));
+        let calls = Vec::from_iter((0..3000).map(pay));
+        for _ in 0..800 {
+            room.set(4);
+            world.pass(MILLISECOND);
+        }
+        calls.into_iter().filter_map(|call| call.now_or_never()?.err()).count()
+    });
+    assert!(refused[0] == 0 && refused[1] > 0, "{refused:?}");
+}

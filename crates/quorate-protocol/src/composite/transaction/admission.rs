@@ -144,7 +144,10 @@ impl Places {
         let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
         else {
             // Callers that try again at once would otherwise take the CPU from those that are served.
-            handle.sleep_until(term.deadline - term.deadline.saturating_sub(term.began) / 8).await;
+            if !handle.is_divisible {
+                let eighth = term.deadline.saturating_sub(term.began) / 8;
+                handle.sleep_until(term.deadline - eighth).await;
+            }
             return Err(Cause::Overloaded.into());
         };
         commitment.reopen();

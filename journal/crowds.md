@@ -1,0 +1,45 @@
+# Crowds through gateways, and changes under load
+
+The aim is that 5,000 callers on one key get 80% of the rate that 500 get, and that with no fault nothing ends as unknown. `bench/crowds` checks that, and each total.
+
+These runs had ten servers, the gateways and the callers on four cores of a shared machine with 32. The first table is one run at a load of about 45.
+
+| Load | Gateways | 500 callers, a second | 5,000 callers | Share | Not applied | Unknown |
+|---|---|---|---|---|---|---|
+| Payment | 1 | 1,947 | 1,703 | 87% | 35,817 | 0 |
+| Push | 1 | 5,269 | 5,562 | 106% | 13,687 | 0 |
+| Limiter | 1 | 5,837 | 12,114 | 208% | 0 | 0 |
+| Payment | 8 | 1,919 | 1,783 | 93% | 35,541 | 0 |
+| Push | 8 | 4,990 | 3,571 | **72%** | 36,829 | **1** |
+| Limiter | 8 | 9,914 | 18,877 | 190% | 0 | 0 |
+
+## Pushes through eight gateways
+
+Nothing collapsed, but this case missed both aims. At a home each push is a transaction, and in a standing queue it gets its seat with half of its time left. Two changes were tried, in one run each at a load of over 130.
+
+| Build | 500 callers, a second | Share with 5,000 | Unknown |
+|---|---|---|---|
+| Unchanged | 1,786 | 87% | 1 |
+| A refused seat is reported only at seven eighths of the timeout | 1,547 | 96% | 243 |
+| The same, and under overload a call waits only a fifth of its timeout | 1,090 | 96% | 646 |
+
+Both were dropped. The machine was too noisy to blame them for the unknown outcomes, but nothing showed that they help. The case stays open.
+
+## Changes of the map
+
+`replacing_a_server_fails_no_call` and `adding_a_group_fails_no_call` run scripts, pushes, sets and reads through two gateways, at f = 3 with three liars. They check every reply, and passed 18 of 18 times. Their timeout is a minute, so they do not show that a change is quick.
+
+With the default timeout, 2,000 operations of the wallet mix and 50 payments a second gave these errors.
+
+| Change | At a load of 45: mix, payments | At a load of over 140 |
+|---|---|---|
+| Replacing a server | 0, 0 | 0, 99 |
+| Adding a group | 0, 314 | 115, 535 |
+
+The 314 led to [a bug](bugs/shared-connection-never-catches-up.md). The last column has its fix, but its servers were starved of CPU and memory.
+
+## Weighed again, and not built
+
+- **Carrying an `ERASE` in a script, or in the `EXEC` of a caller with no name.** The second would hold the `ERASE`'s reply past its timeout. The first is possible, but each run of a script would have to apply the carried commands and their cutoffs.
+- **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one.
+- **A slow answer on a slow clock shortens a lifetime.** The client can't tell that from a slow question on a right clock. Adding the whole delay makes `PTTL` show more than was set.
