@@ -48,3 +48,20 @@ The member that missed the write could accept it late, if it has seen no ceiling
 A ledger and a lookup's reply with an accepted top grow by 8 B a member. A lone write in an idle namespace costs each member another fsync, after its call has returned.
 
 The extra commits shifted the random delays in the test of catching up, and one case went from 1.84 to 1.94 times the writes' bytes, past its limit of 1.9. Answers now leave out a ballot or fingerprint that repeats the one before, which gives 1.49 to 1.63.
+
+## A second attempt
+
+The test of what stays open showed more than it had to. Its second voter had half a second to learn that the write was final, and did not, because it had missed the receipts.
+That happens whenever a write is accepted before a session opens, or before its namespace does. The write then stayed open until its writer forwarded the votes, or for 10 s.
+
+A listing shows exactly those writes. So a voter now looks a key up if a listing names its own accepted top, and that is still open a period later. The wait keeps a liar's listings from causing a lookup of every write.
+The old test passes, as the second case of `a_saved_write_needs_no_writer_to_spread_after_a_restart_and_a_lost_disk`. The cost is at most two lookups for each write that is open as a session begins.
+
+The test of what stays open now takes the voter's disk at once, before any receipt has left it. Two more designs were tried on paper for that case.
+
+| Design | Why not |
+|---|---|
+| Call a write chosen once all n members hold it, if each one that copies it first voids its promises | A rival's promises would all be void, so this may be sound. But voters would have to copy undecided writes, and one whose watermark has passed the write may not. It does nothing while a member is down or a liar is silent, and it is a new way to decide, which no model has checked |
+| Have members exchange receipts before they vote | That is the third round again, on every write |
+
+So it stays a wait for any writer, and loses nothing.

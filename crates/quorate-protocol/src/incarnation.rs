@@ -20,6 +20,9 @@ pub struct Incarnation {
     pub nonce: u64,
 }
 
+/// The most by which a replica raises its number at once. It does so only from a number that its group has recorded.
+pub const LEAP: u32 = 1000;
+
 /// Long enough that no nonce of 0.1.0, which is wholly random, is likely to have it.
 const PROVISIONAL: u64 = 0xff_ffff << 40;
 

@@ -146,8 +146,10 @@ pub enum Cause {
     Unclaimed(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
     /// An override, a salvage or a move forbids endorsements.
     Suspended,
-    /// It needs these members, and can't verify the horizon or the restore that they show.
+    /// It needs these members, and can't verify the horizon, the ceiling or the restore that they show.
     Unverified(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
+    /// Too few members vote, and they don't all agree with any write of this key, or with its absence.
+    Disputed(Id),
 }
 
 /// How far a replica has followed one peer.

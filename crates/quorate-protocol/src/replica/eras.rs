@@ -165,7 +165,8 @@ impl<S: Storage> Replica<S> {
                 Cause::Following(_)
                 | Cause::Lost(_)
                 | Cause::Unclaimed(_)
-                | Cause::Unverified(_) => Holdup::Peers,
+                | Cause::Unverified(_)
+                | Cause::Disputed(_) => Holdup::Peers,
             })
         };
         let is_merging =

@@ -5,7 +5,7 @@ use crate::map::{Map, NodeId};
 
 impl Cause {
     /// Every [label](Cause::label).
-    pub const LABELS: [&str; 8] = [
+    pub const LABELS: [&str; 9] = [
         "undecided",
         "disk_full",
         "comparing",
@@ -14,12 +14,22 @@ impl Cause {
         "unclaimed",
         "suspended",
         "unverified",
+        "disputed",
     ];
 
     /// Its name in metrics and JSON.
     pub fn label(&self) -> &'static str {
-        let [undecided, full, comparing, following, lost, unclaimed, suspended, unverified] =
-            Self::LABELS;
+        let [
+            undecided,
+            full,
+            comparing,
+            following,
+            lost,
+            unclaimed,
+            suspended,
+            unverified,
+            disputed,
+        ] = Self::LABELS;
         match self {
             Self::Undecided(_) => undecided,
             Self::Full => full,
@@ -29,6 +39,7 @@ impl Cause {
             Self::Unclaimed(_) => unclaimed,
             Self::Suspended => suspended,
             Self::Unverified(_) => unverified,
+            Self::Disputed(_) => disputed,
         }
     }
 
@@ -58,7 +69,8 @@ impl Cause {
             Self::Following(_) => format!("repair waits for {servers}"),
             Self::Lost(_) => format!("too many disks are lost: {servers}"),
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
-            Self::Unverified(_) => format!("nothing proves the horizon or the restore shown by {servers}"),
+            Self::Unverified(_) => format!("nothing proves the horizon, ceiling or restore shown by {servers}"),
+            Self::Disputed(id) => format!("too few members vote, and they disagree about key {id}"),
             Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`. If the group has just been restored, run `quorate cluster restore` again".into(),
         }
     }

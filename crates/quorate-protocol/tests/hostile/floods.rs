@@ -108,6 +108,8 @@ fn announced(group: &mut Group) -> u32 {
 #[test]
 fn a_liars_incarnations_cost_few_checks_and_no_standing_each() {
     let mut group = Group::new();
+    // Member 0 would answer with incarnations of its own.
+    group.set_script(|from, to, _| if from == 0 || to == 0 { NEVER } else { MILLISECOND });
     let liar = group.call(3, group.key(0).public(), None);
     let reader = group.writer(1).call(&mut group, 3);
     group.replies(reader);

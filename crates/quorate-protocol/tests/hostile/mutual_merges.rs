@@ -2,7 +2,7 @@
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::incarnation::Condition;
+use quorate_protocol::incarnation::{Condition, LEAP};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::Key;
 use quorate_protocol::replica::Machine;
@@ -155,7 +155,26 @@ fn a_disk_that_is_rolled_back_to_a_merge_has_lost_every_key() {
     }
 }
 
-/// Member 3 lies. It has kept an incarnation that member 0 took for a merge, and lost with its disk.
+/// Member 3 lies. Member 0 restarts three times in a merge, which only the liar hears of, and then loses its disk.
+#[test]
+fn a_rebuilt_member_outranks_every_incarnation_that_it_has_forgotten() {
+    let mut group = Group::new();
+    for has_leapt in [false, true] {
+        let known = group.replicas[1].status().standing.number(group.node(0));
+        let forgotten = group.incarnation(0, known + if has_leapt { LEAP } else { 0 } + 3);
+        group.set_script(|_, _, _| MILLISECOND);
+        group.wipe(0);
+        group.run_until(10 * SECOND, |group| group.is_voting(0));
+        group.set_script(|from, _, _| if from == 3 { NEVER } else { MILLISECOND });
+        let liar = group.call(0, group.key(3).public(), None);
+        group.send(liar, Request::Learn(Fact::Incarnation(forgotten)));
+        group.run(5 * SECOND);
+        assert!(group.is_voting(0), "the liar keeps an honest member from voting");
+    }
+}
+
+/// Member 3 lies. It has kept an incarnation that member 0 took for a merge. Member 0 has since gone back to an old
+/// disk that it can't tell from its own, and so has not leapt.
 #[test]
 #[should_panic(expected = "the liar keeps an honest member from voting")]
 fn known_issue_a_liar_forces_a_merge_and_then_ignores_it() {

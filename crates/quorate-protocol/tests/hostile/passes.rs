@@ -193,7 +193,7 @@ fn a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits() {
 
 /// Member 3 misses a write that member 1 knows to be final. Then member 1 restarts, and member 0 loses its disk.
 ///
-/// Member 2 knows it too, unless the write is the namespace's first, whose receipts come too early for it.
+/// If the write is the namespace's first, its receipts come too early for member 2.
 fn restart_and_wipe_the_holders(is_first: bool) -> (Group, Writer) {
     let mut group = Group::new();
     let writer = group.writer(1);
@@ -215,17 +215,21 @@ fn restart_and_wipe_the_holders(is_first: bool) -> (Group, Writer) {
 
 #[test]
 fn a_saved_write_spreads_after_a_restart_and_a_lost_disk_if_a_writer_is_connected() {
-    let (group, writer) = restart_and_wipe_the_holders(true);
-    let mut wired = Wired::connect(group, &writer, 0);
-    wired.run(60 * SECOND);
-    assert!((0..4).all(|member| held(&wired.group, member, 0) == Some(1)));
+    let (first, writer) = restart_and_wipe_the_holders(true);
+    for group in [first, lose_a_voter_at_once()] {
+        let mut wired = Wired::connect(group, &writer, 0);
+        wired.run(60 * SECOND);
+        assert!((0..4).all(|member| held(&wired.group, member, 0) == Some(1)));
+    }
 }
 
 #[test]
 fn a_saved_write_needs_no_writer_to_spread_after_a_restart_and_a_lost_disk() {
-    let (mut group, _) = restart_and_wipe_the_holders(false);
-    group.run(60 * SECOND);
-    assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
+    for is_first in [false, true] {
+        let (mut group, _) = restart_and_wipe_the_holders(is_first);
+        group.run(60 * SECOND);
+        assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
+    }
 }
 
 /// Member 3 misses a write, and its voters have had no time to tell each other.
@@ -260,11 +264,19 @@ fn a_write_that_was_just_saved_becomes_final_whichever_members_lose_power() {
     }
 }
 
+fn lose_a_voter_at_once() -> Group {
+    let mut group = just_saved();
+    (1..4).for_each(|member| group.restart(member));
+    group.wipe(0);
+    group.set_script(|_, _, _| MILLISECOND);
+    group
+}
+
 /// What is left looks just like a write that two members accepted before its client died.
 #[test]
 #[should_panic(expected = "repair waits for a writer")]
 fn known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known() {
-    let (mut group, _) = restart_and_wipe_the_holders(true);
+    let mut group = lose_a_voter_at_once();
     group.run(60 * SECOND);
     assert_eq!(held(&group, 3, 0), Some(1), "repair waits for a writer");
 }

@@ -1,15 +1,16 @@
-//! What a group's successors pass on, so that their merges can end: its former maps, and ceilings.
+//! What a group's successors need for their merges to end: its former maps, ceilings, and every member's answer.
 
 use std::sync::Arc;
 
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
-use quorate_protocol::map::{Epoch, SignedMap};
+use quorate_protocol::formats::pass;
+use quorate_protocol::map::{Epoch, MapBody, Phase, SignedMap};
 use quorate_protocol::replica::Machine;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::{Reply, Request};
 
-use crate::gains::install;
+use crate::gains::{beside_another, install};
 use crate::group::{Group, OPERATOR, key};
 use crate::passes::{put, write};
 
@@ -73,5 +74,23 @@ fn a_peer_can_pass_on_only_a_ceiling_that_a_writer_has_signed() {
     for (ceiling, is_taken) in [(forged, false), (strangers, false), (genuine, true)] {
         pass_on(&mut group, Request::Ceiling(ceiling.into()));
         assert_eq!(counter(&group) == higher, is_taken);
+    }
+}
+
+/// A salvaged server merges leftovers from every member of their group, and so needs those that have none.
+#[test]
+fn a_member_with_no_leftovers_answers_an_heir_during_a_change() {
+    let mut group = beside_another(Default::default());
+    let layout = group.map.layout.clone();
+    let heir = layout.members(1)[0];
+    let slots = layout.slots_of(heir);
+    let switch = Phase::Switching { previous: layout.clone(), since: group.map.epoch() + 2 };
+    for phase in [Phase::Copying { next: layout }, switch] {
+        let body = MapBody { phase, ..group.map.draft_next() };
+        install(&mut group, body);
+        let caller = group.call(0, group.map.nodes[&heir].key, None);
+        let message = pass::Request::Open(slots.clone()).into();
+        group.send(caller, Request::Pass { request: 1, slot: slots.first().unwrap(), message });
+        assert!(matches!(group.answers(caller)[..], [Reply::Pass { .. }]));
     }
 }

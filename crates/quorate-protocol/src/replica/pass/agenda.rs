@@ -20,6 +20,8 @@ pub(super) struct Agenda {
     offered: BTreeSet<Id>,
     /// One that more than f members have lost, and those members.
     lost: Option<(Id, Vec<usize>)>,
+    /// One that had no current candidate in its last lookup, which needed every member.
+    disputed: Option<Id>,
     /// Whether the last lookup was of fresh keys.
     was_fresh: bool,
 }
@@ -34,6 +36,7 @@ impl Agenda {
             untried: table(seed),
             offered,
             lost: None,
+            disputed: None,
             was_fresh: false,
         }
     }
@@ -44,6 +47,11 @@ impl Agenda {
 
     pub(super) fn has_fresh(&self) -> bool {
         !self.fresh.is_empty()
+    }
+
+    /// Whether the key has been added, and no lookup of it has ended since.
+    pub(super) fn is_untried(&self, id: &Id) -> bool {
+        self.tries.get(id) == Some(&0)
     }
 
     /// When a key is next due.
@@ -88,12 +96,21 @@ impl Agenda {
         self.tries.remove(id);
         self.offered.remove(id);
         self.note_losers(*id, None);
+        self.note_dispute(*id, false);
     }
 
     /// Notes the members that have lost a key, if they are more than f.
     pub(super) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
         let other = self.lost.take().filter(|it| it.0 != id);
         self.lost = members.map(|members| (id, members)).or(other);
+    }
+
+    pub(super) fn note_dispute(&mut self, id: Id, is_disputed: bool) {
+        self.disputed = is_disputed.then_some(id).or(self.disputed.filter(|it| *it != id));
+    }
+
+    pub(super) fn disputed(&self) -> Option<Id> {
+        self.disputed
     }
 
     pub(super) fn losers(&self) -> Option<&[usize]> {

@@ -135,9 +135,10 @@ impl<S: Storage> Replica<S> {
             _ => true,
         };
         let map = &self.state.map;
+        let layout =
+            if let Phase::Switching { previous, .. } = &map.phase { previous } else { &map.layout };
         if set.is_none()
-            && map.phase == Phase::Settled
-            && map.layout.members(map.layout.slots[slot]).contains(&follower)
+            && layout.members(layout.slots[slot]).contains(&follower)
             && !self.peers.is_mate(follower)
         {
             let message = Box::new(self.answer_heir(message));

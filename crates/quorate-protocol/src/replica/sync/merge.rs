@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::duties::{Role, duties};
 use super::peers::{Follower, Listing};
 use super::sets::Set;
-use crate::incarnation::Condition;
+use crate::incarnation::{Condition, LEAP};
 use crate::map::{Layout, NodeId, Phase};
 use crate::replica::Replica;
 use crate::rules::pass::count_as_lost;
@@ -228,14 +228,27 @@ impl<S: Storage> Replica<S> {
             !duty.role.is_outside()
                 && if is_provisional { passes.is_caught_up(now) } else { passes.has_resumed(now) }
         };
-        !self.state.is_voting() && self.peers.merge.has_facts && self.needed_sets().all(has_merged)
+        !self.state.is_voting()
+            && self.peers.merge.has_facts
+            && (self.has_leapt() || self.needed_sets().all(has_merged))
+    }
+
+    /// Whether it has taken its present incarnation only to have its group record that.
+    fn has_leapt(&self) -> bool {
+        self.peers.leapt_to == Some(self.state.identity.nonce())
     }
 
     /// A provisional incarnation gives way to one that may vote, which fences and merges again. That
     /// is brief, since the first merge has brought the writes.
+    ///
+    /// A liar may have kept an incarnation that went with the lost disk, and could force a merge with it. That is
+    /// at most one leap and some restarts above what the group had recorded. So the replica leaps twice.
     fn resume_voting(&mut self) {
         if self.next.identity.is_provisional() {
-            return self.stage_incarnation(0, false);
+            let is_first = !self.has_leapt();
+            self.stage_incarnation(self.next.identity.number().saturating_add(LEAP - 1), is_first);
+            self.peers.leapt_to = is_first.then(|| self.next.identity.nonce());
+            return;
         }
         self.next.identity.condition = Condition::Voting;
         self.next.identity.merged = self.next.identity.merged.union(&self.next.established());

@@ -153,6 +153,8 @@ pub(crate) struct Peers {
     /// Whether it has heard of the [revocations](super::revocations) from before it started.
     pub(super) is_informed: bool,
     pub(super) merge: Merge,
+    /// The nonce of the provisional incarnation that it has taken after its first merge of a lost disk.
+    pub(super) leapt_to: Option<u64>,
     pub(super) overrides: Overrides,
     pub(super) report: Report,
     /// When to look again how far its merges and its repair have got.
@@ -171,6 +173,7 @@ impl Peers {
             started: now,
             is_informed: false,
             merge: Merge::default(),
+            leapt_to: None,
             overrides: Overrides::new(ticket),
             report: Report::default(),
             review_at: now,

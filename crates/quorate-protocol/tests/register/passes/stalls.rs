@@ -374,3 +374,91 @@ fn a_restored_newcomer_merges_from_a_group_that_was_not_restored() {
         assert_eq!(bench.top().0.is_absent(), is_of_old_group);
     }
 }
+
+/// A dead writer's last ceiling and write reached one member, whose damage has taken the ceiling.
+#[test]
+fn a_top_above_every_ceiling_stalls_no_merge_from_everyone() {
+    for holder in [0, 1] {
+        let mut bench = Bench::new();
+        bench.each([2, 3], |peer| peer.hold(&put(10), Accepted));
+        if holder == 0 {
+            bench.member.disk.store(Held::Batched(put(30), 0), Final);
+            let ledger = Ledger::of_unproven_tops(Lost, Ballot::first_of(Era::FIRST));
+            bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
+        } else {
+            bench.peer(holder).hold(&put(30), Accepted);
+            bench.peer(holder).lists = false;
+        }
+        bench.start(Some([Lost, Unproven][holder]));
+        bench.peer(1).stance.condition = [Unproven, Lost][holder];
+        bench.seal(PEERS, 20);
+        bench.member.passes.set_informed(true);
+        bench.member.passes.set_overridden(true);
+        assert!(!votes_in_the_end(&mut bench), "it may be a saved write's last copy");
+        bench.member.passes.set_overridden(false);
+        assert!(votes_in_the_end(&mut bench), "the merge never ends");
+        assert_eq!(bench.top(), (rank(&put(10)), Copied));
+    }
+}
+
+/// Peer 1 holds a write that may be dead or saved. The watermarks that could tell are gone, but for peer 2's.
+fn disputed() -> Bench {
+    let mut bench = merging(Unproven, [Unproven, Voting, Lost]);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.show_horizon([2], ballot(15), 0);
+    bench.run();
+    bench
+}
+
+#[test]
+#[should_panic(expected = "the merge waits for the operator")]
+fn known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write() {
+    assert!(votes_in_the_end(&mut disputed()), "the merge waits for the operator");
+}
+
+#[test]
+fn a_merge_names_a_key_on_which_members_cannot_agree() {
+    let mut bench = disputed();
+    assert_eq!(bench.cause(), Some(Cause::Disputed(key(1).id)));
+    assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(1)])));
+    assert!(votes_in_the_end(&mut bench));
+    assert_ne!(bench.cause(), Some(Cause::Disputed(key(1).id)));
+}
+
+#[test]
+fn a_merge_names_a_member_whose_ceiling_nobody_has_signed() {
+    let mut bench = merging(Unproven, [Unproven, Voting, Voting]);
+    bench.peer(3).stance.bounds.ceiling = ballot(99);
+    assert!(!votes_in_the_end(&mut bench));
+    assert_eq!(bench.cause(), Some(Cause::Unverified(vec![NodeId(3)])));
+    assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(3)])));
+    assert!(votes_in_the_end(&mut bench));
+}
+
+#[test]
+fn a_lookup_asks_a_member_again_whose_session_has_ended() {
+    let mut bench = Bench::with(0, Settings { patience: 500 * MILLISECOND, ..quick() });
+    bench.silence(3);
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    bench.peer(2).ignores = is_lookup;
+    bench.seal(PEERS, 20);
+    bench.run();
+    assert!(bench.peer(2).requests.iter().any(is_lookup));
+    bench.reconnect(2);
+    bench.peer(2).ignores = |_| false;
+    bench.run();
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
+}
+
+/// Every other write that needs this member waits too.
+#[test]
+#[should_panic(expected = "it waits for the minimum ballot")]
+fn known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full() {
+    let mut settings = quick();
+    (settings.acceptor.open_writes, settings.acceptor.minimum_lag) = (1, 10_000 * MILLISECOND);
+    let mut bench = Bench::with(0, settings);
+    bench.run();
+    bench.send(&put(10));
+    bench.run_for(5000 * MILLISECOND);
+    assert!(!bench.member.acceptor().is_full(), "it waits for the minimum ballot");
+}

@@ -159,7 +159,7 @@ impl Listing {
                 }
             }
             (listed, lacked) = (listed + tops.len(), lacked + news);
-            repeated += news - (pass.unsettled_keys() - unsettled);
+            repeated += news.saturating_sub(pass.unsettled_keys() - unsettled);
             // A liar can list for ever, and each key costs every member a lookup. But a merge may need this
             // peer, whose tops may just be old.
             let haste = if pass.books().is_merging() { MERGE_HASTE } else { 1 };

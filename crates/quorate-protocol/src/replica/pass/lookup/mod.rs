@@ -21,7 +21,9 @@ use crate::formats::write::HashedWrite;
 use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
-use crate::rules::pass::{Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen};
+use crate::rules::pass::{
+    Allowances, Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen,
+};
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
 use crate::time::{Micros, SECOND};
@@ -186,6 +188,8 @@ struct Evidence {
     conditions: Vec<(usize, Condition)>,
     /// The write that the accepts on members' disks show to be chosen, whether or not those members count now.
     chosen: Option<Fingerprint>,
+    /// The highest ceiling of the replica and the members that count.
+    ceiling: Ballot,
     own: Own,
 }
 
@@ -477,7 +481,9 @@ impl Lookup {
             tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
         let chosen = self.chosen(cx, pass, index, own);
+        let ceilings = tally.answers().iter().map(|it| it.bounds.ceiling);
         Some(Evidence {
+            ceiling: ceilings.fold(pass.books().acceptor.staged_ceiling(), Ballot::max),
             namespace: pass.books().namespace(),
             tally,
             basis,
@@ -565,6 +571,8 @@ impl Lookup {
             pass.note_losers(key.id, losers.filter(|_| !key.is_replaced));
         }
         let (known, rumoured) = evidence.candidates(cx, pass, key);
+        let has_none = is_exact && known.is_empty() && rumoured.is_empty();
+        pass.note_dispute(key.id, has_none && evidence.basis == Basis::Everyone);
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.own.adopt(cx, pass, key, rank, finding);
             return Ok(Stage::Ended);
@@ -641,9 +649,19 @@ impl Lookup {
 type Candidates = Vec<(Rank, Finding)>;
 
 impl Evidence {
-    /// Whether a write's signer could write, or an honest member once judged so.
+    /// Whether no member's ceiling covers a ballot. Only a damaged disk or a liar has such a top, and nobody can store it
+    /// until a writer signs more. Under an override a merge waits for that, since it may be a last copy.
+    fn is_uncovered(&self, cx: Context, ballot: Ballot) -> bool {
+        let is_usual = !cx.view.is_overridden && cx.view.allowances == Allowances::default();
+        is_usual && self.ceiling <= ballot
+    }
+
+    /// Whether a write is under a ceiling, and its signer could write or an honest member once judged so.
     fn is_authentic(&self, cx: Context, write: &Held) -> bool {
         let Rank { ballot, fingerprint } = write.rank();
+        if self.is_uncovered(cx, ballot) {
+            return false;
+        }
         // A lone survivor may lie, so its word replaces nothing that another member holds.
         let is_rival = |it: &Answer| !it.top.is_absent() && it.top.fingerprint != fingerprint;
         // An heir can't see what its own group holds.
@@ -661,7 +679,7 @@ impl Evidence {
     }
 
     /// An *orphan* is a top that nobody can copy, since its holders give no authentic write. They have lost a
-    /// credential, can't read it, or lie.
+    /// credential or a ceiling, can't read it, or lie.
     fn orphans(&self, cx: Context, key: &Wanted) -> Vec<Answer> {
         let is_orphan = |top: Rank| {
             let is_copy =
@@ -673,7 +691,7 @@ impl Evidence {
         answers.filter(|it| is_orphan(it.top)).collect()
     }
 
-    /// A lost disk may have kept a write and lost its writer's credential. No writer could decide that top, and its
+    /// A lost disk may have kept a write and lost its credential or ceiling. No writer could decide that top, and its
     /// holder would agree with no lower one. So the merge goes on as if the damage had taken the write too.
     fn disown_orphan(
         &mut self,
@@ -694,6 +712,7 @@ impl Evidence {
             let Poll::Ready(stored) = read else { return Ok(Poll::Pending) };
             self.own.is_disowned = stored.is_some_and(|SignedWrite { write, proof }| {
                 !cx.host.could_sign(&self.namespace, &proof.signer, write.header.ballot.era)
+                    || self.is_uncovered(cx, write.header.ballot)
             });
             if self.own.is_disowned && !key.tried.contains(&me) {
                 key.take(me, None);

@@ -493,9 +493,13 @@ impl Pass {
                 .iter()
                 .any(|it| it.member == *at && it.condition == Condition::Voting && is_ahead(it))
         };
-        let estranged = || undeclared().filter(|at| self.is_estranged(view, *at));
+        let is_ahead = |at| {
+            stance(at).is_some_and(|it| it.bounds.ceiling > self.books.acceptor.staged_ceiling())
+        };
+        let estranged = || undeclared().filter(|at| self.is_estranged(view, *at) || is_ahead(*at));
         let voters = covers.iter().filter(|it| it.condition == Condition::Voting);
-        let has_voters = view.faults().is_quorum(voters.map(|it| it.member));
+        let has_voters =
+            view.faults().is_quorum(voters.map(|it| it.member).filter(|at| !is_ahead(*at)));
         Some(if cx.host.is_full(&self.books.namespace()) {
             Cause::Full
         } else if self.books.is_merging() && !view.admits(conditions()) {
@@ -504,6 +508,8 @@ impl Pass {
             Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
         } else if !has_voters && estranged().next().is_some() {
             Cause::Unverified(nodes(&mut estranged()))
+        } else if let Some(id) = self.agenda.disputed().filter(|_| self.books.is_merging()) {
+            Cause::Disputed(id)
         } else if let Some(id) = self.agenda.offered() {
             Cause::Undecided(id)
         } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {

@@ -11,7 +11,7 @@ use crate::formats::pass::{Evidence, Report};
 use crate::formats::votes::Bitmap;
 use crate::formats::write::HashedWrite;
 use crate::record::Id;
-use crate::replica::acceptor::{Acceptance, CheckedBatch};
+use crate::replica::acceptor::{Acceptance, CheckedBatch, Top};
 use crate::replica::pass::hints::Hint;
 use crate::replica::pass::receipts::Named;
 use crate::replica::pass::source::Source;
@@ -192,6 +192,13 @@ impl Pass {
             self.session(member).is_listing() && !top.1.is_absent() && self.lacks(cx, id, &hint);
         if is_news {
             self.hint(cx, member, (id, hint), None, most_hints);
+        }
+        // The session may have no receipt for it, and then only a lookup can make it final.
+        let is_shared =
+            |own: Top| own.state == State::Accepted && own.rank.fingerprint == top.1.fingerprint;
+        if self.votes(cx.view) && self.books.acceptor.latest_top(&id).is_some_and(is_shared) {
+            // Other receipts get a period to come, so that no liar's listing causes a lookup of every write.
+            self.agenda.add(id, Some(cx.now + cx.view.settings.period));
         }
         is_news
     }

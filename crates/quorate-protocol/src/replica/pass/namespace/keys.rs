@@ -66,6 +66,7 @@ impl Pass {
         let (acceptor, minimum) = (&self.books.acceptor, self.books.acceptor.unlisted_bound());
         let open = acceptor.latest_top(&id).filter(|it| it.state != State::Final);
         open.is_some_and(|it| it.rank.ballot < minimum || acceptor.is_full())
+            || open.is_some() && self.agenda.is_untried(&id)
             || self.is_unreadable(&id)
             || self.unchecked.get(&id).is_some()
             || self.sources.iter().any(|source| source.session.hints.get(&id).is_some())
@@ -159,6 +160,10 @@ impl Pass {
     /// Whether its merge waits for such a key.
     pub(in crate::replica::pass) fn has_lost_key(&self) -> bool {
         self.agenda.losers().is_some()
+    }
+
+    pub(in crate::replica::pass) fn note_dispute(&mut self, id: Id, is_disputed: bool) {
+        self.agenda.note_dispute(id, is_disputed);
     }
 
     /// The key's lookup is over.
