@@ -39,7 +39,7 @@ use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Override;
 use quorate_protocol::map::{Map, MapError, Node, NodeId};
-use quorate_protocol::quota::{NamespaceUsage, Order};
+use quorate_protocol::quota::{NamespaceUsage, Order, Terms};
 use quorate_protocol::record::Namespace;
 use quorate_protocol::status::Status;
 use quorate_protocol::wire::{Denial, Refusal, Reply, Request, RequestId};
@@ -231,7 +231,7 @@ impl Admin {
     }
 
     /// Delivers the operator's order to every server. An `Ok` answer is the order that the server has
-    /// on disk: this one, or a genuine one that outranks it.
+    /// on disk: this one, a genuine one that outranks it, or an eviction, after which it takes no other.
     pub fn deliver_order(&mut self, order: &Signed<Order>, timeout: Duration) -> Answers<Order> {
         let (cluster, namespace) = (self.map.cluster, order.body.namespace);
         self.usage_after(
@@ -242,7 +242,9 @@ impl Admin {
                 let held = usages.pop()?.order?;
                 let is_genuine =
                     held.body.namespace == namespace && held.is_by(&cluster, &cluster.operator);
-                (is_genuine && held.body.rank() >= order.body.rank()).then_some(held.body)
+                let is_enough =
+                    held.body.terms == Terms::Evicted || held.body.rank() >= order.body.rank();
+                (is_genuine && is_enough).then_some(held.body)
             },
         )
     }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::credential::Admission;
 use crate::crypto::{Signed, Statement};
 use crate::record::Namespace;
 
@@ -57,6 +58,8 @@ pub struct NamespaceUsage {
     pub revocations: u64,
     /// The latest order for it.
     pub order: Option<Signed<Order>>,
+    /// If it is a [register](Namespace::register), the admission of the namespace that it serves.
+    pub serves: Option<Signed<Admission>>,
 }
 
 #[cfg(test)]

@@ -3,8 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use super::fact_table::Counts;
 use super::{Outcome, Replica, SessionId};
-use crate::credential::Credential;
+use crate::credential::Admission;
 use crate::crypto::Signed;
 use crate::fact::{Fact, Topic};
 use crate::quota::{MAX_USAGES, NamespaceUsage, Order, Terms};
@@ -81,10 +82,38 @@ impl<S: Storage> Replica<S> {
 
     /// A register is part of the namespace that it serves, and goes with it.
     pub(crate) fn is_register(&self, namespace: Namespace) -> bool {
-        let writer = self.facts.holders(Topic::Writer, namespace).next();
-        writer
-            .and_then(|writer| self.verifier.writer(&writer))
-            .is_some_and(Credential::is_for_register)
+        self.served_by(namespace).is_some()
+    }
+
+    /// The admission of the namespace whose register this is. Each of the two ids is the other's complement, so
+    /// nothing else tells them apart.
+    fn served_by(&self, register: Namespace) -> Option<&Signed<Admission>> {
+        let served = register.register();
+        let first = |kind: fn(_) -> _, of| self.facts.holders(kind, of).next().map(kind);
+        let topics = [
+            first(Topic::Writer, register),
+            first(Topic::Writer, served),
+            first(Topic::Revoked, served),
+            Some(Topic::Charter(served)),
+        ];
+        let admission = |topic| match self.facts.get(&topic)? {
+            Fact::Writer(credential) => Some(&credential.admission),
+            Fact::Revoked(revoked) => Some(&revoked.0),
+            Fact::Charter(charter) => Some(&charter.0),
+            Fact::Rotation(decree) => Some(&decree.0.0),
+            _ => None,
+        };
+        topics.into_iter().flatten().filter_map(admission).find(|it| it.body.namespace == served)
+    }
+
+    /// Whether the operator may be shown this id. A restore begins an era in every register, also in a
+    /// group that knows nothing else of it.
+    pub(crate) fn is_listed(&self, namespace: Namespace) -> bool {
+        let topics = [Topic::Charter(namespace), Topic::Order(namespace)];
+        let is_in_use = self.store.usage(&namespace).keys > 0
+            || self.facts.counts(&namespace) != Counts::default()
+            || topics.iter().any(|topic| self.facts.contains_key(topic));
+        is_in_use && !self.is_register(namespace)
     }
 
     pub(crate) fn report_usage(
@@ -95,7 +124,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let all = || {
             let stored = self.store.usages().into_iter().map(|(namespace, _)| namespace);
-            stored.chain(self.facts.namespaces()).filter(|n| !self.is_register(*n)).collect()
+            stored.chain(self.facts.namespaces()).filter(|it| self.is_listed(*it)).collect()
         };
         let usage = |namespace| {
             let (stored, facts) = (self.store.usage(&namespace), self.facts.counts(&namespace));
@@ -106,6 +135,7 @@ impl<S: Storage> Replica<S> {
                 writers: facts.writers as u64,
                 revocations: facts.revocations as u64,
                 order: self.order(namespace).cloned(),
+                serves: self.served_by(namespace).cloned(),
             }
         };
         let named: BTreeSet<Namespace> = only.map_or_else(all, |only| [only].into());

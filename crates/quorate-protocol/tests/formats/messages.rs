@@ -246,6 +246,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
         writers: 3,
         revocations: 4,
         order: Some(quota()),
+        serves: None,
     };
     let latest = Cursor { issuer: 18, position: 19 };
     vec![

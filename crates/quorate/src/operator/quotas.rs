@@ -76,6 +76,9 @@ pub(crate) struct Summary {
     evicted: bool,
     #[serde(skip)]
     order: Option<Order>,
+    /// Whether the id is only that of another namespace's register.
+    #[serde(skip)]
+    is_register: bool,
 }
 
 /// Each server's report on one namespace.
@@ -102,6 +105,10 @@ impl Summary {
         let terms = order.as_ref().map_or(Terms::Unlimited, |order| order.terms);
         let largest = reports.iter().max_by_key(|(_, usage)| usage.bytes);
         let server = largest.and_then(|(id, _)| map.nodes.get(id));
+        let is_register = reports.values().flat_map(|usage| &usage.serves).any(|admission| {
+            admission.body.namespace.register() == namespace
+                && admission.is_by(&map.cluster, &map.cluster.operator)
+        });
         Self {
             namespace: namespace.to_string(),
             keys: medians(|usage| usage.keys).fold(0, u64::saturating_add),
@@ -113,6 +120,7 @@ impl Summary {
             quota: if let Terms::Quota(bytes) = terms { Some(bytes) } else { None },
             evicted: terms == Terms::Evicted,
             order,
+            is_register,
         }
     }
 
@@ -214,6 +222,12 @@ fn issue(
     let Some(now) = quorum_usage(&mut admin, Some(namespace)).and_then(|mut all| all.pop()) else {
         return Ok(Exit::Unavailable);
     };
+    // An earlier release may have given it a quota.
+    ensure!(
+        !now.is_register || terms == Terms::Unlimited,
+        "{namespace} is no namespace, but a part of namespace {}, which can't do without it",
+        namespace.register(),
+    );
     if now.is_unknown() {
         note(format_args!("no server holds anything of namespace {namespace}; check the id"));
     }

@@ -1,6 +1,7 @@
 //! Quotas, eviction, and disks that fill.
 
 mod full_disks;
+mod orders;
 mod transactions;
 
 use std::fs::{self, File};

@@ -142,8 +142,8 @@ impl<S: Storage> Replica<S> {
             .map(|(&(namespace, ..), it)| (namespace, self.now.steady - it.since, &it.cause));
         let is_shown = |it: &(_, Micros, _)| it.1 >= least && caller.is_none_or(|own| own == it.0);
         let mut stuck = Vec::from_iter(holdups.filter(is_shown));
-        // No gateway can decide a register's write, and nothing waits for that.
-        stuck.retain(|it| !(matches!(it.2, Cause::Undecided(_)) && self.is_register(it.0)));
+        // A register has one key, which is never dropped.
+        stuck.retain(|it| self.is_listed(it.0));
         stuck.dedup_by_key(|(namespace, ..)| *namespace);
         stuck.sort_by_key(|(_, age, _)| Reverse(*age));
         let named = |(namespace, age, cause): (_, _, &Cause)| Stuck {
