@@ -115,3 +115,23 @@ fn a_key_of_the_first_release_that_has_a_long_name_is_deleted() {
     world.finish().unwrap();
     assert!(world.stored(&name).is_none() && world.top(key).plaintext.unwrap().len() > old.len());
 }
+
+/// Only a saved write ends the unknown writes that its key has had before.
+#[test]
+fn a_delete_of_a_key_with_no_record_is_saved_or_refused() {
+    for (freed, commits) in [(2000, true), (1, false)] {
+        let mut world = World::new();
+        world.put("a", vec![0; freed]);
+        world.registers.is_full = true;
+        let client = world.client(true, PATIENCE);
+        let (call, _) =
+            client.transact_revocably(world.deadline(), declare("a absent"), |_, all, _, marks| {
+                all.fill(None);
+                marks.fill(true);
+                std::task::Poll::Ready(())
+            });
+        let refusal = world.wait(call).err().map(|error| error.kind());
+        assert_eq!(refusal, (!commits).then_some(ErrorKind::NoRoom));
+        assert_eq!(world.top(id(Space::User, b"absent")).plaintext.is_some(), commits);
+    }
+}

@@ -120,10 +120,9 @@ impl Owner {
     fn plan(&mut self, id: AttemptId, opened: &StatusCopy) -> (Attempt, Vec<(Id, Prepare)>) {
         let (mut locked, mut unlocked, mut prepares) = (BTreeMap::new(), Vec::new(), Vec::new());
         let read = self.keys.values().filter(|key| !key.claim.locks).count();
+        // A delete must be saved even there, or it would end no unknown write.
         let stays_missing = |key: &&Key| {
-            key.claim.locks
-                && self.why_unlockable(&key.claim).is_some()
-                && key.change.iter().all(|it| it.content.is_none() && it.annotation.is_empty())
+            key.claim.locks && self.why_unlockable(&key.claim).is_some() && key.change.is_none()
         };
         let spared = self.keys.values().filter(stays_missing).take(MAX_UNLOCKED - read);
         let spared = Vec::from_iter(spared.map(|key| key.claim.id));

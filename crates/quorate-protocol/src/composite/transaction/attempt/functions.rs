@@ -119,10 +119,9 @@ impl Owner {
                 return Err(Err(error.clone()));
             }
         }
-        let is_marked = |it: &&(&Claim, Change)| !it.1.annotation.is_empty();
-        let marked = changes.iter().filter(is_marked).find_map(|it| self.why_unlockable(it.0));
+        let created = changes.iter().find_map(|it| self.why_unlockable(it.0));
         let excess = self.why_too_many(member.claims.iter()).filter(|_| !changes.is_empty());
-        if let Some(error) = marked.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
+        if let Some(error) = created.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
             return Err(Err(error.clone()));
         }
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
