@@ -151,6 +151,7 @@ impl<S: Store> Lanes<S> {
             next: None,
             state,
             is_fenced,
+            writes_alone: false,
             provenance: None,
             found_bytes: 0,
             ticket,
@@ -443,6 +444,7 @@ impl<S: Store> Lanes<S> {
             // Only an update serves commands on lists together with others.
             let is_alike = step.action.is_for_lists() == first.action.is_for_lists();
             if !can_ride
+                || first.writes_alone && !method.is_repeatable()
                 || !is_alike && !matches!(method, Method::Update | Method::Clock)
                 || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
@@ -596,6 +598,13 @@ impl<S: Store> Lanes<S> {
             self.merges.has_run_out |= is_overdue;
             return self.end_call(first, Err(failure));
         }
+        if failure.lacks_room && !failure.outcome_unknown && !is_overdue {
+            // Each step takes a round, so together they may need more than one timeout.
+            self.deadlines.hold_back(self.steps.ids().end);
+            if first < run.last {
+                return self.resume_singly(first, run.last);
+            }
+        }
         let step = &self.steps[first];
         if run.method == Method::Clock && step.action.is_read() && !is_overdue {
             // `TTL` needs no time if the key has no deadline, and otherwise its get fails as this did.
@@ -616,6 +625,15 @@ impl<S: Store> Lanes<S> {
             next = self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
         self.resume(next);
+    }
+
+    /// Resumes a lane whose steps up to `last` were refused together, so that each fails only by itself.
+    fn resume_singly(&mut self, first: StepId, last: StepId) {
+        let mut next = Some(first);
+        while let Some(id) = next.filter(|id| *id <= last) {
+            (self.steps[id].writes_alone, next) = (true, self.steps[id].next);
+        }
+        self.resume(Some(first));
     }
 
     /// Resumes a lane, and says whether the `TTL`s among the reads at its head are to read the time first.

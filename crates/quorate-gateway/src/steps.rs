@@ -47,6 +47,8 @@ pub(crate) struct Step {
     pub(crate) state: State,
     /// Whether it was sent before its sender could know that a write of its key had an unknown outcome.
     pub(crate) is_fenced: bool,
+    /// Whether a full namespace has refused a write that it shared. The next one is its own.
+    pub(crate) writes_alone: bool,
     /// That of the value that it read.
     pub(crate) provenance: Option<Provenance>,
     /// The length of that value.

@@ -76,13 +76,22 @@ pub(crate) struct Failure {
     pub(crate) is_overload: bool,
     /// Whether the client ran out of time, or had too little left to begin.
     pub(crate) is_timeout: bool,
+    /// Whether the namespace is full.
+    pub(crate) lacks_room: bool,
     pub(crate) cause: Arc<str>,
 }
 
 impl Failure {
     pub(crate) fn not_applied(cause: &str) -> Self {
-        let (outcome_unknown, is_outage, is_overload, is_timeout) = Default::default();
-        Self { outcome_unknown, is_outage, is_overload, is_timeout, cause: cause.into() }
+        let (outcome_unknown, is_outage, is_overload, is_timeout, lacks_room) = Default::default();
+        Self {
+            outcome_unknown,
+            is_outage,
+            is_overload,
+            is_timeout,
+            lacks_room,
+            cause: cause.into(),
+        }
     }
 
     pub(crate) fn unknown(cause: &str) -> Self {
@@ -124,6 +133,7 @@ impl From<Error> for Failure {
             is_outage,
             is_overload,
             is_timeout,
+            lacks_room: error.kind() == ErrorKind::NoRoom,
             cause,
         }
     }

@@ -5,6 +5,7 @@
 //!
 //! Commands gather in a *group* while an earlier group of their key is running. A group takes no members
 //! once it has been submitted, since its update may then have read the key before they were called.
+//! If a full namespace refuses a group, its members start again, each as an update of its own.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,12 +21,12 @@ use quorate_protocol::transactions::version::{Change, Version};
 
 use crate::client::check_limits;
 use crate::pending::{Finish, Name};
-use crate::{Client, Content, Error, Pending, Reason, Running};
+use crate::{Client, Content, Error, ErrorKind, Pending, Reason, Running};
 
 /// The client's thread runs a group's functions without a break.
 const MOST_MEMBERS: usize = 1024;
 
-type Function = Box<dyn FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send>;
+type Function = dyn FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send;
 /// Where a member's result goes, and its share of the client's budget.
 type Caller = (oneshot::Sender<Result<Option<Value>, Error>>, Box<dyn Send>);
 /// When a call's timeout ends, and the longer one of an update that advances in a line.
@@ -45,7 +46,7 @@ struct Line {
 }
 
 struct Group {
-    functions: Vec<Function>,
+    functions: Vec<Arc<Mutex<Function>>>,
     callers: Vec<Caller>,
     /// Those of its first member.
     deadlines: Deadlines,
@@ -62,9 +63,9 @@ struct Flight {
     running: Mutex<Option<Submitted>>,
 }
 
-type Submitted = (Pending<Option<Content>>, Vec<Caller>);
+type Submitted = (Pending<Option<Content>>, Group);
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn lock<T: ?Sized>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("never poisoned")
 }
 
@@ -123,11 +124,13 @@ impl Group {
     }
 
     fn submit(self, client: Client, name: Name, is_leading: bool) {
-        let Self { mut functions, callers, deadlines: [first, last], needs_times, .. } = self;
-        let mut run = move |found: &Version, times| {
+        let Self { deadlines: [first, last], needs_times, .. } = self;
+        let functions = self.functions.clone();
+        let run = move |found: &Version, times| {
             let mut cell = Cell::new(found.content.clone(), times);
             let mut annotation = found.annotation.to_vec();
-            let writes = functions.iter_mut().map(|function| function(&mut cell, &mut annotation));
+            let writes =
+                functions.iter().map(|function| lock(function)(&mut cell, &mut annotation));
             let writes = writes.fold(false, std::ops::BitOr::bitor);
             Ok(writes.then(|| Change { content: cell.into_value(), annotation: annotation.into() }))
         };
@@ -137,8 +140,17 @@ impl Group {
         };
         let (update, finish) = (update.into(), Finish::previous());
         let pending = client.submit_until(client.id(&name), (update, 0), first..=last, finish);
-        Arc::new(Flight { client, name, is_leading, running: Some((pending, callers)).into() })
-            .wake();
+        Arc::new(Flight { client, name, is_leading, running: Some((pending, self)).into() }).wake();
+    }
+
+    /// The client's thread still makes one write of them, but judges each one's growth.
+    fn submit_singly(self, client: &Client, name: &Name, is_leading: bool) {
+        let count = self.callers.len();
+        for (number, (function, caller)) in (1..).zip(self.functions.into_iter().zip(self.callers))
+        {
+            let alone = Self { functions: vec![function], callers: vec![caller], ..self };
+            alone.submit(client.clone(), name.clone(), is_leading && number == count);
+        }
     }
 }
 
@@ -149,10 +161,16 @@ impl Wake for Flight {
         let Poll::Ready(found) = pending.poll_unpin(&mut Context::from_waker(&waker)) else {
             return;
         };
-        let ended = running.take();
+        let (_, group) = running.take().expect("it was running");
         drop(running);
+        let lacks_room = |it: &Error| it.kind() == ErrorKind::NoRoom && !it.is_outcome_unknown();
+        if group.callers.len() > 1 && found.as_ref().is_err_and(lacks_room) {
+            return group.submit_singly(&self.client, &self.name, self.is_leading);
+        }
+        // Their memory is free before their loans are.
+        drop(group.functions);
         let found = found.map(|found| found.map(convert));
-        for (sender, loan) in ended.into_iter().flat_map(|(_, callers)| callers) {
+        for (sender, loan) in group.callers {
             drop(loan);
             _ = sender.send(found.clone());
         }
@@ -196,7 +214,7 @@ impl Client {
         let ((sender, result), timeouts, now) =
             (oneshot::channel(), self.timeouts(), Now::read().steady);
         let alone = Group {
-            functions: vec![Box::new(function)],
+            functions: vec![Arc::new(Mutex::new(function))],
             callers: vec![(sender, loan)],
             deadlines: timeouts.map(|timeout| now + timeout),
             timeout: timeouts[0],

@@ -1,5 +1,8 @@
 //! Transactions and batched updates in a namespace that is past its quota.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+
 use quorate_client::collections::{Data, List};
 use quorate_client::{Change, ErrorKind, Kind};
 
@@ -75,4 +78,66 @@ fn deletes_of_many_absent_keys_leave_no_records() {
         ask_gateway(&dev, &format!("DEL present{}", absent(3))).starts_with(':')
     });
     assert!(super::usage(&dev, namespace)["keys"].as_u64().unwrap() < 32);
+}
+
+/// A namespace that is past its quota, with a list of 100 elements and a string.
+fn full_with_a_list() -> (Dev, quorate_client::Client) {
+    let dev = Dev::start("");
+    let client = open(&dev, "cluster/client/client.toml");
+    client.execute(List::new("list").push_back(vec![vec![1; 20]; 100])).wait().unwrap();
+    client.put("string", "v").wait().unwrap();
+    let listed = dev.run("namespace usage --json").json();
+    let namespace = listed["namespaces"][0]["namespace"].as_str().unwrap();
+    dev.run(&format!("namespace quota {namespace} 100B")).ok();
+    eventually("both know that it is full", || {
+        let new = || rand::random::<u64>().to_string();
+        client.put(new(), "v").wait().is_err_and(|it| it.kind() == ErrorKind::NoRoom)
+            && ask_gateway(&dev, &format!("SET {} v", new())).contains("quota")
+    });
+    (dev, client)
+}
+
+#[test]
+fn a_refused_command_fails_none_that_waited_with_it() {
+    let (_dev, client) = full_with_a_list();
+    let ((entered, has_entered), (release, released)) =
+        (std::sync::mpsc::channel(), std::sync::mpsc::channel::<()>());
+    let _blocker = client.update("string", move |_| {
+        _ = (entered.send(()), released.recv());
+        Change::Keep
+    });
+    has_entered.recv().unwrap();
+    let push = || client.execute(List::new("list").push_back([vec![2; 1000]]));
+    let trim = quorate_client::collections::Command::raw(["LTRIM", "list", "1", "-1"]);
+    let (leading, before, trim, after) = (push(), push(), client.execute(trim), push());
+    drop(release);
+    trim.wait().unwrap();
+    for push in [leading, before, after] {
+        assert_eq!(push.wait().unwrap_err().kind(), ErrorKind::NoRoom);
+    }
+}
+
+#[test]
+fn a_refused_command_fails_no_other_of_its_pipeline() {
+    let (dev, _) = full_with_a_list();
+    let long = "x".repeat(2000);
+    let pipeline = [
+        (format!("RPUSH list {long}"), "quota"),
+        ("LTRIM list -90 -1".into(), "+OK"),
+        ("LLEN list".into(), ":90"),
+        ("SET string w".into(), "+OK"),
+        (format!("APPEND string {long}"), "quota"),
+        ("STRLEN string".into(), ":1"),
+    ];
+    // On a busy machine a command may run out of time.
+    eventually("each has its own outcome", || {
+        let mut stream = TcpStream::connect(dev.manifest().gateways[0].address).unwrap();
+        let lines = String::from_iter(pipeline.iter().map(|(line, _)| format!("{line}\r\n")));
+        stream.write_all(lines.as_bytes()).unwrap();
+        let replies = pipeline.iter().zip(BufReader::new(stream).lines());
+        let replies = Vec::from_iter(replies.map(|((_, expected), it)| (*expected, it.unwrap())));
+        let is_own = |it: &(&str, String)| it.0 == "quota" || !it.1.contains("quota");
+        assert!(replies.iter().all(is_own), "{replies:?}");
+        replies.iter().all(|(expected, reply)| reply.contains(expected))
+    });
 }
