@@ -114,6 +114,11 @@ impl Fact {
         }
     }
 
+    /// Its encoded length.
+    pub(crate) fn bytes(&self) -> u64 {
+        borsh::object_length(self).unwrap_or(0) as u64
+    }
+
     /// The era's certificate that it is, if any.
     pub fn certificate(&self) -> Option<EraCertificate> {
         match self {

@@ -14,6 +14,8 @@ pub struct Limits {
     pub writers: usize,
     /// The revocations at which a namespace is restricted to the members of its rotation.
     pub revocations: usize,
+    /// The bytes of all namespaces' facts together. A store holds 1 GiB of notes, with their names.
+    pub fact_bytes: u64,
     /// The least that a namespace may store past its quota, so that writes in flight can finish.
     pub quota_overdraft_bytes: u64,
     /// The requests for which the disk reads at once. With its queue full, even starting a read waits.
@@ -33,6 +35,7 @@ impl Default for Limits {
             session_reply_bytes: 8 << 20,
             writers: 1 << 14,
             revocations: 1 << 15,
+            fact_bytes: 768 << 20,
             quota_overdraft_bytes: 32 << 20,
             cold_reads: 128,
             cold_bytes: 64 << 20,

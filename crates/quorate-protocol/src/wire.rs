@@ -478,12 +478,14 @@ pub enum Refusal {
     TooManyWriters,
     #[error("the namespace has reached its quota")]
     OverQuota,
+    #[error("the rest of the disk is kept for other namespaces, since this one has no quota")]
+    OverShare,
 }
 
 impl Refusal {
     /// Whether it lasts until somebody frees some room.
     pub fn is_for_lack_of_room(self) -> bool {
-        matches!(self, Self::DiskFull | Self::TooManyWriters | Self::OverQuota)
+        matches!(self, Self::DiskFull | Self::TooManyWriters | Self::OverQuota | Self::OverShare)
     }
 }
 

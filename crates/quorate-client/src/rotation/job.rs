@@ -31,10 +31,11 @@ impl Bookmark {
 }
 
 fn is_disk_full(error: &Error) -> bool {
-    let is_full = |(_, obstacle): &(_, _)| *obstacle == Obstacle::Refused(Refusal::DiskFull);
+    let may_pass = |why: &Refusal| matches!(why, Refusal::DiskFull | Refusal::OverShare);
+    let is_full = |(_, it): &(_, _)| matches!(it, Obstacle::Refused(why) if may_pass(why));
     match error.reason() {
         Reason::Protocol(Cause::Unavailable { obstacles, .. }) => obstacles.iter().any(is_full),
-        Reason::Protocol(Cause::NoRoom { why, .. }) => *why == Refusal::DiskFull,
+        Reason::Protocol(Cause::NoRoom { why, .. }) => may_pass(why),
         _ => false,
     }
 }

@@ -26,13 +26,17 @@ pub(crate) struct FactTable {
     /// Counts the facts inserted. Its issuer is drawn anew at each start.
     latest: Cursor,
     counts: BTreeMap<Namespace, Counts>,
+    /// The lengths of each namespace's facts, and their sum.
+    bytes: BTreeMap<Namespace, u64>,
+    total_bytes: u64,
     retries: u64,
 }
 
 impl FactTable {
     pub(crate) fn new(issuer: u64) -> Self {
         let latest = Cursor { issuer, position: 0 };
-        Self { entries: BTreeMap::new(), latest, counts: BTreeMap::new(), retries: 0 }
+        let (entries, counts, bytes, total_bytes, retries) = Default::default();
+        Self { entries, latest, counts, bytes, total_bytes, retries }
     }
 
     pub(crate) fn get(&self, topic: &Topic) -> Option<&Fact> {
@@ -47,6 +51,7 @@ impl FactTable {
     pub(crate) fn insert(&mut self, fact: Fact) -> Option<Fact> {
         let topic = fact.topic();
         self.latest.position += 1;
+        self.resize(&topic, fact.bytes());
         let former = self.entries.insert(topic, (self.latest.position, fact));
         if former.is_none() {
             self.recount(&topic, |count| count + 1);
@@ -55,9 +60,24 @@ impl FactTable {
     }
 
     pub(crate) fn remove(&mut self, topic: &Topic) {
+        self.resize(topic, 0);
         if self.entries.remove(topic).is_some() {
             self.recount(topic, |count| count - 1);
         }
+    }
+
+    /// Call it before the fact on `topic` is replaced by one of `new` bytes.
+    fn resize(&mut self, topic: &Topic, new: u64) {
+        let Some(namespace) = topic.namespace() else { return };
+        let old = self.get(topic).map_or(0, Fact::bytes);
+        self.total_bytes = self.total_bytes + new - old;
+        let own = self.bytes.remove(&namespace).unwrap_or(0) + new - old;
+        self.bytes.extend((own > 0).then_some((namespace, own)));
+    }
+
+    /// The length of a namespace's facts, and that of all namespaces'.
+    pub(crate) fn bytes(&self, namespace: &Namespace) -> (u64, u64) {
+        (self.bytes.get(namespace).copied().unwrap_or(0), self.total_bytes)
     }
 
     fn recount(&mut self, topic: &Topic, change: impl Fn(usize) -> usize) {

@@ -117,7 +117,7 @@ impl<S: Storage> Replica<S> {
             (_, Topic::Charter(namespace)) => namespace,
             _ => return true,
         };
-        self.draw_for_fact(namespace, borsh::object_length(fact).unwrap_or(0) as u64)
+        self.draw_for_fact(namespace, fact)
     }
 
     /// After a restart, its peers show it the revocation again before it takes a client's write.

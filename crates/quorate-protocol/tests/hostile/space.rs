@@ -2,6 +2,7 @@
 
 mod peers;
 mod shares;
+mod tenants;
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod orders;
+mod tenants;
 mod transactions;
 
 use std::fs::{self, File};
@@ -214,6 +215,8 @@ fn fill_and_evict(step: usize) -> bool {
     let dev = with_small_disks(4, 32);
     dev.run("put mine v").ok();
     let (namespace, client) = tenant(&dev);
+    // Without this it would have to leave the others a part of the disks.
+    dev.run(&format!("namespace quota {namespace} 1TB")).ok();
     let is_jammed = try_fill(&client, step, Refusal::DiskFull).is_none();
     let own = open(&dev, "cluster/client/client.toml");
     assert!(put_all(&own, 0..50).is_err());

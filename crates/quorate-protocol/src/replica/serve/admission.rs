@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use super::space::{Change, Occupancy, Overdrafts, Room, Source};
+use super::space::{Change, Occupancy, Overdrafts, Room, Source, admits_facts};
+use crate::fact::Fact;
 use crate::formats::batch::HashedBatch;
 use crate::formats::votes::Bitmap;
 use crate::formats::write::HashedWrite;
@@ -24,6 +25,8 @@ const FETCH_PAUSE: Micros = 5 * SECOND;
 #[derive(Default)]
 pub(super) struct Admissions {
     overdrafts: Overdrafts,
+    /// Whether several namespaces have records here.
+    is_shared: bool,
     /// The sizes of peers' writes that wait for a commit to begin.
     from_peers: u64,
     /// When fetches may go on, for each namespace that has had no room for one, and what was left of the
@@ -47,8 +50,9 @@ impl<S: Storage> Replica<S> {
 
     fn occupancy(&self, namespace: Namespace) -> Occupancy {
         let quota = self.quota(namespace);
-        let used = quota.map_or(0, |_| self.used(&namespace));
-        Occupancy { namespace, used, quota, room: self.room() }
+        let must_share = quota.is_none() && self.serving.admissions.borrow().is_shared;
+        let used = if quota.is_some() || must_share { self.used(&namespace) } else { 0 };
+        Occupancy { namespace, used, quota, must_share, room: self.room() }
     }
 
     /// Why `namespace` can't grow, if it can't.
@@ -121,7 +125,8 @@ impl<S: Storage> Replica<S> {
         if !self.staging.is_disk_full() && self.check_pace(bytes, 2).is_err() {
             return false;
         }
-        let occupancy = Occupancy { namespace, used: 0, quota: None, room: self.room() };
+        let occupancy =
+            Occupancy { namespace, used: 0, quota: None, must_share: false, room: self.room() };
         let mut admissions = self.serving.admissions.borrow_mut();
         let mut draw = || {
             let change = Change::of(self.store.size(write.key()), bytes);
@@ -148,20 +153,26 @@ impl<S: Storage> Replica<S> {
         self.serving.admissions.get_mut().from_peers = 0;
     }
 
-    /// Finds room for a namespace's own fact of so many `bytes`.
-    pub(crate) fn draw_for_fact(&mut self, namespace: Namespace, bytes: u64) -> bool {
-        let (room, is_merging) = (self.room(), self.is_merging());
-        self.serving.admissions.get_mut().overdrafts.draw_for_fact(
-            (namespace, room),
-            is_merging,
-            bytes,
-        )
+    /// Finds room for a namespace's own fact.
+    pub(crate) fn draw_for_fact(&mut self, namespace: Namespace, fact: &Fact) -> bool {
+        let (room, is_merging, bytes) = (self.room(), self.is_merging(), fact.bytes());
+        let (own, total) = self.facts.bytes(&namespace);
+        let added = bytes.saturating_sub(self.facts.get(&fact.topic()).map_or(0, Fact::bytes));
+        // A namespace has one charter, and needs that to shut a thief out and to drop its other facts.
+        let own = if fact.certificate().is_some() { added } else { own + added };
+        let overdrafts = &mut self.serving.admissions.get_mut().overdrafts;
+        (added == 0 || admits_facts(own, total + added, self.tuning.limits.fact_bytes, is_merging))
+            && overdrafts.draw_for_fact((namespace, room), is_merging, bytes)
     }
 
     /// Renews overdrafts, and lets fetches go on.
     pub(crate) fn review_space(&mut self) {
         let mut overdrafts = std::mem::take(&mut self.serving.admissions.get_mut().overdrafts);
-        overdrafts.renew(self.store.usages().len(), |namespace| self.shortage(namespace).is_some());
+        let stored = self.store.usages();
+        let mut tenants =
+            stored.iter().filter(|(it, usage)| usage.keys > 0 && !self.is_register(*it));
+        self.serving.admissions.get_mut().is_shared = tenants.nth(1).is_some();
+        overdrafts.renew(stored.len(), |namespace| self.shortage(namespace).is_some());
         let (is_full, left) = (self.is_out_of_space(), self.room().reserve_left);
         if !is_full {
             overdrafts.renew_for_facts();

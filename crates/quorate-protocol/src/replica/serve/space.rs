@@ -1,10 +1,12 @@
-//! Decides which records a namespace may still store, once it is at its quota or the disk is full.
+//! Decides which records a namespace may still store, once it is at its quota or its share, or the disk is full.
+//! A namespace that has neighbours and no quota is at its *share* when it holds [`SHARE`] times the free space.
 //!
 //! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
 //! of its key could not finish. So a full namespace has an *overdraft*, which limits how far it grows
 //! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve,
-//! and half of it for identity writes.
+//! and half of it for identity writes. While three quarters are left, repair and identity writes have the overdraft of a
+//! namespace with no neighbours. Past a share, the overdraft is the free space, so it ends at half of what that was.
 //!
 //! | A write that | Is stored |
 //! |---|---|
@@ -31,6 +33,10 @@ const SMALL: usize = 256;
 /// Past its quarter of the overdraft, a write that is not small may take one part in this many of what is
 /// left of three eighths. So a burst of large writes leaves room for the status records of transactions.
 const WRITE_SHARE: u64 = 16;
+/// So one namespace takes at most seven eighths of what the others have left.
+const SHARE: u64 = 7;
+/// Once facts have half of their room, a namespace may have one part in this many of the rest.
+const FACT_SHARE: u64 = 256;
 
 /// What a record does to the space that its key takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +110,8 @@ pub(crate) struct Occupancy {
     pub(crate) namespace: Namespace,
     pub(crate) used: u64,
     pub(crate) quota: Option<u64>,
+    /// Whether it has no quota, and other namespaces use the disk.
+    pub(crate) must_share: bool,
     pub(crate) room: Room,
 }
 
@@ -125,10 +133,19 @@ impl Occupancy {
     pub(crate) fn shortage(&self, bytes: u64) -> Option<Refusal> {
         if self.quota.is_some_and(|quota| self.used.saturating_add(bytes) > quota) {
             Some(Refusal::OverQuota)
+        } else if bytes > self.room.free {
+            Some(Refusal::DiskFull)
         } else {
-            (bytes > self.room.free).then_some(Refusal::DiskFull)
+            (self.must_share && self.used / SHARE > self.room.free).then_some(Refusal::OverShare)
         }
     }
+}
+
+/// Whether a namespace may have `own` bytes of facts, if all then have `total`. A store that has more notes than
+/// it can hold fails every commit. A merge needs all that its peers have.
+pub(super) fn admits_facts(own: u64, total: u64, limit: u64, is_merge: bool) -> bool {
+    let Some(left) = limit.checked_sub(total) else { return false };
+    is_merge || total <= left || own <= left / FACT_SHARE
 }
 
 /// The bytes that full namespaces have written.
@@ -184,8 +201,16 @@ impl Overdrafts {
         }
         // Members with room may have accepted a whole burst, and reads need each of those writes repeated.
         let part = if (source, change) == (Source::Identity, Change::Grows) { 2 } else { 4 };
-        let of_disk =
-            if is_on_reserve { reserve_size / part / self.namespaces.max(1) } else { u64::MAX };
+        // That burst is no smaller for the namespace's having many neighbours.
+        let is_due = change == Change::Grows && matches!(source, Source::Repair | Source::Identity);
+        let has_plenty = occupancy.room.reserve_left >= reserve_size / 4 * 3 + bytes;
+        let of_reserve =
+            reserve_size / part / if is_due && has_plenty { 1 } else { self.namespaces.max(1) };
+        let of_disk = match shortage {
+            Refusal::OverShare => of_reserve.max(free),
+            _ if is_on_reserve => of_reserve,
+            _ => u64::MAX,
+        };
         let (drawn, limit, why) = match (change, occupancy.quota) {
             (Change::Grows, Some(quota)) if shortage == Refusal::OverQuota => {
                 (&mut self.grown, of_disk.min(least_overdraft.max(quota / 8)), shortage)

@@ -36,7 +36,7 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn is_within_quota(&self, namespace: &Namespace) -> bool {
-        self.shortage(*namespace) != Some(Refusal::OverQuota)
+        !matches!(self.shortage(*namespace), Some(Refusal::OverQuota | Refusal::OverShare))
     }
 
     fn is_full(&self, namespace: &Namespace) -> bool {

@@ -1,0 +1,86 @@
+//! What a namespace may take of a disk that it shares.
+
+use super::*;
+
+/// Member 0 has `free_bytes` left, and its reserve is never touched.
+fn leave_free(group: &mut Group, free_bytes: u64) {
+    group.disks[0].set_space(Space { is_full: false, free_bytes, reserve_left: 1 << 30, ..FULL });
+}
+
+#[test]
+fn only_a_namespace_with_neighbours_and_no_quota_must_leave_free_space() {
+    let mut group = group();
+    let (writer, neighbour) = (group.writer(1), group.writer(2));
+    store(&mut group, &writer, 0..4, 0..100);
+    leave_free(&mut group, 5 * size(VALUE));
+    group.run(2 * SECOND);
+    assert_eq!(shortage(&mut group, 0), None);
+    store(&mut group, &neighbour, 0..4, 0..1);
+    group.run(2 * SECOND);
+    assert_eq!(shortage(&mut group, 0), Some(Refusal::OverShare));
+    order(&mut group, 0, 1, Terms::Quota(1 << 40));
+    assert_eq!(shortage(&mut group, 0), None);
+}
+
+#[test]
+fn a_writer_that_ignores_refusals_leaves_free_space() {
+    const DISK: u64 = 4_000_000;
+    let mut group = group();
+    let (hostile, neighbour) = (group.writer(1), group.writer(2));
+    [&hostile, &neighbour].into_iter().for_each(|it| store(&mut group, it, 0..4, 0..1));
+    group.run(2 * SECOND);
+    let free = |group: &Group| DISK.saturating_sub(group.disks[0].usage(&hostile.namespace).bytes);
+    let caller = hostile.call(&mut group, 0);
+    for first in (1..1000).step_by(5) {
+        let left = free(&group);
+        leave_free(&mut group, left);
+        let identities = (first..first + 5).map(|key| update(key, VALUE).1);
+        _ = ask(&mut group, caller, hostile.write_all(identities.collect()));
+    }
+    assert!((DISK / 25..DISK / 8).contains(&free(&group)), "{} bytes are free", free(&group));
+}
+
+/// Until it has them its watermark stands still, and so does a revocation.
+#[test]
+fn a_full_member_fetches_a_saved_burst_however_many_namespaces_it_has() {
+    let mut group = group();
+    for namespace in 1..30 {
+        let writer = group.writer(namespace);
+        store(&mut group, &writer, 0..4, 0..1);
+    }
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    let writer = group.writer(1);
+    store(&mut group, &writer, 1..4, 1..9);
+    group.run(10 * SECOND);
+    assert!((1..9).all(|key| record(&group, &writer, 0, key).is_some()));
+}
+
+#[test]
+fn many_owners_together_leave_room_for_the_facts_of_a_newcomer() {
+    let limits = Limits { fact_bytes: 800_000, ..Limits::default() };
+    let mut group = Group::tuned(Tuning { limits, ..Tuning::default() });
+    let revoke = |group: &mut Group, namespace: u8, count: u8| {
+        let writer = group.writer(namespace);
+        let caller = writer.call(group, 0);
+        for serial in 0..count {
+            let holder = Holder { namespace: writer.namespace, key: PublicKey([serial; 32]) };
+            let signed = Signed::new(&group.map.cluster, &key(100 + namespace), Revocation(holder));
+            let fact = Fact::Revoked((writer.credential.admission.clone(), signed).into());
+            group.send(caller, Request::Learn(fact));
+        }
+        group.run(SECOND);
+        group.send(caller, Request::Status { request: 1 });
+        matches!(group.answers(caller).pop(), Some(Reply::Status { .. }))
+    };
+    assert!(revoke(&mut group, 1, 250));
+    (2..20).for_each(|namespace| _ = revoke(&mut group, namespace, 250));
+    assert!((group.disks[0].note_bytes() as u64) < limits.fact_bytes);
+
+    let newcomer = group.writer(20);
+    store(&mut group, &newcomer, 0..4, 0..1);
+    assert!(revoke(&mut group, 20, 1));
+    group.wipe(0);
+    group.run(10 * SECOND);
+    assert!(group.is_voting(0) && record(&group, &newcomer, 0, 0).is_some());
+}

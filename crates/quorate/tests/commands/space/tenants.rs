@@ -1,0 +1,24 @@
+//! Namespaces that have no quota, and share small disks.
+
+use quorate_client::ErrorKind;
+
+use super::{VALUE, open, put_all, tenant, with_own_mounts, with_small_disks};
+use crate::harness::eventually;
+
+#[test]
+fn a_writer_with_no_quota_leaves_room_for_the_others_and_can_be_revoked() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 96);
+        dev.run("put mine v").ok();
+        let (_, client) = tenant(&dev);
+        let is_refused = |key: &usize| {
+            put_all(&client, *key..key + 1).is_err_and(|it| it.kind() == ErrorKind::NoRoom)
+        };
+        let saved = 1000 - (0..1000).filter(is_refused).count();
+        assert!(saved * VALUE > 48 << 20, "it has saved only {saved} values");
+        put_all(&open(&dev, "cluster/client/client.toml"), 0..10).unwrap();
+        eventually("the revocation ends", || {
+            dev.run("namespace revoke tenant.cred --owner tenant.owner").code == 0
+        });
+    });
+}
