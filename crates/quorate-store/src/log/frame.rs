@@ -35,6 +35,17 @@ struct Header {
     body_sum: u32,
 }
 
+impl Header {
+    /// With its checksum, for the frame at `offset`.
+    fn encode(&self, name: Name, offset: u64) -> [u8; HEADER] {
+        let mut bytes = [0; HEADER];
+        let (fields, sum) = bytes.split_at_mut(HEADER - 4);
+        self.serialize(&mut &mut *fields).expect("a header has a fixed size");
+        sum.copy_from_slice(&checksum(name.seed(offset), fields).to_le_bytes());
+        bytes
+    }
+}
+
 /// What a frame holds besides records.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Meta<'a> {
@@ -158,10 +169,8 @@ impl Frame {
         }
         let (seed, body_length) = (name.seed(offset), (self.bytes.len() - HEADER) as u32);
         let body_sum = body_sum(seed, &self.bytes[HEADER..self.meta_end], &sums);
-        let (header, sum) = self.bytes[..HEADER].split_at_mut(HEADER - 4);
-        let fields = Header { salt: name.salt, position, body_length, body_sum };
-        fields.serialize(&mut &mut *header).expect("a header has a fixed size");
-        sum.copy_from_slice(&checksum(seed, header).to_le_bytes());
+        let header = Header { salt: name.salt, position, body_length, body_sum };
+        self.bytes[..HEADER].copy_from_slice(&header.encode(name, offset));
         self.summary.totals.checksums = body_sum.into();
         self.summary.totals.blocks = (self.bytes.len() - self.meta_end) as u64;
     }
@@ -195,7 +204,12 @@ pub struct Scan {
 pub fn scan(name: Name, bytes: &[u8], synced: u64) -> Scan {
     let mut scan = Scan::default();
     let mut from = 0;
-    while let Some((start, header)) = next_header(name, bytes, from) {
+    loop {
+        let next = next_header(name, bytes, from);
+        let gap = from..next.as_ref().map_or(synced as usize, |(start, _)| *start);
+        let position = name.first + scan.summary.entries.len() as u64;
+        let rebuilt = rebuild_header(name, bytes, gap, position).map(|header| (from, header));
+        let Some((start, header)) = rebuilt.or(next) else { break };
         scan.damaged |= start != scan.last.end;
         from = start + HEADER + header.body_length as usize;
         let decoded = decode(name, bytes, start, &header).or_else(|| {
@@ -233,6 +247,29 @@ fn next_header(name: Name, bytes: &[u8], from: usize) -> Option<(usize, Header)>
         let sound = checksum(name.seed(start as u64), &raw[..HEADER - 4]) == sum;
         (sound && header.position >= name.first).then_some((start, header))
     })
+}
+
+/// The header of a synced frame that fills `gap`, and whose body is sound. Either the stored fields or their
+/// checksum must agree with it, and so vouch for the body too.
+fn rebuild_header(
+    name: Name,
+    bytes: &[u8],
+    gap: Range<usize>,
+    position: Position,
+) -> Option<Header> {
+    let (stored, body) = bytes.get(gap.clone())?.split_first_chunk::<HEADER>()?;
+    let (meta, blocks) = split_body(body).filter(|_| !name.is_log1())?;
+    let sums = Reader::new(name, (gap.end - blocks.len()) as u32, blocks).all(|_, _| {})?;
+    let body_sum = body_sum(name.seed(gap.start as u64), meta, &sums);
+    let header = Header { salt: name.salt, position, body_length: body.len() as u32, body_sum };
+    let rebuilt = header.encode(name, gap.start as u64);
+    let mut parts = [0..HEADER - 4, HEADER - 4..HEADER].into_iter();
+    parts.any(|part| stored[part.clone()] == rebuilt[part]).then_some(header)
+}
+
+/// A body's [`Meta`], with its length, and the rest.
+fn split_body(body: &[u8]) -> Option<(&[u8], &[u8])> {
+    body.split_at_checked(4 + u32::from_le_bytes(*body.first_chunk()?) as usize)
 }
 
 fn decode(
@@ -283,8 +320,7 @@ fn decode_by_parity(
 ) -> Option<(Meta<'static>, Summary)> {
     let end = start + HEADER + header.body_length as usize;
     let (body, stored) = bytes.get(start + HEADER..end)?.split_last_chunk()?;
-    let (meta, blocks) =
-        body.split_at_checked(4 + u32::from_le_bytes(*body.first_chunk()?) as usize)?;
+    let (meta, blocks) = split_body(body)?;
     let reader = || Reader::new(name, (start + HEADER + meta.len()) as u32, blocks);
     let (mut summary, mut rows) = (Summary::default(), Vec::new());
     reader().all_but_one(|record, offset| {

@@ -158,8 +158,8 @@ fn room_to_move(segment: &Segment, is_newest: bool, appender: &Appender) -> u64 
 }
 
 /// The emptiest segment that is worth compacting. The newest is the last resort, and only for
-/// dropped records or a disk that is nearly full. One that there is no room to move is left alone, since
-/// a part of the work frees nothing, and takes the room of essential commits.
+/// dropped records or a disk that is nearly full. One that there is no room to move whole comes after even that,
+/// and is moved in pieces.
 ///
 /// One with a bad block comes first, since that finds any others in it. The newest is thereby sealed,
 /// so that the next open does not read its bad frame.
@@ -175,10 +175,19 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     }
     let worthwhile = (sealed.iter())
         .filter(|segment| unreadable.get(&segment.place).is_none_or(|&n| n < segment.live_size()))
-        .filter(|segment| is_worth_compacting(segment, pressure, appender))
-        .filter(|segment| appender.room.can_move(room_to_move(segment, false, appender)));
-    let emptiest = worthwhile.min_by_key(|segment| {
+        .filter(|segment| is_worth_compacting(segment, pressure, appender));
+    let fits = |segment: &Segment| appender.room.can_move(room_to_move(segment, false, appender));
+    // Moved records may grow, and a piece must give back what it took.
+    let goes_in_pieces = |segment: &Segment| {
+        appender.room.for_piece() > 0
+            && segment.is_summarized()
+            && !unreadable.contains_key(&segment.place)
+            && segment.live_bytes() * 100 <= segment.length() * MAX_LIVE_PERCENT_WHEN_LOW
+    };
+    let movable = worthwhile.filter(|segment| fits(segment) || goes_in_pieces(segment));
+    let emptiest = movable.min_by_key(|segment| {
         (
+            !fits(segment),
             !segment.has_bad_block.load(Acquire),
             (segment.live_bytes() << 20) / segment.length().max(1),
         )
@@ -193,7 +202,7 @@ fn victim(state: &State, appender: &Appender) -> Option<Arc<Segment>> {
     let will_do = gain * DROPPED_SHARE >= limit
         && is_worth_compacting(newest, pressure, appender)
         && appender.room.can_move(room_to_move(newest, true, appender));
-    emptiest.or(will_do.then_some(newest)).cloned()
+    emptiest.filter(|it| fits(it)).or(will_do.then_some(newest)).or(emptiest).cloned()
 }
 
 impl Reclaimer<'_> {
@@ -207,12 +216,14 @@ impl Reclaimer<'_> {
         for error in [self.remove_retired(), self.summarize()].into_iter().filter_map(Result::err) {
             self.warn(&error);
         }
+        let mut in_pieces = false;
         let victim = self.log.take_turn(|appender| {
             let victim = victim(self.state, appender);
             let newest = self.state.segments.read().order.last().map(|newest| newest.name);
             let is_newest = |victim: &Segment| Some(victim.name) == newest;
             let room = victim.as_ref().map_or(0, |victim| room_to_move(victim, false, appender));
-            appender.room.pledge(room);
+            in_pieces = !appender.room.can_move(room) && victim.iter().any(|it| it.is_summarized());
+            appender.room.pledge(if in_pieces { 0 } else { room });
             match &victim {
                 Some(victim) if is_newest(victim) => appender.seal(Claim::Compaction)?,
                 Some(_) => {}
@@ -226,7 +237,13 @@ impl Reclaimer<'_> {
             }
             return Ok(false);
         };
-        self.compact(&victim)?;
+        if in_pieces {
+            let moved = self.compact_in_pieces(&victim);
+            self.log.take_turn(|it| it.room.have_pieces_failed = victim.live_size() > 0);
+            moved?;
+        } else {
+            self.compact(&victim)?;
+        }
         if victim.live_size() > 0 {
             return Ok(true);
         }
@@ -308,6 +325,39 @@ impl Reclaimer<'_> {
             }
         }
         if run.is_empty() { Ok(()) } else { self.relocate(victim, &run).map(drop) }
+    }
+
+    /// The same, but it frees each piece's space before it moves the next. It stops if one does not fit.
+    fn compact_in_pieces(&mut self, victim: &Segment) -> Result<(), Interrupted> {
+        // Until a frame of this format follows them, an open reads the frames of `log-1` whole.
+        let mut has_moved = false;
+        for page in victim.pages() {
+            let mut last_first = None;
+            while let rest @ &[(first, Entry { offset, .. }), ..] =
+                &victim.current(page.clone())?[..]
+            {
+                self.sleep(Duration::ZERO)?;
+                // Commits wait, so that none takes the space first.
+                let mut room = self.log.take_turn(|appender| {
+                    victim
+                        .free_until(if has_moved { offset } else { 0 })
+                        .map_err(CommitError::Failed)?;
+                    appender.room.end_piece();
+                    Ok::<_, CommitError>(appender.room.for_piece() / 4 * 3)
+                })?;
+                let fits = |it: &&(_, Entry)| {
+                    room.checked_sub(it.1.size.bytes()).map(|left| room = left).is_some()
+                };
+                let count = rest.iter().take_while(fits).count();
+                // An unreadable record stays where it is.
+                if count == 0 || last_first.replace(first) == Some(first) {
+                    return Ok(());
+                }
+                self.relocate(victim, &rest[..count])?;
+                has_moved = true;
+            }
+        }
+        Ok(())
     }
 
     /// Appends those of `run` that are still current. Returns how many bytes to move next.

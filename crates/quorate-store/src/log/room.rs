@@ -74,6 +74,8 @@ pub struct Room {
     /// Something has found no space since compaction last made some.
     pub has_refused: bool,
     pub has_spare: bool,
+    /// A segment could not be moved in pieces, since compaction last freed one.
+    pub have_pieces_failed: bool,
 }
 
 impl Room {
@@ -95,6 +97,7 @@ impl Room {
             free: 0,
             has_refused: false,
             has_spare: false,
+            have_pieces_failed: false,
         }
     }
 
@@ -112,7 +115,8 @@ impl Room {
                 // Compaction may replace the last old segment before the reserve is whole.
                 _ = self.directory.files.open_or_create(SHORT_RESERVE);
             }
-            let least = if self.was_never_whole { self.for_essentials / 2 } else { self.margin() };
+            let most = (self.held / 4 * 3).clamp(self.for_essentials / 4, self.for_essentials / 2);
+            let least = if self.was_never_whole { most } else { self.margin() };
             let usual = self.need(0, 0).min(self.held.saturating_sub(least));
             self.secured = self.secured.max(usual);
         }
@@ -187,6 +191,23 @@ impl Room {
     /// Whether compaction has room to write `bytes`. Other programs may take the free space meanwhile.
     pub fn can_move(&self, bytes: u64) -> bool {
         bytes <= self.held
+    }
+
+    /// What one piece of a segment may take. It leaves essential commits their room, since a file system
+    /// need not free a part of a file.
+    pub fn for_piece(&self) -> u64 {
+        if self.have_pieces_failed {
+            0
+        } else {
+            self.secured.saturating_sub(self.moved).min(self.held)
+        }
+    }
+
+    /// Gives compaction back the space that a moved piece has left.
+    pub fn end_piece(&mut self) {
+        let before = self.held;
+        _ = self.grow();
+        self.moved = self.moved.saturating_sub(self.held.saturating_sub(before));
     }
 
     /// Whether `claim` can take `bytes`, and leave half of what it may take of the reserve, besides what

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Poll;
@@ -321,6 +321,17 @@ impl Segment {
         *self.totals.lock() = trailer.totals;
         self.summarized.store(true, Release);
         Ok(())
+    }
+
+    /// Frees the space of its bytes before `end`. It must have a summary, and no current record there.
+    pub fn free_until(&self, end: u32) -> io::Result<()> {
+        // Another name may be a kept file, or somebody's copy.
+        if end == 0 || self.file.metadata()?.nlink() > 1 {
+            return Ok(());
+        }
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        retry_on_intr(|| fallocate(&self.file, flags, 0, end.into()))?;
+        self.file.sync_all()
     }
 
     /// The bytes that are sure to hold the record at `location`, with its proof.

@@ -106,7 +106,8 @@ fn damage_among_the_latest_commits_is_not_read_as_the_end() {
     let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
     let value = bytes.windows(40).position(|window| window == [1; 40]).unwrap();
     for at in 0..value + 80 {
-        assert!(check_honest(flipped(&image, name, at).path(), &model).is_some());
+        let is_whole = check_honest(flipped(&image, name, at).path(), &model).is_none();
+        assert_eq!(is_whole, is_in_header(bytes, at), "byte {at}");
     }
 }
 
@@ -140,6 +141,29 @@ fn a_flipped_bit_in_a_record_of_the_newest_segment_costs_only_its_block() {
     // These are the last proofs, and what follows them.
     let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
     (end - 150..=end).for_each(|at| check(at, 3));
+}
+
+#[test]
+fn a_flipped_bit_in_the_header_of_a_synced_commit_costs_nothing() {
+    let (image, model) = unsealed(&[3, 0, 3], 40);
+    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    for at in (0..bytes.len()).filter(|at| is_in_header(bytes, *at)) {
+        assert_eq!(check_honest(flipped(&image, name, at).path(), &model), None, "byte {at}");
+    }
+}
+
+/// Each header has 28 bytes, and begins with its segment's salt.
+fn is_in_header(bytes: &[u8], at: usize) -> bool {
+    (at.saturating_sub(27)..=at).any(|start| bytes[start..].starts_with(&bytes[..8]))
+}
+
+#[test]
+#[should_panic(expected = "the disk counts as lost")]
+fn known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk() {
+    let (image, _) = unsealed(&[3, 1], 40);
+    let (name, bytes) = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let note = memchr::memmem::find(bytes, b"counter").unwrap();
+    assert!(!open(flipped(&image, name, note).path()).damaged, "the disk counts as lost");
 }
 
 #[test]
