@@ -30,6 +30,13 @@ fn is_written(group: &mut Group, caller: Caller) -> bool {
     group.replies(caller).iter().any(|reply| matches!(reply, Reply::Voted(_)))
 }
 
+fn reader(group: &mut Group, writer: &Writer, number: u8) -> Caller {
+    let (namespace, holder) = (writer.namespace, key(number + 50).public());
+    let grant = Grant { namespace, holder, role: Role::Reader, expires: None };
+    let grant = Signed::new(&group.map.cluster, &key(101), grant);
+    group.call(0, holder, Some(Credential { grant, ..writer.credential.clone() }))
+}
+
 #[test]
 fn a_hold_delays_one_namespace_until_its_own_session_ends_it() {
     let mut group = Group::new();
@@ -65,13 +72,37 @@ fn a_thief_does_not_use_up_the_holds_of_other_credentials() {
     let mut group = Group::new();
     let writer = group.writer(1);
     let granted = [1, 2, 3, 4].map(|number| {
-        let (namespace, holder) = (writer.namespace, key(number + 50).public());
-        let grant = Grant { namespace, holder, role: Role::Reader, expires: None };
-        let grant = Signed::new(&group.map.cluster, &key(101), grant);
-        let caller = group.call(0, holder, Some(Credential { grant, ..writer.credential.clone() }));
+        let caller = reader(&mut group, &writer, number);
         let is_granted = hold(&mut group, caller, true);
         group.run(SECOND);
         is_granted
     });
     assert_eq!(granted, [true, true, true, false]);
+}
+
+#[test]
+fn a_namespace_that_fills_the_room_for_held_writes_loses_only_its_own_hold() {
+    let mut group = Group::new();
+    let (hostile, victim) = (group.writer(1), group.writer(2));
+    let [flood, held] = [&hostile, &victim].map(|writer| writer.call(&mut group, 0));
+    assert!(hold(&mut group, flood, true) && hold(&mut group, held, true));
+    let large = |key| writes::item(id(key), writes::ballot(1), vec![0; 1 << 20]);
+    let request = hostile.write(large(0));
+    (0..63).for_each(|_| group.send(flood, request.clone()));
+    group.send(held, victim.write(large(0)));
+    group.run(MOMENT);
+    assert_eq!(group.answers(held), []);
+    assert!(is_written(&mut group, flood));
+}
+
+#[test]
+#[should_panic(expected = "a reader has held up a write")]
+fn known_issue_a_reader_holds_up_the_writes_of_its_own_namespace() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let thief = reader(&mut group, &writer, 1);
+    hold(&mut group, thief, true);
+    let held = write(&mut group, &writer, 0);
+    group.run(5 * MOMENT);
+    assert!(is_written(&mut group, held), "a reader has held up a write");
 }

@@ -19,7 +19,7 @@ const LONGEST: Micros = SECOND;
 const REST: Micros = 9;
 /// A namespace has no hold while this many of its credentials rest.
 const MAX_RESTING: usize = 3;
-/// A write that would pass this many bytes, over all namespaces, ends its namespace's hold.
+/// A write that would pass this many bytes, over all namespaces, ends the largest hold.
 const MAX_BYTES: usize = 64 << 20;
 
 struct Hold {
@@ -87,9 +87,10 @@ impl<S: Storage> Replica<S> {
         let sizes = batch.writes.iter().map(|it| size_of_val(it) + it.1.ciphertext.len());
         let bytes = size_of::<Request>() + sizes.sum::<usize>();
         if all_bytes + bytes > MAX_BYTES {
-            hold.until = self.now.steady;
+            let largest = active.values_mut().max_by_key(|hold| hold.bytes);
+            largest.expect("this namespace has one").until = self.now.steady;
             self.end_holds();
-            return Some(request);
+            return self.unless_held(session, namespace, request);
         }
         hold.bytes += bytes;
         hold.writes.push((session, request));
