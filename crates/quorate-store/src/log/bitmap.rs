@@ -24,11 +24,11 @@ const MIN_ERASURE_BYTES: u64 = 512;
 const ERASURES_SHARE: u64 = 16;
 
 /// How the log names a bitmap's file.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     /// Which of the [`BITMAPS`] it is.
     is_second: bool,
-    length: u64,
+    pub length: u64,
     checksum: u32,
 }
 
@@ -65,8 +65,12 @@ impl Bitmap {
     }
 }
 
-/// Whether the erasures take more than a new bitmap would, or too much of each checkpoint.
+/// Whether the bitmap is damaged, or the erasures take more than a new one would, or too much of each checkpoint.
 pub fn is_due(state: &State, appender: &Appender) -> bool {
+    let saved = state.marks.lock().bitmap;
+    if saved.is_some() && saved == *state.bad_bitmap.lock() {
+        return true;
+    }
     let erasures = size_of_val(state.marks.lock().erasures()) as u64;
     let records = || state.segments.read().order.iter().map(|it| it.count() as u64).sum::<u64>();
     erasures >= MIN_ERASURE_BYTES

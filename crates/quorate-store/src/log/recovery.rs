@@ -70,6 +70,7 @@ pub fn recover(directory: &Arc<Directory>) -> io::Result<(State, Vec<Name>)> {
         showing: ().into(),
         end: order.last().map_or(0, |newest| newest.end()).into(),
         unreadable: Default::default(),
+        bad_bitmap: Default::default(),
         segments: segments.into(),
         marks: std::mem::take(&mut ledger.marks).into(),
         rules: Rules::new(std::mem::take(&mut ledger.retention)),

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::storage::Damaged;
 
+use super::bitmap::Bitmap;
 use super::segment::{self, Segment};
 use super::state::State;
 use super::summary;
@@ -15,6 +16,13 @@ pub fn spawn(state: Arc<State>, rate: u64) -> io::Result<Background> {
     Background::spawn("store-scrub", move |pacer| {
         loop {
             pacer.rest_between_scrubs(rate)?;
+            let saved = state.marks.lock().bitmap;
+            if let Some(saved) = saved {
+                if !matches!(Bitmap::read(&state.directory, saved), Ok(Some(_))) {
+                    *state.bad_bitmap.lock() = Some(saved);
+                }
+                pacer.spend(saved.length, rate)?;
+            }
             let segments = Vec::from_iter(state.segments.read().order.iter().map(Arc::downgrade));
             for segment in segments {
                 if let Err(damage) = check(&state, &segment, pacer, rate)? {

@@ -16,6 +16,7 @@ use quorate_protocol::formats::write::Write;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::{Damaged, Position, RecordRef, Space, Storage, Usage};
 
+use super::bitmap::Saved;
 use super::frame::Meta;
 use super::index::{Index, Location};
 use super::marks::{Erasure, Marks};
@@ -38,6 +39,8 @@ pub struct State {
     /// The feed's end, as of the last commit that was shown whole.
     pub end: AtomicU64,
     pub unreadable: Unreadable,
+    /// The last bitmap that the scrub could not read back.
+    pub bad_bitmap: Mutex<Option<Saved>>,
     pub segments: RwLock<Segments>,
     pub marks: Mutex<Marks>,
     pub rules: Rules,

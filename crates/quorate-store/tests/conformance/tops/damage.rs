@@ -8,7 +8,7 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::storage::writes::WriteStore;
 use quorate_protocol::storage::{Commit, Damaged};
-use quorate_store::OpenError;
+use quorate_store::{OpenError, Options};
 
 use super::model::{Tops, list, read};
 use super::{dead_at, deleted, dropping, erasing, reopen, segments, storing, tombstones, values};
@@ -70,6 +70,23 @@ fn a_missing_short_or_wrong_bitmap_is_damage() {
         image.0.extend(wrong.map(|bytes| (bitmap.clone(), bytes)));
         assert!(owns_up(&image, &model));
     }
+}
+
+/// Or else damage could gather on several members until they restart together.
+#[test]
+fn the_scrub_has_a_damaged_bitmap_replaced() {
+    let (image, model, bitmap) = marked();
+    let dir = image.restore();
+    let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
+    let mut store = quorate_store::open(&dir, scrubbing).unwrap();
+    let bitmap = dir.path().join(bitmap);
+    File::options().write(true).open(&bitmap).unwrap().write_all_at(b"rot", 0).unwrap();
+    eventually(|| {
+        store.writer.commit(&Commit::default(), || Ok(())).unwrap();
+        !bitmap.exists()
+    });
+    drop(store);
+    assert!(!owns_up(&Image::of(dir.path()), &model));
 }
 
 #[test]
