@@ -409,8 +409,9 @@ impl Reclaimer<'_> {
         let (name, bytes) = (retired.name.to_string(), retired.disk_bytes());
         // A reader that still holds it must find it unchanged.
         let is_fit = Arc::into_inner(retired).is_some_and(|own| !own.has_bad_block.into_inner());
-        // So must a file that is kept under another name.
-        let is_fit = is_fit && files.stat(&name)?.st_nlink == 1;
+        // So must a file that is kept under another name. One with holes lacks the space that a spare stands for.
+        let found = files.stat(&name)?;
+        let is_fit = is_fit && found.st_nlink == 1 && found.st_blocks * 512 >= found.st_size;
         if is_fit && self.log.take_turn(|appender| appender.wants_spare(bytes)) {
             files.rename(&name, SPARE)?;
             self.log.take_turn(|appender| appender.room.has_spare = true);

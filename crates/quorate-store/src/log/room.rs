@@ -167,6 +167,7 @@ impl Room {
     pub fn end_compaction(&mut self) {
         let left = self.held.saturating_sub(self.floor(Claim::Essential)).min(self.for_essentials);
         (self.moved, self.pledged, self.has_refused) = (0, 0, false);
+        self.have_pieces_failed = false;
         _ = self.refill();
         self.secured = self.secured.min(self.held.saturating_sub(left).max(self.need(0, 0)));
     }

@@ -152,6 +152,17 @@ fn a_flipped_bit_in_the_header_of_a_synced_commit_costs_nothing() {
     }
 }
 
+#[test]
+fn a_rebuilt_header_vouches_for_no_damaged_note() {
+    let (mut image, _) = unsealed(&[3, 1], 40);
+    let name = image.data_files().max_by_key(|(_, bytes)| bytes.len()).unwrap().0.clone();
+    let bytes = image.0.get_mut(&name).unwrap();
+    let note = memchr::memmem::find(bytes, b"counter").unwrap();
+    let header = memchr::memmem::rfind(&bytes[..note], &bytes[..8]).unwrap();
+    [header, note].into_iter().for_each(|at| bytes[at] ^= 1);
+    assert!(open(image.restore().path()).damaged);
+}
+
 /// Each header has 28 bytes, and begins with its segment's salt.
 fn is_in_header(bytes: &[u8], at: usize) -> bool {
     (at.saturating_sub(27)..=at).any(|start| bytes[start..].starts_with(&bytes[..8]))
