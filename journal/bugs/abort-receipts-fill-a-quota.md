@@ -15,6 +15,11 @@
 | Delete receipts when the namespace is full | The same again, and any writer could bring it about |
 | Leave receipts out of the quota | A server can't tell them from other records, so a tenant could store anything that way |
 | One record for many aborts | It is about twenty times smaller, but still grows, and every abort rewrites it |
+| Fold old receipts into a bound in the status record, below which an attempt counts as lost | It gives no wrong answer. But a restore then leaves every key unreadable that a *committed* attempt had yet to tidy in the copy, and `resolve` forgets before its 30 days |
+| Mark the intents of an attempt within one group as needing no receipt, and count one as lost if it outlives its entry | The same loss, for copies of different ages or after a move, and it does nothing for attempts over several groups |
+
+A second look added the last two rows, and built neither. The copy of an intent is the same whether its attempt went on to commit or to abort, and deleting the key changes no copy. So for as long as a copy may be restored, something must
+keep one bit for each attempt. Every design that frees it turns a full quota, which the operator can raise, into keys that a restore loses.
 
 A real fix must do without the receipt: for example, a client could decide each intent from before a restore's era by something else than the absence of a record.
 

@@ -27,4 +27,14 @@ The tester's script failed on 0.4.0. With the fix it passed three times, and its
 
 **The cost** is 92 B for each commit, and a checksum of 80 B for each record. Its time was not measured.
 
-**What is left.** A disk still counts as lost if the damage is in a frame's header or notes, which may have been about any key, in several parts of one frame, as a zeroed sector among small records is, or in a frame that 0.4.0 wrote.
+**Headers** came later. All of a header follows from the frames round it and from its body. So a start rebuilds the header of a synced gap, and takes it if the stored fields or the stored checksum agree.
+That needs no new bytes, so it serves the frames of 0.2.0 to 0.4.0 too. `a_flipped_bit_in_the_header_of_a_synced_commit_costs_nothing` failed before. `damage_among_the_latest_commits_is_not_read_as_the_end` now demands
+a whole store for a header's bytes, and a report for all others.
+
+**The bitmap** had the same weakness for longer, as a tester, a model, suspected. Only a start read it, so damage could gather on several members until an upgrade. The scrub now reads it in each round, and has a bad one saved anew.
+`the_scrub_has_a_damaged_bitmap_replaced` hung before.
+
+Notes got no such fix. A second copy in the frame would double every checkpoint, and a bad sector would mostly take both. Sealing the segment at each stop would help only after clean stops, and needs room that a full disk lacks.
+`known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk` shows it.
+
+**What is left.** A disk still counts as lost if the damage is in a frame's notes, which may have been about any key, in several parts of one frame, as a zeroed sector among small records is, or in a frame that 0.4.0 wrote.

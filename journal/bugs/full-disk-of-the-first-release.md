@@ -17,12 +17,22 @@ While a store has segments of `log-1`, a start leaves essential commits half of 
 | 2 MiB or 4 MiB | No delete | The deletes work, the reserve fills, and new keys are saved |
 | 6 MiB | Everything works | Not run |
 
+## Scattered deletes
+
+An independent tester of this fix, a model, showed that the gap is wider. With 3.2 or 4.2 MiB free, deletes in random order stopped after 1,200 of 19,555. Compaction must move a whole old segment's live records, and scattered
+deletes had spent their room before any segment was empty enough. With 5 MiB free, or in key order, all passed.
+
+Compaction now moves such a segment in pieces, and punches a hole where each was. That is safe once the segment has a summary of the new format and a later frame is synced, since a start then reads none of its frames, and a record
+needs no byte before its own. A read that races with the hole finds that its record has moved, and tries again. A file that has a second name gets no hole.
+
+Pieces take only compaction's own part of the reserve, and get back only what the file system has really freed. So where a hole frees nothing, deletes keep their room. A start leaves compaction a quarter of a short reserve, where it could leave none.
+If the summary of a half-moved segment is damaged, the store counts as damaged, where it could have read the frames.
+
+`scattered_deletes_go_on_with_no_room_to_move_a_whole_segment` failed before. So did the script with 3 MiB free on disks of the real 0.1.0. RUNS_SCATTERED
+
 ## What is left, and what was considered
 
 With less than an eighth of the part for essential commits free, which is 512 KiB in a small store, the replica serves reads and refuses deletes. It needs no restart once it is given space.
-
-An independent tester of this fix, a model, showed that the gap is wider. With 3.2 or 4.2 MiB free, deletes in random order stopped after 1,200 of 19,555. Compaction must move a whole old segment's live records, and scattered
-deletes had spent their room before any segment was empty enough. With 5 MiB free, or in key order, all passed. There was no time to try a fix.
 
 If no byte is free and every record is current, as in the script, there is no fix. A delete must be on the disk before its record may be destroyed, and nothing else there can be spared.
 A disk that also holds garbage could be freed in principle. These were not built:
@@ -39,4 +49,4 @@ Each restart of an upgraded store on a full disk may hand essential commits more
 
 ## Tests
 
-`space::upgraded` in the store's tests failed before the fix. Two scripts in `tests/known-issues/by-hand` show what is left. In the one with 3 MiB free, deletes stopped after 2,950 of 12,000.
+`space::upgraded` in the store's tests failed before the fix. A script in `tests/known-issues/by-hand` shows what is left.

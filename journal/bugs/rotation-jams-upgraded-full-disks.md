@@ -1,6 +1,6 @@
 # A rotation with kills jams full disks that 0.2.0 filled
 
-**Open. Found by** an independent tester of [the fix of compaction](compaction-runs-out-of-room.md), a model. It also shows without that fix.
+**Found by** an independent tester of [the fix of compaction](compaction-runs-out-of-room.md), a model. It also shows without that fix.
 
 ## How it showed
 
@@ -12,10 +12,13 @@ in three of ten runs. No answer was wrong. `quorate del` worked in the one run t
 This is from reading the code, and was not traced. The reserve of such a disk never gets its headroom, and the rotation uses up a part of the rest. A restart then secures the usual part for compaction, which leaves under half of the part for essential
 commits. So no proposal is taken, a get can't carry its record, and compaction has no garbage to free.
 
-## Why it is open
+## Why it is gone
 
-It was found last, and no fix was tried. The split at a restart decides whether compaction can end, and a wrong one stops a replica for good. Give full disks more space before a rotation.
+Release 0.4.0 replaced proposals by identity writes. Those are stored while a quarter of the part for essential commits is left, and from an overdraft below that, where a proposal needed half. The script was then run ten times on the first build of 0.4.1,
+and gets and deletes went on in all. At the old rate, the chance of that is 3%. No code was changed for this bug, and the script was deleted. RUNS_ROTATION
 
-## Test
+A restart can also leave compaction too little room to move a segment. That now goes [in pieces](full-disk-of-the-first-release.md#scattered-deletes).
 
-[rotation_and_kills_jam_upgraded_full_disks](../../tests/known-issues/by-hand/rotation_and_kills_jam_upgraded_full_disks.py) depends on timing.
+## Tests
+
+`a_member_that_takes_no_new_write_takes_its_identity_write` and `a_member_that_takes_no_overwrite_takes_a_delete` hold a member at two fifths of its reserve.
