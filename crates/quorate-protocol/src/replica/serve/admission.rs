@@ -169,9 +169,10 @@ impl<S: Storage> Replica<S> {
     pub(crate) fn review_space(&mut self) {
         let mut overdrafts = std::mem::take(&mut self.serving.admissions.get_mut().overdrafts);
         let stored = self.store.usages();
-        let mut tenants =
-            stored.iter().filter(|(it, usage)| usage.keys > 0 && !self.is_register(*it));
-        self.serving.admissions.get_mut().is_shared = tenants.nth(1).is_some();
+        let tenants = stored.iter().filter(|(it, usage)| usage.keys > 0 && !self.is_register(*it));
+        let tenants = tenants.take(2).count();
+        self.serving.admissions.get_mut().is_shared = tenants > 1;
+        overdrafts.has_one_tenant = tenants == 1;
         overdrafts.renew(stored.len(), |namespace| self.shortage(namespace).is_some());
         let (is_full, left) = (self.is_out_of_space(), self.room().reserve_left);
         if !is_full {

@@ -5,8 +5,8 @@
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
 //! of its key could not finish. So a full namespace has an *overdraft*, which limits how far it grows
 //! from the least that it has held since it became full. On a full disk, all overdrafts together are a quarter of the store's reserve,
-//! and half of it for identity writes. While three quarters are left, repair and identity writes have the overdraft of a
-//! namespace with no neighbours. Past a share, the overdraft is the free space, so it ends at half of what that was.
+//! and half of it for identity writes, or three quarters if there is one tenant. While three quarters are left, those
+//! of repair and identity writes are not divided among the namespaces. Past a share, the overdraft is the free space, so it ends at half of what that was.
 //!
 //! | A write that | Is stored |
 //! |---|---|
@@ -163,6 +163,8 @@ pub(crate) struct Overdrafts {
     facts: BTreeMap<Namespace, u64>,
     /// How many namespaces share the disk.
     namespaces: u64,
+    /// Whether those are one namespace and at most its register.
+    pub(super) has_one_tenant: bool,
 }
 
 impl Overdrafts {
@@ -204,8 +206,11 @@ impl Overdrafts {
         // That burst is no smaller for the namespace's having many neighbours.
         let is_due = change == Change::Grows && matches!(source, Source::Repair | Source::Identity);
         let has_plenty = occupancy.room.reserve_left >= reserve_size / 4 * 3 + bytes;
-        let of_reserve =
-            reserve_size / part / if is_due && has_plenty { 1 } else { self.namespaces.max(1) };
+        let of_reserve = match source {
+            Source::Identity if is_due && self.has_one_tenant => reserve_size / 4 * 3,
+            _ if is_due && has_plenty => reserve_size / part,
+            _ => reserve_size / part / self.namespaces.max(1),
+        };
         let of_disk = match shortage {
             Refusal::OverShare => of_reserve.max(free),
             _ if is_on_reserve => of_reserve,

@@ -84,3 +84,17 @@ fn many_owners_together_leave_room_for_the_facts_of_a_newcomer() {
     group.run(10 * SECOND);
     assert!(group.is_voting(0) && record(&group, &newcomer, 0, 0).is_some());
 }
+
+#[test]
+fn a_lone_namespace_decides_a_burst_of_over_half_the_reserve_and_can_still_delete() {
+    let mut group = group();
+    let writer = group.writer(1);
+    store(&mut group, &writer, 0..4, 0..1);
+    group.run(2 * SECOND);
+    group.disks[0].set_space(FULL);
+    group.set_script(|_, _, _| NEVER);
+    store(&mut group, &writer, 3..4, 1..100);
+    let decided = (1..100).take_while(|key| repeat(&mut group, &writer, *key).is_ok()).count();
+    assert!((65..75).contains(&decided), "{decided} were decided");
+    assert_eq!(write(&mut group, &writer, 0, item(0, 2, TOMBSTONE)), Ok(()));
+}
