@@ -6,5 +6,5 @@
 
 **The fix.** The other half was kept for other namespaces, and there were none. A namespace that is alone, apart from its register, now has three quarters. Deletes keep the last quarter. A larger burst still meets [the limit](spent-overdraft-stops-reads-and-merges.md).
 
-**Tests.** The fault test is unchanged. RUNS_LONE
+**Tests.** The fault test is unchanged.
 `a_lone_namespace_decides_a_burst_of_over_half_the_reserve_and_can_still_delete` has the rule on a virtual clock. It was written with the fix, and not run without it.

@@ -13,6 +13,6 @@ Leaving repair unmetered in that quarter was rejected. Compaction refills the re
 
 **What is left.** The members can still differ by more than the reserve holds, if their disks differ or a thief sends each its own writes. The thief's sessions end at once, but the revocation then waits for deletes or space. That is [the spent overdraft](spent-overdraft-stops-reads-and-merges.md).
 
-**Tests.** `a_full_member_fetches_a_saved_burst_however_many_namespaces_it_has` failed before. The tester's script failed on the last build. With the fix it passed three times, on four clusters each, and its control once. RUNS_REVOKE
+**Tests.** `a_full_member_fetches_a_saved_burst_however_many_namespaces_it_has` failed before. The tester's script failed on the last build. With the fix it passed three times, on four clusters each, and its control once. The tester's case of a lone namespace with one server down passed in its one run, but it is a race, and repair has no more room there than before.
 
 **The cost.** Many hostile namespaces together can now take three quarters of the reserve by identity writes, where they could take half.
