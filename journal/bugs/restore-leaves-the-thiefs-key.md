@@ -15,3 +15,5 @@ A credential that the erased rotation only left out, and that the second copy's 
 **The cost** is one more rotation, also if the owner had revoked a member and not rotated since.
 
 **The test** is `a_revoked_thief_loses_the_data_key_that_another_copy_gave_it_after_a_restore`, which failed before the fix.
+
+That fix [missed `share`](shared-key-outlives-a-restore.md), and the command now always makes a new key.

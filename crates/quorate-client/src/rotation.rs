@@ -27,12 +27,12 @@ mod signing;
 
 use std::time::{Duration, Instant};
 
-use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::crypto::{PublicKey, Verified};
 pub use quorate_protocol::formats::ballot::Era;
-use quorate_protocol::formats::era::EraReport;
 pub use quorate_protocol::formats::era::{Charter, CharterError, EraCertificate, Holdup};
+use quorate_protocol::formats::era::{Edition, EraReport};
 use quorate_protocol::map::{GroupId, Map};
-use quorate_protocol::rules::eras::{Eras, is_complete};
+use quorate_protocol::rules::eras::{Eras, era_after, is_complete};
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::Now;
 
@@ -83,14 +83,17 @@ pub struct Rotator {
     client: Client,
     admin: Admin,
     register: Register,
+    /// What the cluster has, or is to be given.
     eras: Eras,
     seen: Seen,
+    /// The last charter that said all that it had seen.
+    kept: Option<(Charter, EraCertificate)>,
     /// Whether its charter is one that the cluster has had, and not just the one that it was opened with.
     has_delivered: bool,
 }
 
 impl Rotator {
-    /// It offers `known` to every replica that lacks it.
+    /// If the cluster has lost `known`, its first call repeats what that says.
     pub fn open(
         owner: &Owner,
         map: Map,
@@ -105,46 +108,65 @@ impl Rotator {
             client: Client::new(map, &owner.own_access(), options)?,
             eras: Eras::new(owner.namespace()),
             seen: Seen::default(),
+            kept: None,
             has_delivered: false,
         };
-        let is_own = known.is_none_or(|known| rotator.learn(known.clone()));
-        if is_own { Ok(rotator) } else { Err(OpenError::ForeignCharter) }
+        if let Some(known) = known {
+            let verified = rotator.verify(known.clone()).ok_or(OpenError::ForeignCharter)?;
+            let charter = verified.charter().inspect(|charter| rotator.seen.add(charter));
+            rotator.kept = charter.zip(Some(known.clone()));
+        }
+        Ok(rotator)
     }
 
     /// The latest charter that it knows.
     pub fn charter(&self) -> &Charter {
-        self.eras.charter()
+        let opened_with = self.kept.as_ref().filter(|_| !self.has_delivered);
+        opened_with.map_or(self.eras.charter(), |(charter, _)| charter)
     }
 
-    /// The same, with the owner's signature. There is none before the first revocation or rotation.
+    /// The same, with the owner's signature. There is none before the first revocation or rotation. After a restore
+    /// it stays the erased one, until [`latest`](Self::latest) has repeated that.
     pub fn certificate(&self) -> Option<&EraCertificate> {
-        self.eras.certificates().find(|it| !matches!(it, EraCertificate::Recovery(_)))
+        self.kept.as_ref().map(|(_, certificate)| certificate)
     }
 
     /// Learns the latest charter, and makes sure that 2f+1 of every group have it on disk. That includes one
-    /// which an interrupted call had agreed on.
+    /// which an interrupted call had agreed on. After a restore or a salvage it begins a new era, whose charter
+    /// says all that any known one has said.
     pub fn latest(&mut self) -> Result<&Charter, RotationError> {
-        let agreed = self.register.read()?;
-        if let Some(plan) = agreed.clone().filter(|it| it.edition() > self.charter().edition()) {
-            self.learn(self.owner.sign(plan)?);
+        loop {
+            let agreed = self.register.read()?;
+            self.deliver()?;
+            if let Some(plan) = agreed {
+                self.seen.add(&plan);
+                // Whom it shuts out may have written in a later recovery's era.
+                let is_in_time = self.eras.last_recovery() < Some(plan.era);
+                if is_in_time && plan.edition() > self.charter().edition() {
+                    self.learn(self.owner.sign(plan)?);
+                    self.deliver()?;
+                }
+            }
+            match self.repeat_erased() {
+                Err(RotationError::Overtaken) => {}
+                repeated => return repeated.map(|()| self.charter()),
+            }
         }
-        self.deliver()?;
-        self.repeat_erased()?;
-        // A charter that a restore had erased may have come back, and outranked a later one, or lost to it.
-        let mut whole = self.charter().clone();
-        self.seen.data_keys.iter().for_each(|key| whole.retire(*key));
-        for member in agreed.iter().flat_map(|it| register::outranked_members(it, self.charter())) {
-            whole = whole.clone().add_member(member, Default::default()).unwrap_or(whole);
-        }
-        if whole != *self.charter() {
-            self.publish(whole)?;
-        }
-        Ok(self.charter())
     }
 
-    /// Gives the replicas the charter that it was opened with, and waits until 2f+1 voters of every group have that.
-    /// Restored servers take it before they answer any client, so whoever it shuts out never gets in again.
+    /// Gives the charter that it was opened with to restored servers that answer no client yet, so that whoever it
+    /// shuts out never gets in again. It then waits until they serve. If they do already, it is too late for that.
     pub fn offer_charter(&mut self) -> Result<(), RotationError> {
+        let Some((charter, certificate)) = self.kept.clone() else { return Ok(()) };
+        let surveys = self.wait_until(self.timeout, |_, _, _| true)?;
+        let (map, none) = (self.admin.map(), Eras::new(charter.namespace));
+        let waiting = surveys.lag(map, &none, |reports| {
+            let voters = reports.iter().filter(|(_, it)| it.is_voting);
+            Faults(map.faults()).is_quorum(voters.map(|(member, _)| *member))
+        });
+        if waiting.is_some() && self.eras.last_recovery() < Some(charter.era) {
+            self.learn(certificate);
+        }
         self.deliver().map(drop)
     }
 
@@ -178,18 +200,23 @@ impl Rotator {
         })
     }
 
-    /// Whether the certificate is a valid one of its namespace.
-    fn learn(&mut self, certificate: EraCertificate) -> bool {
-        if self.eras.certificates().any(|known| *known == certificate) {
-            return true;
-        }
+    fn verify(&self, certificate: EraCertificate) -> Option<Verified<EraCertificate>> {
         let own = Some(certificate).filter(|it| it.namespace() == self.owner.namespace());
-        let Some(verified) = own.and_then(|it| it.verify(&self.owner.cluster)) else {
-            return false;
-        };
-        verified.charter().inspect(|charter| self.seen.add(charter));
+        own?.verify(&self.owner.cluster)
+    }
+
+    fn learn(&mut self, certificate: EraCertificate) {
+        if self.eras.certificates().any(|known| *known == certificate) {
+            return;
+        }
+        let Some(verified) = self.verify(certificate.clone()) else { return };
+        if let Some(charter) = verified.charter() {
+            self.seen.add(&charter);
+            if self.seen.is_said_by(&charter) {
+                self.kept = Some((charter, certificate));
+            }
+        }
         self.eras.learn(verified);
-        true
     }
 
     /// Publishes what `edit` makes of the latest charter, and starts over if another copy was first.
@@ -215,7 +242,11 @@ impl Rotator {
 
     /// Makes `next` the one successor of its charter, and puts it into effect.
     fn publish(&mut self, next: Charter) -> Result<(), RotationError> {
-        let last = self.charter().edition();
+        self.succeed(self.charter().edition(), next)
+    }
+
+    /// The same after the edition `last`, which may never have come into effect.
+    fn succeed(&mut self, last: Edition, next: Charter) -> Result<(), RotationError> {
         let next = Charter { serial: Now::read().wall.max(last.1.saturating_add(1)), ..next };
         let certificate = self.owner.sign(next.clone())?;
         self.register.replace(last, next)?;
@@ -225,7 +256,8 @@ impl Rotator {
 
     fn next_era(&mut self) -> Result<Era, RotationError> {
         let clock = self.deliver()?.unique_time(self.admin.map());
-        self.eras.next(clock).ok_or(RotationError::NoEraLeft)
+        era_after(self.eras.latest().max(self.seen.edition.0), clock)
+            .ok_or(RotationError::NoEraLeft)
     }
 
     /// Exchanges certificates with the replicas, until 2f+1 voters of every group have them all on disk.
@@ -259,15 +291,14 @@ impl Rotator {
     fn complete_era(&mut self) -> Result<(), RotationError> {
         loop {
             // A member that heard of a recovery first may have taken a void signer's write in that era.
-            let is_overtaken = |eras: &Eras| eras.last_recovery() >= Some(eras.charter().era);
             self.wait_until(self.timeout.saturating_add(COMPLETION), |faults, eras, reports| {
                 let bounds = reports
                     .iter()
                     .filter_map(|(at, it)| Some((*at, it.known.charter.0, it.bounds?)));
-                is_overtaken(eras)
+                eras.is_in_recovery()
                     || is_complete(faults, eras.charter().era, &Vec::from_iter(bounds))
             })?;
-            if !is_overtaken(&self.eras) {
+            if !self.eras.is_in_recovery() {
                 return Ok(());
             }
             self.begin_era()?;
@@ -287,7 +318,7 @@ impl Rotator {
             // Slow members get ever more time, so that quick liars can't keep them from counting.
             let (known, waited) = (vec![self.eras.summary()], began.elapsed());
             let mut surveys = self.admin.survey(offered, known, (self.timeout, waited / 4))?;
-            surveys.certificates.drain(..).for_each(|it| _ = self.learn(it.into_inner()));
+            surveys.certificates.drain(..).for_each(|it| self.learn(it.into_inner()));
             let (map, eras) = (self.admin.map(), &self.eras);
             let lag = surveys.lag(map, eras, |reports| {
                 let voters = Vec::from_iter(reports.iter().copied().filter(|(_, it)| it.is_voting));

@@ -14,7 +14,7 @@ use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::time::Now;
 use serde::Serialize;
 
-use crate::output::{say, table};
+use crate::output::{note, say, table};
 use crate::rotate;
 
 /// The kinds of the list's lines. Release 0.1.0 wrote only `ISSUED`, which has a key and no terms.
@@ -75,6 +75,12 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
         }
     }
     Ok(entries)
+}
+
+/// Those of them that are revoked, if the list can be read.
+pub(crate) fn revoked(owner_file: &Path, owner: &Owner) -> impl Iterator<Item = PublicKey> {
+    let entries = read(owner_file, owner).inspect_err(|error| note(format_args!("{error:#}")));
+    entries.into_iter().flatten().filter_map(|(key, entry)| entry.is_revoked.then_some(key))
 }
 
 fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {

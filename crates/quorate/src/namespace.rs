@@ -58,8 +58,8 @@ pub(crate) enum Command {
         /// The credentials that get the new key, as public keys or files. All others lose access
         #[arg(long, value_name = "CREDENTIAL", num_args = 1..)]
         keep: Vec<String>,
-        /// A group's disks were restored or salvaged. Without --keep, repeat the revocations and the rotation
-        /// that this may have undone. With it, always begin a new rotation
+        /// A group's disks were restored or salvaged. Repeat the revocations and the rotation that this may
+        /// have undone, and make a new data key. A namespace's first rotation also needs --keep
         #[arg(long)]
         disks_restored: bool,
         #[command(flatten)]

@@ -91,8 +91,7 @@ impl Session {
         // Another command may have recorded a later one meanwhile.
         let is_news = recorded_charter(&self.path)
             .is_none_or(|it| it.edition() < self.rotator.charter().edition());
-        if let Some(latest) =
-            self.rotator.certificate().filter(|_| is_news && self.rotator.is_charter_whole())
+        if let Some(latest) = self.rotator.certificate().filter(|_| is_news)
             && let Err(error) = quorate_files::write_public(&self.path, RECORD_FILE, latest)
         {
             // The owner's file may be on a medium that can't be written, and a thief must still be shut out.
@@ -160,6 +159,7 @@ pub(crate) fn rotate(
     let recorded = session.rotator.charter().keyring.current;
     if is_restored {
         session.run(Rotator::offer_charter)?;
+        session.rotator.recall_revoked(issued::revoked(&target.owner, &owner));
     }
     let last = session.run(|rotator| rotator.latest().cloned())?;
     session.run(|rotator| rotator.check_unrevoked(&keep))?;
@@ -185,14 +185,12 @@ pub(crate) fn rotate(
         note(format_args!("resuming the rotation to generation {generation}"));
     }
     let mut keys = 0;
-    if is_rotating || keep.is_empty() {
+    // No charter lists who has the first data key, so only --keep can replace that one.
+    let knows_members = last.keyring.current != Era::FIRST || !keep.is_empty();
+    if is_rotating || !knows_members {
         keys = session.finish(!is_restored)?;
     }
-    // A rotation that a restore has brought back may have been shared or followed since.
-    let is_as_asked = keep.is_empty() || (is_rotating && wanted == members && !is_restored);
-    // No charter lists who has the first data key, so only --keep can replace that one.
-    let knows_members = last.keyring.current != Era::FIRST;
-    let is_leaked = (is_rotating || is_restored && knows_members) && !revoked.is_empty();
+    let is_leaked = is_rotating && !revoked.is_empty();
     // The command may be a mere repeat, from before those were given the key.
     ensure!(
         !is_rotating || left_out.is_empty() || is_leaked || is_restored,
@@ -203,7 +201,8 @@ pub(crate) fn rotate(
     if is_leaked {
         note(format_args!("a revoked credential has generation {generation}, so another follows"));
     }
-    if is_leaked || !is_as_asked {
+    // A restore may have erased the only charter that shows who was given the key.
+    if knows_members && (is_restored || is_leaked || !is_rotating || wanted != members) {
         // Credentials may have been shared or revoked while that rotation ended.
         let members = Vec::from_iter(session.rotator.charter().members().copied());
         let mut keep = if keep.is_empty() { members } else { keep };

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::client::Operation;
-use quorate_protocol::crypto::{PublicKey, Statement, encode};
+use quorate_protocol::crypto::{Statement, encode};
 use quorate_protocol::formats::era::{Edition, Listing, REGISTER_ID};
 use quorate_protocol::rotation::Rotation;
 
@@ -24,17 +24,6 @@ fn decode(plaintext: Option<&[u8]>) -> Option<Charter> {
         Some(plan) => borsh::from_slice(plan).ok(),
         None => Some(Charter::from(&borsh::from_slice::<Rotation>(plaintext?).ok()?)),
     }
-}
-
-/// The members that `plan` has added under the data key of `last`, and that `last` lacks.
-///
-/// A charter that a restore has erased can come back, and outrank a share that was made since. Release 0.2.0
-/// counted its rotations by one, so such a number may name two of them.
-pub(super) fn outranked_members(plan: &Charter, last: &Charter) -> Vec<PublicKey> {
-    let (current, previous) = (last.keyring.current, last.keyring.previous);
-    let is_same = plan.keyring.current == current && previous.0 + 1 < current.0;
-    let lacks = |key: &&PublicKey| is_same && last.share(key).is_none() && !last.has_revoked(key);
-    plan.members().filter(lacks).copied().collect()
 }
 
 impl Register {
@@ -70,6 +59,7 @@ impl Register {
 
 #[test]
 fn a_plan_that_the_last_release_stored_is_read_without_its_false_members() {
+    use quorate_protocol::crypto::PublicKey;
     use quorate_protocol::record::Namespace;
     use quorate_protocol::rotation::Member;
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Context;
-use crate::formats::ballot::{Ballot, Rank};
+use crate::crypto::PublicKey;
+use crate::formats::ballot::{Ballot, Era, Rank};
 use crate::formats::bounds::{Bounds, State};
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::{Body, Certified, MAX_LINKS, Shown};
@@ -185,13 +186,29 @@ impl Known {
     }
 
     /// Nothing shows when a signature was made. So if the signer's credential has ended, an honest member must
-    /// have taken the write.
+    /// have taken the write. If a charter voids the signer, one must have taken some write of it in that era,
+    /// which shows that the charter was not in force then.
     fn is_signed(&mut self, cx: &mut impl Context, tally: &Tally, rank: Rank) -> bool {
         let was_taken = cx.faults().include_honest(holders(tally, rank.fingerprint));
-        let mut shown = self.entries.iter_mut().filter(|entry| entry.rank == rank);
-        shown.any(|entry| {
+        (0..self.entries.len()).any(|at| {
+            let Some(entry) = self.entries.get_mut(at).filter(|it| it.rank == rank) else {
+                return false;
+            };
             let proof = entry.proof.check(|it| cx.is_signed(entry.member, &self.key, rank, it));
+            if let Some(void) = proof.map(|it| it.signer).filter(|it| cx.is_void(it, rank.ballot)) {
+                return was_taken || cx.faults().include_honest(self.takers(void, rank.ballot.era));
+            }
             proof.is_some_and(|it| was_taken || !cx.has_ended(&it.signer) || cx.is_overridden())
+        })
+    }
+
+    /// The members that have shown a top which `signer` signed in `era`.
+    fn takers(&self, signer: PublicKey, era: Era) -> impl Iterator<Item = usize> {
+        self.entries.iter().filter_map(move |entry| {
+            let (Evidence::Unchecked(proof) | Evidence::Valid(proof)) = &entry.proof else {
+                return None;
+            };
+            (proof.signer == signer && entry.rank.ballot.era == era).then_some(entry.member)
         })
     }
 

@@ -26,7 +26,7 @@ pub use proposer::{Draft, Goal, KeptPromise, Outcome, Parent, Proposer, Purpose,
 pub use votes::VoteCount;
 
 use crate::crypto::PublicKey;
-use crate::formats::ballot::Rank;
+use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::Horizon;
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::Round;
@@ -43,8 +43,13 @@ pub trait Context: Mask {
     /// A round that is above all that the client has used.
     fn next_round(&mut self) -> Round;
 
-    /// Whether a writer whose signature counts in that era signed the write of this rank, which `member` showed.
+    /// Whether a writer whose signature may count in that era signed the write of this rank, which `member` showed.
     fn is_signed(&mut self, member: usize, key: &Key, rank: Rank, proof: &Proof) -> bool;
+
+    /// Whether the latest charter voids a writer's signature at a ballot. It may have done so after the fact.
+    fn is_void(&self, _: &PublicKey, _: Ballot) -> bool {
+        false
+    }
 
     /// Whether a writer's credential has expired or been revoked, although no era bounds its signatures.
     fn has_ended(&self, signer: &PublicKey) -> bool;

@@ -152,6 +152,7 @@ impl<S: Storage> Replica<S> {
                 self.open_namespace(writer.namespace);
                 self.await_credential(writer);
             }
+            Topic::Recovery { namespace, .. } => self.seek_charter(namespace),
             Topic::Loss => self.staging.hurry(),
             Topic::Emergency(_) => {
                 self.staging.hurry();

@@ -2,7 +2,7 @@
 //!
 //! An honest member may hold the last copy of a write that was saved under it. To a merge, that member looks like
 //! a liar with a thief's write, and only the warrant tells them apart. Quorate's tools void a signer only from a
-//! new era on, so their namespaces never have one.
+//! new era on, so their namespaces have one only if a charter returns that a restore had erased.
 
 use super::Replica;
 use crate::credential::Holder;

@@ -105,6 +105,17 @@ impl Eras {
         self.admit(ballot) && self.charter.allows(signer, ballot.era)
     }
 
+    /// Whether honest members may have taken writes at `ballot` under an older charter, since a restore or a
+    /// salvage had erased this one.
+    pub(crate) fn may_have_lacked_charter(&self, ballot: Ballot) -> bool {
+        self.admit(ballot) && ballot.form == Form::Write && Some(ballot.era) <= self.last_recovery()
+    }
+
+    /// Whether a restore or a salvage began the latest era. A member can be in that one without its charter.
+    pub fn is_in_recovery(&self) -> bool {
+        self.last_recovery() >= Some(self.charter.era)
+    }
+
     /// Whether anybody's signature counts at `ballot`.
     pub(crate) fn admit(&self, ballot: Ballot) -> bool {
         // A restore or a salvage may have undone the rotation that left those records behind.

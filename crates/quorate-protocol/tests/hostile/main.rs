@@ -15,6 +15,7 @@ mod damage;
 mod disk;
 mod drops;
 mod eras;
+mod erased_charters;
 mod fences;
 mod floods;
 mod gains;

@@ -77,7 +77,7 @@ impl Erased {
     }
 }
 
-fn order(group: &mut Group, request: &Request) {
+pub fn order(group: &mut Group, request: &Request) {
     for member in 0..4 {
         let operator = group.call(member, key(OPERATOR).public(), None);
         group.send(operator, request.clone());
@@ -94,7 +94,7 @@ fn end_wait(group: &mut Group, member: usize, remedy: incarnation::Remedy) {
 }
 
 /// Offers the restore of the group `restored`.
-fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
+pub fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
     let (namespace, remedy) = (group.writer(1).namespace, Remedy::Restore { floor: Ballot::ZERO });
     let body = Recovery { namespace, era: Era(era), group: restored, remedy };
     let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);

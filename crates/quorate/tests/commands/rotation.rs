@@ -2,6 +2,7 @@
 
 mod carries;
 mod endings;
+mod erased;
 mod forgotten;
 mod interrupted;
 mod lockout;

@@ -87,7 +87,9 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
         let Context { verifier, eras, .. } = &mut *self.cx;
         let signer = Holder { namespace: key.namespace, key: proof.signer };
         // An honest member may hold a write whose signer this client does not admit.
-        if verifier.writer(&signer).is_none() || !eras.may_sign(&proof.signer, rank.ballot) {
+        let is_admitted =
+            eras.may_sign(&proof.signer, rank.ballot) || eras.may_have_lacked_charter(rank.ballot);
+        if verifier.writer(&signer).is_none() || !is_admitted {
             return false;
         }
         let is_valid = verifier.signed(key.namespace, Digest(rank.fingerprint.0), proof);
@@ -95,6 +97,10 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
             self.blame(member, Offence::ForgedRecord);
         }
         is_valid
+    }
+
+    fn is_void(&self, signer: &PublicKey, ballot: Ballot) -> bool {
+        !self.cx.eras.may_sign(signer, ballot)
     }
 
     fn has_ended(&self, signer: &PublicKey) -> bool {

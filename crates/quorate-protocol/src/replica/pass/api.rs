@@ -46,7 +46,7 @@ pub trait Host {
         self.may_sign(namespace, signer, era)
     }
 
-    /// Whether a writer's credential has expired or been revoked, so that its batches get no vote.
+    /// Whether a writer's credential has expired or may have been revoked, so that its batches get no vote.
     fn has_ended(&self, _: &Holder) -> bool {
         false
     }

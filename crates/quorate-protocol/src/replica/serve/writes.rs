@@ -71,7 +71,7 @@ impl<S: Storage> Replica<S> {
     ) -> Outcome {
         let account = Account { session, namespace: writer.namespace };
         self.admit_with_ceiling(session, writer)?;
-        self.check_informed()?;
+        self.check_informed(&writer.namespace)?;
         self.check_write_budget(account)?;
         let essential = batch.essential;
         let batch =
@@ -109,6 +109,9 @@ impl<S: Storage> Replica<S> {
         let (Account { session, namespace }, writes) = (charge.account, batch.writes());
         for same in writes.chunk_by(|a, b| a.header().ballot.era == b.header().ballot.era) {
             self.check_signer(&batch.writer(), same[0].header().ballot)?;
+        }
+        if self.may_lack_charter(&namespace) {
+            return Err(Refusal::CatchingUp.into());
         }
         if self.staging.is_disk_full() {
             return Err(Refusal::DiskFull.into());

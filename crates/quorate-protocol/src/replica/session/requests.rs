@@ -9,6 +9,7 @@ use crate::crypto::{PublicKey, Verified};
 use crate::fact::Fact;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::Ceiling;
+use crate::formats::era::{EraCertificate, Recovery};
 use crate::formats::messages::Ask;
 use crate::map::Epoch;
 use crate::replica::serve::columns::Asked;
@@ -268,6 +269,15 @@ impl<S: Storage> Replica<S> {
         }
         match (request, peer) {
             (Request::Learn(fact), _) => self.offered(session, fact),
+            (Request::Era(EraCertificate::Recovery(signed)), None) => {
+                let Recovery { namespace, era, .. } = signed.body;
+                self.offered(session, Fact::Recovery(signed))?;
+                // The operator offers the latest charter of any group first.
+                if era == self.verifier.latest_era(&namespace) {
+                    self.trust_charter(&namespace);
+                }
+                Ok(())
+            }
             (Request::Era(certificate), _) => self.offered(session, certificate.into()),
             (Request::Ceiling(ceiling), Some(peer)) => self.copy_ceiling(peer, *ceiling),
             (Request::Survey { request, known }, None) => self.survey(session, request, &known),

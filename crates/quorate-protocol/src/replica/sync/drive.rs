@@ -59,6 +59,7 @@ impl<S: Storage> Host for Replica<S> {
 
     fn has_ended(&self, writer: &Holder) -> bool {
         self.is_revoked(writer)
+            || self.may_lack_charter(&writer.namespace)
             || self.verifier.writer(writer).is_some_and(|it| it.grant.body.has_ended(self.now.wall))
     }
 

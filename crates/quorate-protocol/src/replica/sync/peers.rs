@@ -12,6 +12,7 @@ use crate::fact::Topic;
 use crate::incarnation::{Condition, Standing};
 use crate::map::{Node, NodeId};
 use crate::offence::Offence;
+use crate::record::Namespace;
 use crate::replica::{Output, Replica, SessionId};
 use crate::storage::Storage;
 use crate::time::{Micros, SECOND};
@@ -70,8 +71,8 @@ pub(super) struct Follower {
     pub(super) since: Option<Cursor>,
     /// Until when it relies on the peer to say that there are more.
     pub(super) quiet_until: Micros,
-    /// Whether it has listed the peer's facts since this replica started, and while the peer voted.
-    pub(super) has_listed_voter: bool,
+    /// When the last whole listing of the peer's facts began, of those in which the peer voted.
+    pub(super) listed_voter: Option<u64>,
     /// Set if there was no room for one of those facts: how often the replica had retried by then.
     pub(super) skipped: Option<u64>,
     pub(super) lies: u64,
@@ -102,7 +103,7 @@ impl Follower {
             resumes_at: None,
             since: None,
             quiet_until: 0,
-            has_listed_voter: false,
+            listed_voter: None,
             skipped: None,
             lies: 0,
             last_offence: None,
@@ -113,6 +114,13 @@ impl Follower {
     pub(super) fn abandon(&mut self, wake: Micros) {
         (self.listing, self.asked, self.wake) = (None, None, wake.max(self.not_before));
         self.quiet_until = 0;
+    }
+
+    /// Begins a listing at once, unless it is busy.
+    pub(super) fn list_again(&mut self) {
+        if self.asked.is_none() && self.listing.is_none() {
+            self.abandon(0);
+        }
     }
 
     pub(super) fn disconnect(&mut self) {
@@ -152,6 +160,8 @@ pub(crate) struct Peers {
     pub(super) started: Micros,
     /// Whether it has heard of the [revocations](super::revocations) from before it started.
     pub(super) is_informed: bool,
+    /// When it heard of each namespace's last recovery, until it is sure to have the charter from before that.
+    pub(super) recovered: BTreeMap<Namespace, u64>,
     pub(super) merge: Merge,
     /// The nonce of the provisional incarnation that it has taken after its first merge of a lost disk.
     pub(super) leapt_to: Option<u64>,
@@ -172,6 +182,7 @@ impl Peers {
             clock: 0,
             started: now,
             is_informed: false,
+            recovered: BTreeMap::new(),
             merge: Merge::default(),
             leapt_to: None,
             overrides: Overrides::new(ticket),

@@ -1,8 +1,10 @@
 //! A rotation that a restore has erased from the disks and from the owner's record.
 
 use std::fs;
+use std::time::Duration;
 
-use quorate_client::rotation::{EraCertificate, Rotator};
+use quorate_client::admin::Admin;
+use quorate_client::rotation::EraCertificate;
 
 use super::restores::{copy, restore_all, with_each_disk};
 use super::{OWNER, begin_rotation, issue, latest, left_behind, open, rotator};
@@ -11,11 +13,9 @@ use crate::harness::Dev;
 /// Offers a charter to the servers, as a client that slept through the restore would.
 fn offer(dev: &Dev, forgotten: &EraCertificate) {
     let (owner, map) = (rotator(dev).0, open(dev, "old").map());
-    let options = quorate_client::Options {
-        timeout: std::time::Duration::from_secs(60),
-        ..Default::default()
-    };
-    Rotator::open(&owner, map, options, Some(forgotten)).unwrap().latest().unwrap();
+    let mut admin = Admin::as_client(map, &owner.own_access()).unwrap();
+    let answers = admin.deliver(&forgotten.clone().into(), Duration::from_secs(60));
+    assert!(answers.values().all(Result::is_ok));
 }
 
 /// Erases a rotation, makes another, and offers the first again. Each function rotates, and keeps

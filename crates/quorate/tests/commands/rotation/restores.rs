@@ -378,7 +378,7 @@ fn a_revoked_thief_loses_the_data_key_that_another_copy_gave_it_after_a_restore(
     assert!(mended > stolen, "the thief has the current data key");
     dev.run("--config thief.toml get key").fails(2, "revoked");
     assert_eq!(dev.run("--config kept.toml get key").ok(), "saved");
-    assert_eq!(rotate(format!("{OWNER} --disks-restored")), mended);
+    assert!(rotate(format!("{OWNER} --disks-restored")) > mended);
 }
 
 #[test]

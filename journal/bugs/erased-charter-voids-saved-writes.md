@@ -1,0 +1,28 @@
+# Repeating an erased revocation made saved keys unreadable for good
+
+**Found by** an independent tester, a model. 0.4.0 has it too. A small part is left.
+
+**How it showed.** A restore erased a revocation or a rotation, and the credential that it had shut out wrote again. After `rotate --disks-restored`, every call on some keys timed out, although all servers voted.
+That took only a gateway that was still writing. With one server down and then another wiped, it hit 50 of 50 confirmed writes.
+
+**The cause.** The command delivered the erased charter, which voids its signer from an era below the restore's. So writes that honest members had taken became void after the fact.
+One that two of four members held was not authentic, and nothing older was current.
+
+**The fix** has three parts.
+
+1. The owner [signs the charter anew](../repeating-erased-charters.md), from a new era. The same holds for a plan that a killed `revoke` left in the register before a salvage.
+2. Others can still deliver the old one. So in an era up to the last recovery's, a client believes a void signer if f+1 members show tops that it signed in that era. One of them is honest, so the charter was not in force. This also frees keys that are stuck already.
+3. A member that hears of a recovery from anybody but the operator takes no write of that namespace until it has listed 2f peers' facts again.
+
+The tester suggested the first two. The second alone is unsafe: a thief shows a recovery to a member that has missed the whole revocation, and that member and f liars make f+1.
+The third part closes that. The operator is exempt, since it offers the charter first.
+
+Counting only the holders of one write lost too. Two rival writes of one gateway can have one holder each.
+
+**The cost.** After a recovery that the operator did not bring it, a member refuses the namespace's writes for a round trip to its peers, and for as long as it reaches fewer than 2f of them.
+
+**What is left.** If somebody other than the owner's command brings the charter back, and two different void signers each have a write of one key on f members or fewer, that key is stuck.
+`share` frees it unless both are revoked. Believing them together would let a liar put any earlier thief's write in the place of one.
+`known_issue_rival_writes_of_two_signers_from_before_a_charter_returned_block_their_key` shows it.
+
+**The tests** are `no_command_voids_what_was_signed_since_the_restore`, `a_write_that_two_members_took_before_its_signers_charter_returned_is_finished`, and the two that begin with `a_member_that_hears_of_a_recovery`. All four failed before the fix.
