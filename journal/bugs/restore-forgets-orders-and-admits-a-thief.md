@@ -9,6 +9,7 @@ The manual said to repeat them only if no other group had them. But nothing pass
 `cluster restore` and `salvage` already list every server's facts. They now keep the latest order of each namespace that bears the operator's signature, and store those on 2f+1 of every group before they begin any era. They begin none for an evicted namespace.
 
 `a_restored_group_gets_the_quotas_and_evictions_that_another_group_has` failed before the fix. It costs one round for each 256 orders.
+An independent tester, a model, found the same at the same time, and also that the command never ended after an eviction. Both of its scripts passed once with the fix.
 
 ## Revocations
 

@@ -21,6 +21,7 @@ pub struct Incarnation {
 }
 
 /// The most by which a replica raises its number at once. It does so only from a number that its group has recorded.
+/// The one exception is its first incarnation after a restore.
 pub const LEAP: u32 = 1000;
 
 /// Long enough that no nonce of 0.1.0, which is wholly random, is likely to have it.

@@ -156,8 +156,8 @@ pub enum Request {
     Ping,
     /// From the operator: lets a replica on a restored disk answer clients, since it has that restore's eras on disk.
     /// Only a live session shows that those are not an earlier restore's. Answered by [`Reply::Done`], unless the
-    /// replica's map is older than `epoch`.
-    Release { request: RequestId, epoch: Epoch },
+    /// replica's map is older than `epoch`. Every incarnation that the restore erased is below `number`.
+    Release { request: RequestId, epoch: Epoch, number: u32 },
     /// From a writer: asks for a horizon at this ballot with no grace, which ends the unfinished writes below it.
     /// It has no reply, and is ignored until the replica's watermark has got there.
     Hurry(Ballot),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::fact::Fact;
-use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::era::{
     EraCertificate, EraReport, Holdup, Loss, MAX_SURVEYED, Recovery, Remedy,
 };
@@ -42,11 +42,13 @@ pub struct Inventory {
     registers: BTreeSet<Namespace>,
     /// The latest quota or eviction that any server has of each namespace.
     orders: BTreeMap<Namespace, Signed<Order>>,
+    /// The era of the [`Loss`], once that is signed. It counts seconds, which a server's incarnations don't outrun.
+    loss: Era,
     /// Each namespace's lowest watermark in the group.
     floors: BTreeMap<Namespace, Ballot>,
     /// The members of the group that did not answer.
     pub silent: BTreeSet<NodeId>,
-    /// The members whose watermark is below a horizon that f+1 members show. A restore may then bring back a
+    /// The members whose watermark is below a ripe horizon that f+1 members show. A restore may then bring back a
     /// key that was deleted after that watermark.
     pub outdated: BTreeSet<NodeId>,
     /// The members whose higher horizon, which f or fewer show, passes some watermark. Either they lie, or the
@@ -100,6 +102,7 @@ impl Admin {
             namespaces,
             registers,
             orders: BTreeMap::new(),
+            loss: Era::default(),
             floors,
             silent,
             outdated,
@@ -122,7 +125,7 @@ impl Admin {
                 let bounds =
                     |node: &NodeId| Some((*node, surveys.report(*node, namespace)?.bounds?));
                 let copies = || members.iter().filter_map(bounds);
-                let horizons = || copies().map(|(node, it)| (node, it.horizon.ballot.max(it.ripe)));
+                let horizons = || copies().map(|(node, it)| (node, it.ripe));
                 let shown = horizons().map(|it| it.1).enumerate();
                 let horizon =
                     Faults(self.map.faults()).reached_by_honest(shown).unwrap_or_default();
@@ -236,7 +239,8 @@ impl Admin {
         timeout: Duration,
         remedy: fn(Ballot) -> Remedy,
     ) -> Result<(), RotationError> {
-        let clock = self.record_loss(operator, timeout)?;
+        let (loss, clock) = self.record_loss(operator, timeout)?;
+        inventory.loss = loss;
         let orders = Vec::from_iter(inventory.orders.values().cloned().map(Fact::Order));
         orders.chunks(FACTS_AT_ONCE).try_for_each(|some| self.store_facts(some, timeout))?;
         let (cluster, group) = (self.map.cluster, inventory.group);
@@ -254,19 +258,20 @@ impl Admin {
         }
     }
 
-    /// Signs a [`Loss`]. Once 2f+1 of every group have that on disk, it returns the time that numbers new eras.
+    /// Signs a [`Loss`]. Once 2f+1 of every group have that on disk, it returns its era, and the time that
+    /// numbers new eras.
     fn record_loss(
         &mut self,
         operator: &SecretKey,
         timeout: Duration,
-    ) -> Result<Micros, RotationError> {
+    ) -> Result<(Era, Micros), RotationError> {
         let surveys = self.survey(Vec::new(), Vec::new(), (timeout, GRACE))?;
         let clock = surveys.unique_time(&self.map);
         let era = era_after(surveys.last_loss.unwrap_or_default(), clock);
-        let loss = Loss(era.ok_or(RotationError::NoEraLeft)?);
-        let loss = Fact::Loss(Signed::new(&self.map.cluster, operator, loss));
+        let era = era.ok_or(RotationError::NoEraLeft)?;
+        let loss = Fact::Loss(Signed::new(&self.map.cluster, operator, Loss(era)));
         self.store_facts(&[loss], timeout)?;
-        Ok(clock)
+        Ok((era, clock))
     }
 
     /// Returns once 2f+1 of every group have these on disk.
@@ -305,7 +310,8 @@ impl Admin {
                 }
             }
             let request = self.next_request();
-            let release = Request::Release { request, epoch: self.map.epoch() };
+            let release =
+                Request::Release { request, epoch: self.map.epoch(), number: inventory.loss.0 };
             let requests = [Request::Map(self.map.signed().clone()), release];
             let answers = self.ask(ready, &requests, GRACE, |reply| match reply {
                 Reply::Done { request: answered } if answered == request => Step::Finish(()),

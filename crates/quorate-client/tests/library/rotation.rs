@@ -363,6 +363,26 @@ impl Meddler for Deaf {
     }
 }
 
+/// Says in every survey that a grace has passed since its horizon was made.
+struct Ripened;
+
+impl Meddler for Ripened {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        let bounds = surveyed(outputs).flat_map(|report| &mut report.bounds);
+        bounds.for_each(|it| it.ripe = it.horizon.ballot);
+    }
+}
+
+fn surveyed(
+    outputs: &mut [Output],
+) -> impl Iterator<Item = &mut quorate_protocol::formats::era::EraReport> {
+    outputs.iter_mut().flat_map(|output| match output {
+        Output::Reply(_, Reply::Survey { reports, .. }) => &mut reports[..],
+        _ => &mut [],
+    })
+}
+
 #[test]
 fn the_inventory_for_a_restore_names_a_member_that_a_horizon_has_passed() {
     let mut cluster = TestCluster::start(1);
@@ -377,6 +397,8 @@ fn the_inventory_for_a_restore_names_a_member_that_a_horizon_has_passed() {
     assert_eq!(outdated(&cluster), [].into());
     cluster.servers[0].start(|replica| Meddled(replica, Deaf));
     open(&cluster).rotate(&[]).unwrap();
+    assert_eq!(outdated(&cluster), [].into(), "an era drops nothing");
+    cluster.servers[1..3].iter_mut().for_each(|it| it.start(|replica| Meddled(replica, Ripened)));
     assert_eq!(
         outdated(&cluster),
         [cluster.map.node_with_key(&cluster.servers[0].node.key).unwrap()].into()
@@ -389,11 +411,8 @@ struct Boastful;
 impl Meddler for Boastful {
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         replica.poll(now, outputs);
-        for output in outputs {
-            let Output::Reply(_, Reply::Survey { reports, .. }) = output else { continue };
-            for bounds in reports.iter_mut().flat_map(|report| &mut report.bounds) {
-                (bounds.watermark, bounds.horizon.ballot) = (Ballot::MAX, Ballot::MAX);
-            }
+        for bounds in surveyed(outputs).flat_map(|report| &mut report.bounds) {
+            [bounds.watermark, bounds.horizon.ballot, bounds.ripe] = [Ballot::MAX; 3];
         }
     }
 }
@@ -404,10 +423,7 @@ struct Unmerged;
 impl Meddler for Unmerged {
     fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
         replica.poll(now, outputs);
-        for output in outputs {
-            let Output::Reply(_, Reply::Survey { reports, .. }) = output else { continue };
-            reports.iter_mut().for_each(|report| report.has_merged = false);
-        }
+        surveyed(outputs).for_each(|report| report.has_merged = false);
     }
 }
 

@@ -185,8 +185,9 @@ impl World {
             if marked.is_empty() {
                 return self.end_restore();
             }
+            let Era(number) = self.owner.eras.last_recovery().unwrap_or_default();
             marked.into_iter().for_each(|it| {
-                self.visit_as_operator(it, Request::Release { request: 0, epoch: 0 })
+                self.visit_as_operator(it, Request::Release { request: 0, epoch: 0, number })
             });
         }
         for index in Vec::from_iter(self.servers.keys().copied()) {

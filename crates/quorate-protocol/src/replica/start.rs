@@ -102,6 +102,7 @@ impl<S: Storage> Replica<S> {
             Origin::Own if notes.is_from_copies => Origin::Copied,
             origin => origin,
         };
+        replica.peers.erased_below = notes.erased_below;
         replica.restore_facts(notes.facts);
         replica.restore_reservation(notes.reserved);
         if condition != Condition::Voting {

@@ -48,6 +48,8 @@ pub(crate) enum Name {
     Certificates(u16, Namespace),
     /// Present while the disk counts as a copy because it was filled from copies.
     FromCopies,
+    /// A number above every incarnation that the last restore erased.
+    ErasedBelow,
 }
 
 impl Name {
@@ -251,6 +253,7 @@ pub(crate) struct Notes {
     pub(crate) leftovers: Option<SlotSet>,
     pub(crate) sets: Option<Vec<StoredSet>>,
     pub(crate) is_from_copies: bool,
+    pub(crate) erased_below: u32,
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Damaged> {
@@ -271,6 +274,7 @@ impl Notes {
                 Name::Commits => notes.commits = decode(&value)?,
                 Name::Leftovers => notes.leftovers = Some(decode(&value)?),
                 Name::FromCopies => notes.is_from_copies = decode(&value)?,
+                Name::ErasedBelow => notes.erased_below = decode(&value)?,
                 Name::Sets => sets = Some(decode(&value)?),
                 Name::Ledger(set, of) => _ = ledgers.insert((set, of), decode(&value)?),
                 Name::Horizon(set, of) => _ = horizons.insert((set, of), decode(&value)?),

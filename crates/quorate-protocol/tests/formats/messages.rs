@@ -138,7 +138,7 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ("hold", Request::Hold { request, is_on: true }),
         ("clock", Request::Clock { request }),
         ("ping", Request::Ping),
-        ("release", Request::Release { request, epoch: 3 }),
+        ("release", Request::Release { request, epoch: 3, number: 9 }),
         ("revoked", Request::Revoked { request, keys: vec![writer().public()] }),
         ("override", Request::Override { request, order }),
         (

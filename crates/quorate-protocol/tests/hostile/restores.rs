@@ -5,6 +5,7 @@ use std::ops::Range;
 use borsh::from_slice;
 use quorate_protocol::client::Operation;
 use quorate_protocol::crypto::{Signed, encode};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::{Bounds, Horizon};
 use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
@@ -104,9 +105,10 @@ pub fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
 /// Does what `cluster restore` does, while the members can't hear each other. So its era stays incomplete.
 fn release(group: &mut Group) {
     group.set_script(|_, _, _| NEVER);
-    for request in
-        [recovery(group, 0, 3), Request::Release { request: 1, epoch: group.map.epoch() }]
-    {
+    for request in [
+        recovery(group, 0, 3),
+        Request::Release { request: 1, epoch: group.map.epoch(), number: 0 },
+    ] {
         order(group, &request);
     }
 }
@@ -241,6 +243,52 @@ fn members_that_are_released_during_their_salvage_stay_released() {
     assert!((0..4).all(|member| !is_held(&group, member)));
 }
 
+/// The liar has kept the incarnations, and shows them once the restore has ended.
+#[test]
+fn erased_incarnations_stop_no_restored_group() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "copied");
+    let copies = group.disks.iter().map(|disk| disk.copy()).collect();
+    for _ in 0..2 {
+        group.restore(group.disks.clone(), Origin::Own);
+        group.run(LONG_AGO);
+    }
+    let erased = group.replicas[LIAR].status().standing.incarnations;
+    group.restore(copies, Origin::Restored);
+    group.run(LONG_AGO);
+    for request in [recovery(&group, 0, 3), Request::Release { request: 1, epoch: 1, number: 100 }]
+    {
+        order(&mut group, &request);
+    }
+    group.run(SECOND);
+    group.restart(0);
+    group.restart(1);
+    for member in 0..LIAR {
+        let liar = group.call(member, group.key(LIAR).public(), None);
+        erased
+            .iter()
+            .for_each(|it| group.send(liar, Request::Learn(Fact::Incarnation(it.clone()))));
+    }
+    group.run(LONG_AGO);
+    assert!((0..LIAR).all(|member| serves(&mut group, member, 3)));
+}
+
+#[test]
+fn a_disk_that_goes_back_to_just_after_a_restore_still_counts_as_lost() {
+    let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
+    order(&mut group, &Request::Release { request: 1, epoch: 1, number: 100 });
+    let old = group.disks[0].copy();
+    for _ in 0..2 {
+        group.reboot(0);
+        group.run(LONG_AGO);
+    }
+    group.set_script(|from, _, _| if from == LIAR { NEVER } else { MILLISECOND });
+    group.disks[0] = old;
+    group.reboot(0);
+    group.run(SECOND);
+    assert_eq!(group.replicas[0].status().standing.condition, incarnation::Condition::Lost);
+}
+
 #[test]
 fn released_peers_release_no_copy_that_lacks_the_restores_era() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Copied);
@@ -252,7 +300,7 @@ fn released_peers_release_no_copy_that_lacks_the_restores_era() {
         let operator = group.call(member, key(OPERATOR).public(), None);
         group.send(operator, recovery(&group, 0, 3));
         group.run(5 * MILLISECOND);
-        group.send(operator, Request::Release { request: 1, epoch: group.map.epoch() });
+        group.send(operator, Request::Release { request: 1, epoch: group.map.epoch(), number: 0 });
     }
     group.run(SECOND);
     assert!(is_held(&group, 0) && !is_held(&group, 1));
@@ -268,7 +316,7 @@ fn released_peers_release_no_copy_that_lacks_the_restores_era() {
 fn a_copy_is_not_released_under_an_old_map() {
     let (mut group, _) = Erased::by_a_restore(Some("copied"), Origin::Restored);
     for (ahead, is_released) in [(1, false), (0, true)] {
-        let release = Request::Release { request: 1, epoch: group.map.epoch() + ahead };
+        let release = Request::Release { request: 1, epoch: group.map.epoch() + ahead, number: 0 };
         order(&mut group, &release);
         assert_eq!(serves(&mut group, 0, 1), is_released);
     }

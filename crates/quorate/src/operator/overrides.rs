@@ -352,10 +352,15 @@ pub(crate) fn advise_if_borne_out<'a>(
     };
     let mates: BTreeSet<NodeId> = map.mates(node).chain([node]).collect();
     if wait.needs_salvage
-        && mates.iter().filter_map(report_of).filter(agrees).count() <= map.faults()
+        && mates.iter().filter_map(&report_of).filter(agrees).count() <= map.faults()
     {
         return "it says that more than f members have lost their disks, but too few others bear \
                 that out. Bring back any that don't answer. If they all vote, it is faulty"
+            .into();
+    }
+    let is_held = |it: &Status| it.standing.is_restored && it.standing.is_voting();
+    if !wait.needs_salvage && report_of(&node).is_some_and(is_held) {
+        return "a namespace needs a writer, and none is served before `quorate cluster restore`"
             .into();
     }
     advise(map, node, wait)

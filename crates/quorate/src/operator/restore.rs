@@ -68,7 +68,8 @@ impl Restore {
             (&inventory.silent, "did not answer; start every member"),
             (
                 &inventory.outdated,
-                "may have missed deletes that another member has forgotten; wait for it to catch up, or use a later copy",
+                "may have missed deletes that another member has forgotten. Use a later copy, or wait for it to catch \
+                 up, which it can't if `quorate cluster status` says that a key needs a writer",
             ),
             (
                 if inventory.outweighs_those_ahead { &BTreeSet::new() } else { &inventory.ahead },

@@ -375,6 +375,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_restored_voter_that_waits_is_advised_no_override() {
+        let (missing, lost) = (vec![NodeId(1)], Vec::new());
+        let wait =
+            Wait { ticket: 7, needed: 1, missing, lost, may_vouch: false, needs_salvage: false };
+        let report = report(|it| (it[0].wait, it[0].standing.is_restored) = (Some(wait), true));
+        let advice = report.nodes[0].advice.as_ref().unwrap();
+        assert!(advice.contains("cluster restore") && !advice.contains("declare"), "{advice}");
+    }
+
     /// What `can-stop` would say, if every member had answered its reads.
     fn unsound(mut report: Report) -> Vec<String> {
         report.nodes.iter_mut().for_each(|node| node.read_us = Some(1));

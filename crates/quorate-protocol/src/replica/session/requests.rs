@@ -290,7 +290,9 @@ impl<S: Storage> Replica<S> {
                 self.sessions.lock(session)?;
                 self.report(session, request)
             }
-            (Request::Release { request, epoch }, None) => self.release(session, request, epoch),
+            (Request::Release { request, epoch, number }, None) => {
+                self.release(session, request, epoch, number)
+            }
             (Request::Fence { request, incarnation }, Some(peer)) => {
                 self.fence(session, request, peer, incarnation)
             }

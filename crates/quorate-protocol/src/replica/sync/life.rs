@@ -61,10 +61,12 @@ impl<S: Storage> Replica<S> {
             self.share_incarnations();
             return Ok(());
         }
-        // The server may have voted in an incarnation that this disk has never heard of.
-        if !claimed.may_be_provisional() {
+        // The server may have voted in an incarnation that this disk has never heard of. The operator has given up
+        // those votes if a restore erased it.
+        let is_erased = claimed.number < self.peers.erased_below;
+        if !is_erased && !claimed.may_be_provisional() {
             self.next.identity.condition = Condition::Lost;
-        } else if !claimed.is_provisional() {
+        } else if !is_erased && !claimed.is_provisional() {
             // The disk may be intact, but nobody can vouch for that.
             self.next.identity.merged = SlotSet::from_fn(|_| false);
         }
@@ -88,6 +90,7 @@ impl<S: Storage> Replica<S> {
 
     pub(super) fn stage_incarnation(&mut self, above: u32, provisional: bool) {
         let Some(node) = self.next.me else { return };
+        let above = above.max(self.peers.erased_below);
         let number = self.next.identity.number().max(above).saturating_add(1);
         let incarnation = Incarnation::new(node, number, self.rng.next_u64(), provisional);
         let signed = Signed::new(&self.next.map.cluster, &self.key, incarnation);

@@ -162,6 +162,9 @@ pub(crate) struct Peers {
     pub(super) is_informed: bool,
     /// When it heard of each namespace's last recovery, until it is sure to have the charter from before that.
     pub(super) recovered: BTreeMap<Namespace, u64>,
+    /// Its own incarnations below this number that its disk does not know were erased by a restore. Each new one
+    /// is above it.
+    pub(crate) erased_below: u32,
     pub(super) merge: Merge,
     /// The nonce of the provisional incarnation that it has taken after its first merge of a lost disk.
     pub(super) leapt_to: Option<u64>,
@@ -183,6 +186,7 @@ impl Peers {
             started: now,
             is_informed: false,
             recovered: BTreeMap::new(),
+            erased_below: 0,
             merge: Merge::default(),
             leapt_to: None,
             overrides: Overrides::new(ticket),

@@ -13,16 +13,23 @@ use crate::wire::{Refusal, Reply, RequestId};
 
 impl<S: Storage> Replica<S> {
     /// Takes the operator's word that the restore's eras are on this disk, and that the current map has `epoch`.
+    /// No incarnation that the restore erased has reached `number`.
     pub(crate) fn release(
         &mut self,
         session: SessionId,
         request: RequestId,
         epoch: Epoch,
+        number: u32,
     ) -> Outcome {
         if self.state.map.epoch() < epoch {
             return Err(Refusal::Inapplicable.into());
         }
         self.sets.is_released = true;
+        if number > self.peers.erased_below {
+            self.peers.erased_below = number;
+            self.staging.note(self.now.steady, Name::ErasedBelow.set(&number));
+            self.staging.hurry();
+        }
         self.admit_clients();
         self.sessions.reply(session, Reply::Done { request });
         Ok(())
