@@ -23,7 +23,7 @@ Nothing collapsed, but this case missed both aims. At a home each push is a tran
 | A refused seat is reported only at seven eighths of the timeout | 1,547 | 96% | 243 |
 | The same, and under overload a call waits only a fifth of its timeout | 1,090 | 96% | 646 |
 
-Both were dropped. The machine was too noisy to blame them for the unknown outcomes, but nothing showed that they help. The case stays open.
+Both were dropped. The machine was too noisy to blame them for the unknown outcomes, but nothing showed that they help. The case stays open: a last run without them, at a load of about 90, gave 76% and no unknown outcome.
 
 ## Changes of the map
 
@@ -37,6 +37,7 @@ With the default timeout, 2,000 operations of the wallet mix and 50 payments a s
 | Adding a group | 0, 314 | 115, 535 |
 
 The 314 led to [a bug](bugs/shared-connection-never-catches-up.md). The last column has its fix, but its servers were starved of CPU and memory.
+Two more runs with the fix, at a load of about 100, still failed calls. Replacing failed 16 and 0 payments. Adding a group failed 125 and 179 payments, and 0 and 6 of the mix. None was unknown. Nobody has shown that a quiet machine fails none.
 
 ## Weighed again, and not built
 

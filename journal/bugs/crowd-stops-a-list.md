@@ -38,7 +38,7 @@ The 5,000 pushers saved 101% and 76% of what 500 did, and 5,000 callers of the l
 ## Pipelines to separate merchants
 
 With a merchant for each of the 16 pipelines, 4% to 12% of payments were still refused, and in one later run 34%, with 61 unknown. Admission shed a merged call and held the refusal for seven eighths of the timeout, so no time was left to try a smaller one.
-A merged call now hears of its refusal at once, and the refusal lowers the shared limit on load. A call that is not merged is still held, so retries can't spin. The tester's script then failed none of 16,750.
+A merged call now hears of its refusal at once, and the refusal lowers the shared limit on load. A call that is not merged is still held, so retries can't spin. The tester's script then failed none of 16,750 to 23,000 in four runs, and its control passed.
 `a_caller_that_can_divide_its_transaction_is_refused_in_time_to_do_so` fails with the rule turned off. [The benchmark of crowds](../crowds.md) has later figures.
 
 ## Tests and cost

@@ -11,7 +11,7 @@ Since that fix a crowd needs two turns where it needed one, so it is more expose
 **The fix.** After a lapse that sent away over 64 waiters, the turns of the next three seconds get the whole second that a crowd can add. So no turn is longer than it could be before.
 Raising that second to three lost: it does nothing for a queue that a lapse has emptied, and two of three bursts still failed.
 
-**Test.** `a_crowd_that_a_lapse_has_sent_away_lengthens_turns_for_a_while`, with the mutant `lapse-forgets-its-crowd`.
+**Test.** `a_crowd_that_a_lapse_has_sent_away_lengthens_turns_for_a_while`, with the mutant `lapse-forgets-its-crowd`. The test has not been run without the fix.
 
 **What is not shown.** No run of real processes has confirmed the fix. The clients of one burst need about 12 s of CPU within a timeout of 3 s, and the runs had four cores of an overloaded machine.
 
@@ -22,6 +22,6 @@ Raising that second to three lost: it does nothing for a queue that a lapse has 
 | Before | 5,000, 5,000, 4,984 | Over 140 |
 | After | 5,000, 5,000, 4,968 | Over 140 |
 
-In the last two rows the machine had also run out of memory.
+In the last two rows the machine had also run out of memory. Later bursts, at loads of 100 to 300, saved almost nothing on either build, or did not end in the time that they were given.
 
 **The cost.** A writer that falls silent within three seconds of such a lapse holds the key for a second longer.
