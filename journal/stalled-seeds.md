@@ -51,3 +51,35 @@ No check, plan or limit changed. Three of its actors did.
 | The operator | It never got a busy replica's status during an emergency | It asks before it repeats the emergency |
 | The operator | During a switch it salvaged no server while any group lacked honest copies, even one that merges only from its own | Other groups matter only for a server that gains slots |
 | The owner | It slept for up to two seconds whenever it found a re-encryption still running, so 295 keys took 118 s | It sleeps only to wait or to retry |
+
+## New sweeps
+
+Eight busy cores ran about five seeds a second. To find more in that time, most sweeps used a *harder* plan, which is not in the code: f = 1, one or two groups, one to four changes of the map, a short grace and at least four faults.
+
+| Code | Plan | Seeds | Ran | Failed |
+|---|---|---|---|---|
+| bd6f5267 | Usual, with and without `--eras` | From 8000000 and from 8100000 | Some thousands each, stopped uncounted | None |
+| bd6f5267 | Harder | 9100000..9108500 | 8,500 | 9100974, 9107365 |
+| bd6f5267 | Harder, `--eras` | 9200000..9204000 | 4,000 | 9200261, 9201817, 9202323 |
+| Drafts of 86d4a52f | Harder | 9110000..9112000, and 9210000..9210500 with `--eras` | 2,500 | None |
+| 86d4a52f | Harder | 9120000..9124500, and 9220000..9221000 with `--eras` | 5,500 | 9120145 |
+| 86d4a52f | Usual, `--eras` | 0..1200 | 1,200 | 899 |
+| 13277271, before its last changes to `status` and to two other parts of the client | Usual | 0..2600, and 0..1200 with `--eras` | 3,800 | None |
+| The same | Usual | 9330000..9334500 | 4,500 | 9333123 |
+| The same | Harder, `--eras` | 9230000..9232000 | 2,000 | 9230152, 9231052 |
+
+That is far too few to show a rate, and large sweeps will still have failures.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 9107365, 9201817 | A newcomer had a ceiling, or a restore, that the old group lacked | [Fixed](bugs/newcomer-is-ahead-of-the-old-group.md) |
+| 9202323 | One member had not dropped two dead keys after a move, probably for the same reason as in 5028519 | [Fixed](bugs/drop-is-forgotten-after-a-move.md), if so |
+| 899 | A damaged disk had a top above every ceiling | [Fixed](bugs/top-above-every-ceiling-stalls-a-merge.md) |
+| 9120145 | An heir got no answer during a change | [Fixed](bugs/salvage-stalls-during-a-change.md) |
+| 9100974 | The simulated operator withheld a safe salvage | Changed, as above |
+| 9200261 | Members refused a transaction's prepares as busy, as in 6006649 | None |
+| 9231052 | A swapped-in member could not verify a liar's ceiling in another namespace, as in 6005654. That liar was helping its peers by then, so an honest member might come to the same state. Why its signer had no warrant is not known. `status` named that member in the wait, but gave the cause of another set of slots | None |
+| 9333123 | A swap under a kept promise ended as unknown, with no fault. It needed the header of a rival's write that was 3.5 s old. By a reading of the code, a header is kept only if its top is replaced before the watermark passes it. That takes a lag below a kept promise's 4 s, and the real one is 10 s | None |
+| 9230152 | The check `Ballots` failed. Two honest servers' clocks were ahead when an era began, so their minimum ballots were too, and a client rightly passed them. The check accounts only for clients' clocks | None. The check is unchanged |
+
+Eleven of the 13 mutants in `mutants/successors.toml` were applied to the source in two batches, and each one's own test failed. The other two undo fixes whose schedules had failed before them.

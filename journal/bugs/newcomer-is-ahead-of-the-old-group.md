@@ -1,6 +1,6 @@
 # A newcomer was ahead of the group that it had to merge from
 
-**Found by** the simulator, in seeds 5005910 and 5017904 of 0.4.0, and in two seeds of a later sweep. Each change of the map stalled for good.
+**Found by** the simulator, in seeds 5005910 and 5017904 of 0.4.0, and in two seeds of a later [sweep](../stalled-seeds.md). Each change of the map stalled for good.
 
 An answer counts only if its member's minimum ballot has reached the replica's *floor*, which is the highest of its watermark, its horizon and the ballot below which its tops are suspect. Its member must also have entered the same restore.
 Members of one group follow each other, so they come to agree on all of that. But nobody follows a newcomer before it has merged.
