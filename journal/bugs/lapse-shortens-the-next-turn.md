@@ -11,7 +11,7 @@ Since that fix a crowd needs two turns where it needed one, so it is more expose
 **The fix.** After a lapse that sent away over 64 waiters, the turns of the next three seconds get the whole second that a crowd can add. So no turn is longer than it could be before.
 Raising that second to three lost: it does nothing for a queue that a lapse has emptied, and two of three bursts still failed.
 
-**Test.** `a_crowd_that_a_lapse_has_sent_away_lengthens_turns_for_a_while`, with the mutant `lapse-forgets-its-crowd`. The test has not been run without the fix.
+**Test.** `a_crowd_that_a_lapse_has_sent_away_lengthens_turns_for_a_while`, with the mutant `lapse-forgets-its-crowd`. It fails with the rule turned off.
 
 **What is not shown.** No run of real processes has confirmed the fix. The clients of one burst need about 12 s of CPU within a timeout of 3 s, and the runs had four cores of an overloaded machine.
 
