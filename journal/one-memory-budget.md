@@ -41,6 +41,7 @@ One run each, on three busy cores, under a cap of 4 GiB of data.
 |---|---|---|
 | `a_gateway_that_is_capped_at_4_gib_survives_a_mix_of_the_largest_requests` | An allocation failed, and it aborted | A peak of 1,516 MiB |
 | 5,100 connections with 16 kinds of large request, none of which read a reply | Not run | 2,599 MiB |
+| The same, with a timeout of 60 s | Not run | 2,767 MiB |
 
 ## What stays
 

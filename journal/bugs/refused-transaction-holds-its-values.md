@@ -9,6 +9,6 @@ needed about as much again around them. With its huge pages and its delay in fre
 
 **Options that lost.** The allocator's settings would cost every server speed, and with no delay alone one run still grew by 105 MiB. Refusing on the estimate would fail transactions that fit.
 
-**Tests.** That test is unchanged, and now measures about 37 MiB. `keys_that_will_pass_the_limit_are_counted_and_not_kept` has both the refusal and the second reading.
+**Tests.** That test is unchanged, and measured 32 to 49 MiB in 20 runs on a very busy machine. `keys_that_will_pass_the_limit_are_counted_and_not_kept` has both the refusal and the second reading.
 
 **The cost.** A transaction of over 16 keys whose first values are far larger than the rest reads those twice. One whose keys do hold nearly 32 MiB still takes about twice that in resident memory.

@@ -1,6 +1,7 @@
 # Slow scripts kept other connections' commands from every worker
 
-**Found by** an independent tester, a model. Beside sixteen connections with endless scripts, a plain `SINTER` of other keys timed out. One connection's pipeline could do the same.
+**Found by** an independent tester, a model. Beside sixteen connections with endless scripts, a plain `SINTER` of other keys waited for up to a timeout. One connection's pipeline could do the same.
+The tester's script passed once [that intersection needed no worker](cheap-intersections-count-as-slow.md), but any command that does need one still waited.
 
 **The cause.** All slow runs waited in one line for eight workers, and each could keep one for its whole timeout.
 

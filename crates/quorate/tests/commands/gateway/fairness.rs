@@ -120,5 +120,6 @@ fn known_issue_many_endless_scripts_keep_a_slow_one_waiting() {
         other.0.read_line(&mut String::new()).is_err()
     });
     gateway.process.0.kill().unwrap();
+    drop((gateway, dev));
     assert!(!has_waited, "the script has waited");
 }

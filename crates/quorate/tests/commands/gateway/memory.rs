@@ -134,5 +134,8 @@ fn known_issue_a_del_of_over_128_mib_is_refused() {
     let gateway = patient_gateway(&dev, "gateway", "");
     let (mut peer, keys) = (Peer::connect(gateway.address), (0..140).map(|n| format!("blob{n}")));
     keys.clone().for_each(|key| assert_eq!(peer.ask(&format!("SETBIT {key} 8000000 1")), ":0"));
-    assert_eq!(peer.ask(&format!("DEL {}", Vec::from_iter(keys).join(" "))), ":140");
+    let reply = peer.ask(&format!("DEL {}", Vec::from_iter(keys).join(" ")));
+    // A panic would keep the cluster's files.
+    drop((gateway, dev));
+    assert_eq!(reply, ":140");
 }
