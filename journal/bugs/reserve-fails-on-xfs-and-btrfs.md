@@ -23,3 +23,8 @@ A store from 0.1.0 on a full disk has never had a whole reserve, so each start g
 
 An empty file, `reserve.short`, now remembers that state until the reserve has been whole. Giving the share at every start of every store was rejected: restarts could then spend compaction's part on deletes, and nothing could free space again.
 `a_released_store_keeps_its_room_for_deletes_once_its_old_segments_are_gone` waits for the compaction, and failed before the fix.
+
+## A replica could not start on a full Btrfs disk
+
+A later run of the tester's script left one server dead after the reboot. An open writes the last frame again, in case its sync had failed, and Btrfs needs new space for that. The frame is usually tiny, so the first two tries to repeat it passed.
+With servers killed amid large writes, one, three and four of them failed to start in the next three runs. That write now borrows from the reserve too. `an_open_that_finds_no_space_draws_on_the_reserve` failed before. It costs nothing on a disk with room.

@@ -19,12 +19,12 @@ use super::frame::{self, Scan};
 use super::index::{Index, Loader, Loading};
 use super::ledger::{Ledger, Verdict};
 use super::live::Bits;
-use super::log1;
 use super::namespaces::{Delta, Namespaces};
 use super::retention::Rules;
 use super::segment::{self, Segment, if_sound};
 use super::state::{Segments, State};
 use super::summary::{Entry, Summary};
+use super::{log1, room};
 use crate::directory::Directory;
 use crate::name::{DRAFT, Name, SPARE};
 
@@ -260,9 +260,11 @@ fn read_newest(
 
     // After a failed sync the kernel may hold the last frame as clean though the disk lacks it, and
     // another sync would do nothing. Writing it again makes sure.
-    newest.file.write_all_at(&bytes[found.last.clone()], found.last.start as u64)?;
-    newest.file.set_len(found.last.end as u64)?;
-    newest.file.sync_all()?;
+    room::borrow(directory, found.last.len() as u64, || {
+        newest.file.write_all_at(&bytes[found.last.clone()], found.last.start as u64)?;
+        newest.file.set_len(found.last.end as u64)?;
+        newest.file.sync_all()
+    })?;
     newest.extend(&found.summary, found.last.end as u64);
 
     order.retain(|segment| !retired.contains(&segment.name));

@@ -44,6 +44,27 @@ pub fn allocate(file: &File, start: u64, end: u64) -> io::Result<()> {
     Ok(retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start, end - start))?)
 }
 
+/// Runs `overwrite` of about `bytes` before the store is open. A file system that copies on write needs space
+/// for that, and frees as much afterwards. So the reserve makes way, and the open then takes it again.
+pub fn borrow(
+    directory: &Directory,
+    bytes: u64,
+    overwrite: impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
+    let mut step = bytes.max(PAGE);
+    loop {
+        let error = match overwrite() {
+            Err(error) if is_no_space(&error) => error,
+            result => return result,
+        };
+        let Ok(reserve) = directory.files.open(RESERVE) else { return Err(error) };
+        let held @ 1.. = reserve.metadata()?.len() else { return Err(error) };
+        reserve.set_len(held.saturating_sub(step))?;
+        reserve.sync_all()?;
+        step *= 2;
+    }
+}
+
 pub struct Room {
     directory: Arc<Directory>,
     reserve: Option<File>,

@@ -98,6 +98,21 @@ fn an_essential_write_that_finds_no_space_draws_on_the_reserve() {
     }
 }
 
+/// An open writes the last frame again, for which Btrfs needs new space too.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn an_open_that_finds_no_space_draws_on_the_reserve() {
+    if let Some(dir) = child_dir() {
+        return drop(open(&dir));
+    }
+    for fault in ["pwrite64:error=ENOSPC:when=1..2", "fsync:error=ENOSPC:when=1..2"] {
+        let (dir, segment) = empty_store();
+        Model::default().commit(&mut open(dir.path()), &commits()[0]);
+        assert_eq!(inject(dir.path(), Some(&segment), fault), (true, 2));
+        check(dir.path(), &commits()[..1]);
+    }
+}
+
 /// XFS wants the whole of a range free, even the part that the file has already.
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
