@@ -33,7 +33,7 @@ pub struct Args {
     /// Run only transactions, on a model of the cluster. A seed is a hundred times cheaper.
     #[arg(long, conflicts_with_all = ["faults", "directed", "eras"])]
     model: bool,
-    /// Stop once this many seeds have failed.
+    /// Stop once this many seeds or schedules have failed.
     #[arg(long, default_value = "10")]
     max_failures: NonZeroUsize,
 }
@@ -51,8 +51,10 @@ impl Args {
     /// Runs the seeds and prints the report. Fails if any seed does.
     pub fn run(self) -> anyhow::Result<()> {
         let Self { seeds, faults, threads, directed, trace, eras, model, max_failures } = self;
+        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         if let Some(only) = directed {
-            let failed = run_directed(only.as_deref(), trace);
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
+            let failed = pool.install(|| run_directed(only.as_deref(), trace, max_failures.get()));
             println!("{failed} directed schedules failed");
             anyhow::ensure!(
                 failed == 0,
@@ -61,7 +63,6 @@ impl Args {
             return Ok(());
         }
         anyhow::ensure!(!trace || seeds.end - seeds.start == 1, "--trace takes one seed");
-        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
         let began = Instant::now();
         let report =
             run_all(seeds, Options { faults, trace, eras, model }, threads, max_failures.get());

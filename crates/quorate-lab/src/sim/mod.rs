@@ -90,14 +90,15 @@ pub fn run(seed: u64, options: Options) -> Run {
     simulate(seed, options.trace, plan, World::storm)
 }
 
-/// Runs the directed schedules, or the one named, prints each failure, and returns how many failed.
-pub fn run_directed(only: Option<&str>, trace: bool) -> usize {
+/// Runs the directed schedules, or the one named, prints each failure, and returns how many failed. It starts no
+/// more after `max_failures`.
+pub fn run_directed(only: Option<&str>, trace: bool, max_failures: usize) -> usize {
     let picked = SCHEDULES.iter().filter(|schedule| only.is_none_or(|only| only == schedule.name));
     let fails = |schedule: &&Schedule| {
         let finding = run_schedule(schedule, trace);
         finding.inspect(|finding| println!("schedule {}: {finding}", schedule.name)).is_some()
     };
-    Vec::from_iter(picked).into_par_iter().filter(fails).count()
+    Vec::from_iter(picked).into_par_iter().filter(fails).take_any(max_failures).count()
 }
 
 fn run_schedule(Schedule { faults, play, .. }: &Schedule, trace: bool) -> Option<Finding> {

@@ -73,7 +73,7 @@ fn a_seed_replays_identically() {
 
 #[test]
 fn directed_schedules_pass() {
-    assert_eq!(run_directed(None, false), 0);
+    assert_eq!(run_directed(None, false, usize::MAX), 0);
 }
 
 #[test]
