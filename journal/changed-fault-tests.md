@@ -1,6 +1,7 @@
 # Fault tests that the switch changed
 
 These are the authors' own lists, by area. [The second reading](second-reading-of-fault-tests.md#the-switch-to-ballots) says which of them somebody else has checked, and which it made strict again.
+[A later reader](loosened-tests.md) ran the strict forms of those that stayed looser.
 
 ## The simulator
 

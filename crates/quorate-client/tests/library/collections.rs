@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use quorate_client::collections::{Command, Data, Execute, Hash, List, Reply, Set, SortedSet};
 use quorate_client::{Change, Client, Content, Error, Kind, MAX_VALUE, Reason, Transaction};
+use quorate_commands::{Cell, parse};
 
 use crate::support::TestCluster;
 
@@ -174,6 +175,11 @@ async fn rival_commands_each_take_effect_once_and_get_their_own_results() {
     assert_eq!(clients[1].execute(done.range(0, -1)).await.unwrap(), pushed[..20]);
 }
 
+fn items(cell: &Cell) -> Reply {
+    let words = ["LRANGE", "k", "0", "-1"].map(Into::into);
+    parse(&words, 0).unwrap().effect.run(&mut [cell.clone()], &[0])
+}
+
 #[test]
 fn waiting_commands_share_one_cell_but_join_no_update_that_has_begun() {
     let cluster = TestCluster::start(1);
@@ -189,12 +195,12 @@ fn waiting_commands_share_one_cell_but_join_no_update_that_has_begun() {
     let first = client.execute(List::new("k").push_back(["a"]));
     drop(client.execute(List::new("k").push_back(["b"])));
     let third = client.update_cell(b"k", 0, |cell, _| {
-        assert_eq!(cell.show(), Reply::Integer(2));
+        assert_eq!(items(cell), Reply::Array(["a", "b"].map(Reply::text).into()));
         false
     });
     // A command with less time waits for none of them.
     let hurried = client.with_timeout(Duration::from_secs(600)).update_cell(b"k", 0, |cell, _| {
-        assert_eq!(cell.show(), Reply::Integer(1));
+        assert_eq!(items(cell), Reply::Array(vec![Reply::text("a")]));
         false
     });
     drop(release);

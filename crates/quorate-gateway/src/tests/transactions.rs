@@ -1,9 +1,13 @@
 //! A transaction is applied whole, and read whole.
 
+use std::time::Duration;
+
 use quorate_client::{Kind, MAX_VALUE};
 use quorate_protocol::record::MAX_NAME;
+use tokio::time::{Instant, sleep};
 
-use super::{Fate, Gateway, Value};
+use super::{Fate, Gateway, Peer, Value};
+use crate::limits::DEFAULT_TIMEOUT;
 
 #[tokio::test(start_paused = true)]
 async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transaction() {
@@ -100,4 +104,50 @@ async fn a_cutoff_ends_only_its_own_transaction_in_a_merged_pipeline() {
     let codes = closed.first_lines(3).await.into_iter().map(|it| it[..3].to_owned());
     assert_eq!(Vec::from_iter(codes), ["+OK", "-NO", "+OK"]);
     assert_eq!(other.ask("GET k|GET h").await, "$3|new|$1|3|");
+}
+
+/// Sends transactions that merge, and still take several timeouts. The last one writes `k`.
+async fn send_a_slow_pipeline(gateway: &Gateway) -> Peer {
+    gateway.state().usual_fate = Some(Fate::After(400));
+    let mut peer = gateway.connect();
+    peer.send("MSET hot 1 a 1\n".repeat(3000) + "MSET hot 1 k 1\n").await;
+    peer
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_far_behind_merged_ones_is_refused_once_its_key_has_been_settled_or_overwritten() {
+    let (absent, set) = ("$-1|", "$1|2|");
+    for (remedy, value) in
+        [("SETTLE k", absent), ("ERASE k", absent), ("SET k 2", set), ("MGET k j|SET k 2", set)]
+    {
+        for is_elsewhere in [false, true] {
+            let gateway = Gateway::new();
+            let sibling = gateway.sibling(-500);
+            let mut other = if is_elsewhere { sibling.connect() } else { gateway.connect() };
+            let mut slowed = send_a_slow_pipeline(&gateway).await;
+            sleep(2 * DEFAULT_TIMEOUT).await;
+            let answers = other.ask(remedy).await + &other.replies().await;
+            assert!(!answers.split('|').any(|line| line.starts_with('-')), "{answers}");
+            let replies = slowed.first_lines(3001).await;
+            assert!(replies[..3000].iter().all(|reply| reply == "+OK"));
+            assert!(replies[3000].starts_with("-NOTAPPLIED"), "{remedy}: {}", replies[3000]);
+            assert_eq!(other.ask("GET k").await, value);
+            assert!(gateway.started().len() < 300, "they did not merge");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_answers_a_merged_pipeline_within_one_timeout() {
+    let gateway = Gateway::new();
+    let mut peer = send_a_slow_pipeline(&gateway).await;
+    sleep(Duration::from_secs(3)).await;
+    gateway.0.stopping.cancel();
+    let (stopped, replies) = (Instant::now(), peer.first_lines(3001).await);
+    assert!(stopped.elapsed() <= DEFAULT_TIMEOUT * 9 / 8, "{:?}", stopped.elapsed());
+    let saved = replies.iter().take_while(|reply| *reply == "+OK").count();
+    assert!((gateway.started().len() + 1..3000).contains(&saved), "{saved} were saved");
+    // It closes the connection without taking the rest.
+    let refused = replies[saved..].iter().take_while(|it| it.starts_with("-NOTAPPLIED")).count();
+    assert!(refused > 0 && replies[saved + refused..].iter().all(String::is_empty));
 }

@@ -144,6 +144,18 @@ mod tests {
         assert_eq!(slowest_put(1_000_000_000).1.bytes(), MAX_BYTES);
     }
 
+    /// Live traffic waits behind that queue.
+    #[test]
+    fn a_rotation_keeps_its_queue_short_when_live_traffic_leaves_it_little() {
+        for (rate, longest_ms) in [(5, 62), (10, 36), (25, 21)] {
+            let size = settle(Window::of_updates(0), 4, rate);
+            assert!(size >= 4 * rate, "{size} don't fill the round trip at {rate} a millisecond");
+            let queued_ms = size / rate - 4;
+            assert!(queued_ms <= longest_ms, "{queued_ms} ms of queue at {rate} a millisecond");
+        }
+        assert!(settle(Window::of_updates(0), 100, 25) >= 2500);
+    }
+
     #[test]
     fn a_queue_that_others_keep_does_not_starve_a_rotation() {
         for queued_ms in [20, 100, 1000] {

@@ -52,13 +52,9 @@ fn damage_replaced_records(keys: [usize; 2]) -> Group {
     group
 }
 
-/// A write that only two members can vouch for needs a writer to decide it.
 #[track_caller]
-fn assert_recovers(group: Group) {
-    let writer = group.writer(1);
-    let mut wired = Wired::connect(group, &writer, 0);
-    wired.run(20 * SECOND);
-    let group = wired.group;
+fn assert_recovers(mut group: Group) {
+    group.run(20 * SECOND);
     for member in 0..4 {
         assert!(group.is_voting(member), "{member}");
         assert_eq!([0, 1].map(|key| held(&group, member, key)), [Some(2); 2]);

@@ -1,6 +1,5 @@
 //! What a pass must not miss, and the means by which tests take part in one.
 
-use quorate_protocol::client::Operation;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::State;
@@ -132,18 +131,19 @@ fn orphan(group: &mut Group) {
     assert!(group.is_voting(0));
 }
 
-/// The orphan may be chosen until the minimum ballots have passed it, which takes a ceiling that the peers can
-/// check. If it has replaced one of three accepts, a writer must decide the saved write again.
+/// If the orphan has replaced one of three accepts, a writer must decide the saved write before it spreads further.
 #[test]
 fn a_saved_write_replaces_an_orphan_for_good() {
-    for voters in [0..3, 1..4] {
+    for (voters, has_lost_an_accept) in [(0..3, true), (1..4, false)] {
         let (mut group, writer) = without_repair();
         voters.for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
         orphan(&mut group);
-        let mut wired = Wired::join(group, &writer, 0);
-        wired.perform(1, Operation::put(vec![1]));
-        wired.run(2 * LONG_AGO);
-        let mut group = wired.group;
+        assert_eq!(held(&group, 0, 0), Some(1));
+        if has_lost_an_accept {
+            let mut wired = Wired::join(group, &writer, 0);
+            wired.run(2 * LONG_AGO);
+            group = wired.group;
+        }
         assert!((0..4).all(|member| held(&group, member, 0) == Some(1)));
         group.set_script(|_, _, _| NEVER);
         group.reboot(0);

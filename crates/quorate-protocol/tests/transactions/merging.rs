@@ -83,6 +83,15 @@ fn a_short_lifetime_starves_no_call_that_also_reads_a_deleted_key() {
 
 #[test]
 fn members_that_watch_keys_of_their_own_are_merged_and_fail_alone() {
+    assert_only_these_members_fail(PATIENCE + 50 * MILLISECOND, &[7, 9, 400]);
+}
+
+#[test]
+fn a_put_that_comes_during_a_members_turn_follows_that_member() {
+    assert_only_these_members_fail(100 * MILLISECOND, &[7, 400]);
+}
+
+fn assert_only_these_members_fail(put_after: Micros, failing: &[usize]) {
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
     let mut watch = |key: usize| {
@@ -98,11 +107,12 @@ fn members_that_watch_keys_of_their_own_are_merged_and_fail_alone() {
     // One key changes before its member's read, and another between that and its lock.
     world.put("k7", vec![7]);
     world.hold(|key, ask| key == id(Space::User, b"k9") && ask == Ask::Lock);
-    world.pass(PATIENCE + 50 * MILLISECOND);
+    world.pass(put_after);
     world.put("k9", vec![9]);
+    assert_eq!(world.is_putting("k9"), !failing.contains(&9));
     world.heal();
     for (key, call) in calls.into_iter().enumerate() {
-        assert_eq!(world.wait(call).unwrap().is_none(), [7, 9, 400].contains(&key), "member {key}");
+        assert_eq!(world.wait(call).unwrap().is_none(), failing.contains(&key), "member {key}");
     }
     world.pass(SECOND);
     assert_eq!(["k7", "k8", "k9"].map(|key| world.stored(key).unwrap().bytes[0]), [7, 1, 9]);

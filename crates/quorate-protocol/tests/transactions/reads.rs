@@ -207,13 +207,19 @@ fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
         let others = String::from_iter((0..40 * (turns % 3)).map(|key| format!(" {key}")));
         let gets = first_reads(&world, &format!("document other pointer{others}"));
         let read = client.snapshot_after(world.time + 60 * SECOND, gets, Keep::Value);
+        // One caller puts the two keys by turns, and each put waits for any lock.
+        let mut puts = (1..).flat_map(|value| [("document", value), ("pointer", value)]);
+        let mut delayed = Vec::new();
         for turn in 1..=turns {
-            let is_free = |name: &str| {
-                !world.is_locked(name)
-                    && !world.registers.is_wanted(id(Space::User, name.as_bytes()))
-            };
-            if is_free("document") && is_free("pointer") {
-                ["document", "pointer"].into_iter().for_each(|name| world.put(name, vec![turn]));
+            for _ in 0..2 {
+                if !world.is_putting("document") && !world.is_putting("pointer") {
+                    let (name, value) = puts.next().unwrap();
+                    world.put(name, vec![value]);
+                    delayed.extend(world.is_putting(name).then_some(value));
+                    if name == "pointer" {
+                        break;
+                    }
+                }
             }
             world.fate = Box::new(move |key, _| {
                 let is_slow = key == id(Space::User, b"pointer") && turn % 2 == 1;
@@ -223,7 +229,10 @@ fn a_multi_get_shows_no_later_write_without_an_earlier_one() {
         }
         world.heal();
         let seen = world.wait(read).unwrap();
-        assert_eq!(seen[0].content, seen[2].content, "after {turns} turns");
+        let [document, pointer] =
+            [0, 2].map(|at| seen[at].content.as_ref().map_or(0, |it| it.bytes[0]));
+        let is_between = document == pointer + 1 && delayed.contains(&document);
+        assert!(document == pointer || is_between, "{document} and {pointer} after {turns} turns");
     }
 }
 

@@ -256,11 +256,16 @@ impl World {
     /// A put that takes effect at once, or else as soon as it has its turn and no lock is in its way. It
     /// is left out if an earlier one still waits.
     pub fn put(&mut self, name: &str, value: Vec<u8>) {
-        let key = id(Space::User, name.as_bytes());
-        if !self.started.iter().any(|(_, it)| (it.writer, it.id) == (PUTTER as u64, key)) {
+        if !self.is_putting(name) {
             self.start(PUTTER, name, put(name, value, None));
             while self.step_all(|running| running.writer == PUTTER as u64) {}
         }
+    }
+
+    /// Whether such a put still waits.
+    pub fn is_putting(&self, name: &str) -> bool {
+        let key = id(Space::User, name.as_bytes());
+        self.started.iter().any(|(_, it)| (it.writer, it.id) == (PUTTER as u64, key))
     }
 
     /// Gives a key a plaintext that no client writes.

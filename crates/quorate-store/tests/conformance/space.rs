@@ -6,6 +6,7 @@ mod upgraded;
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
@@ -99,11 +100,23 @@ fn the_spare_makes_way_on_a_full_disk() {
     });
 }
 
+/// Makes a commit of these keys, with values of this length.
+type Load = fn(&mut Author, Range<u64>, usize) -> Commit;
+
 #[test]
 fn the_log_stays_within_half_again_of_its_records() {
+    assert_stays_within_half_again(|author, keys, length| writes(author, keys, length));
+}
+
+#[test]
+fn the_log_stays_within_half_again_while_an_earlier_releases_records_are_overwritten() {
+    assert_stays_within_half_again(puts);
+}
+
+fn assert_stays_within_half_again(load: Load) {
     const KEYS: u64 = 4096;
     const VALUE: usize = 300;
-    let (dir, author) = (tempfile::tempdir().unwrap(), Author::default());
+    let (dir, mut author) = (tempfile::tempdir().unwrap(), Author::default());
     let small = Options { min_segment_bytes: 64 << 10, slack_percent: 0, ..options() };
     let (mut store, mut model) = (quorate_store::open(&dir, small).unwrap(), Model::default());
     let size = || {
@@ -113,7 +126,7 @@ fn the_log_stays_within_half_again_of_its_records() {
     };
     let budget = KEYS * (VALUE as u64 + 300);
     for start in (0..KEYS).step_by(64) {
-        model.commit(&mut store, &writes(&author, start..start + 64, VALUE + 44));
+        model.commit(&mut store, &load(&mut author, start..start + 64, VALUE + 44));
     }
     assert!(size() <= budget);
     for _ in 0..500 {
@@ -211,7 +224,8 @@ fn load(store: &mut Opened, model: &mut Model, author: &mut Author) -> u64 {
 
 /// Like [`puts`], in the form that replicas write. A record over another also logs an erasure.
 fn writes(author: &Author, keys: impl IntoIterator<Item = u64>, length: usize) -> Commit {
-    let writes = author.writes(keys.into_iter().map(|key| (key, author.header(1, None), length)));
+    let writes = author
+        .writes(keys.into_iter().map(|key| (key, author.header(author.counter + 1, None), length)));
     Commit { updates: finals(writes), ..Commit::default() }
 }
 
@@ -221,18 +235,27 @@ fn essential(commit: Commit) -> Commit {
 
 #[test]
 fn random_overwrites_go_on_when_the_records_take_four_fifths_of_the_disk() {
+    overwrite_four_fifths(6600, |author, keys, length| writes(author, keys, length), 300);
+}
+
+/// A write has a longer header than a record, so these have shorter values, and take as much room.
+#[test]
+fn random_overwrites_go_on_when_an_earlier_releases_records_take_four_fifths_of_the_disk() {
+    overwrite_four_fifths(7312, puts, 268);
+}
+
+fn overwrite_four_fifths(keys: u64, load: Load, length: usize) {
     on_a_small_disk("size=4m", |disk| {
-        let (dir, author) = (disk.join("store"), Author::default());
+        let (dir, mut author) = (disk.join("store"), Author::default());
         let (mut store, mut model) = (open_with_small_segments(&dir), Model::default());
-        let keys = 6600;
         for start in (0..keys).step_by(16) {
-            model.commit(&mut store, &writes(&author, start..start + 16, 300));
+            model.commit(&mut store, &load(&mut author, start..start + 16, 300));
         }
         // Summaries count only once they are written.
         eventually(|| store.reader.stats().disk_bytes > (4 << 20) * 4 / 5);
         for _ in 0..3 * keys / 16 {
             let picked = rand::seq::index::sample(&mut rand::rng(), keys as usize, 16);
-            model.commit(&mut store, &writes(&author, picked.iter().map(|n| n as u64), 300));
+            model.commit(&mut store, &writes(&author, picked.iter().map(|n| n as u64), length));
         }
         model.check(&store.reader);
     });

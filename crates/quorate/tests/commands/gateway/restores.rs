@@ -6,7 +6,7 @@ use std::thread;
 
 use rustix::process::Signal;
 
-use super::{Gateway, Peer};
+use super::{Gateway, Peer, patient_gateway};
 use crate::harness::{Dev, eventually, freeze, signal};
 use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
 
@@ -20,52 +20,74 @@ fn insist(peer: &mut Peer, command: &str) -> String {
     reply
 }
 
-#[test]
-fn a_watch_notices_a_write_that_follows_a_restore() {
+/// `deposit` is erased by the restore, and `withdrawal` follows it.
+fn assert_a_watch_notices(deposit: &str, withdrawal: &str) {
     let mut dev = Dev::start("--gateways 0");
-    let gateways = ["first.log", "second.log"].map(|log| Gateway::with(&dev, log, ""));
+    let gateways = ["first", "second"].map(|name| patient_gateway(&dev, name, ""));
     let [mut watcher, mut other] = gateways.each_ref().map(|it| Peer::connect(it.address));
     insist(&mut other, "SET balance 100");
     with_each_disk(&mut dev, copy);
-    insist(&mut other, "SET balance 1000");
+    insist(&mut other, "GET balance");
+    assert!(!other.ask(deposit).starts_with('-'));
     insist(&mut watcher, "GET balance");
     assert_eq!([watcher.ask("WATCH balance"), watcher.ask("GET balance")], ["+OK", "1000"]);
 
     with_each_disk(&mut dev, restore);
     assert_eq!(insist(&mut other, "GET balance"), "100");
-    insist(&mut other, "SET balance 0");
+    assert!(!other.ask(withdrawal).starts_with('-'));
     insist(&mut Peer::connect(gateways[0].address), "SET another 0");
     assert_eq!([watcher.ask("MULTI"), watcher.ask("SET balance 999")], ["+OK", "+QUEUED"]);
     assert_eq!(watcher.ask("EXEC"), "*-1");
+    assert_eq!(insist(&mut other, "GET balance"), "0");
 }
 
+#[test]
+fn a_watch_notices_a_write_that_follows_a_restore() {
+    assert_a_watch_notices("SET balance 1000", "SET balance 0");
+}
+
+#[test]
+fn a_watch_notices_an_update_that_follows_a_restore() {
+    assert_a_watch_notices("INCRBY balance 900", "DECRBY balance 100");
+}
+
+/// The pause must meet an update between its two phases, which nearly every round does.
 #[test]
 fn an_update_that_was_in_flight_at_a_restore_replaces_no_later_write() {
     const MILLION: u64 = 1_000_000;
     let mut dev = Dev::start("--gateways 0");
-    let [first, second] = ["first.log", "second.log"].map(|log| Gateway::with(&dev, log, ""));
-    let (mut peer, keys, stop) = (Peer::connect(second.address), 0..48, AtomicBool::new(false));
+    let first = patient_gateway(&dev, "first", "");
+    let second = Gateway::with(&dev, "second.log", "");
+    let mut peer = Peer::connect(second.address);
     let value = |peer: &mut Peer, key| insist(peer, &format!("GET {key}")).parse().unwrap_or(0);
-    with_each_disk(&mut dev, copy);
-    thread::scope(|scope| {
-        for key in keys.clone() {
-            let (mut counter, stop) = (Peer::connect(first.address), &stop);
-            scope.spawn(move || {
-                let increments = (0..MILLION / 10).take_while(|_| !stop.load(Relaxed));
-                increments.for_each(|_| drop(counter.ask(&format!("INCR {key}"))));
-            });
-        }
-        eventually("the counters leave the copy behind", || value(&mut peer, 0) > 20);
-        first.freeze();
-        stop.store(true, Relaxed);
-        with_each_disk(&mut dev, restore);
-        for key in keys.clone() {
-            insist(&mut peer, &format!("SETTLE {key}"));
-            insist(&mut peer, &format!("SET {key} {MILLION}"));
-        }
-        signal(first.process.0.id(), Signal::CONT);
-    });
-    assert_eq!(keys.filter(|key| value(&mut peer, *key) < MILLION).count(), 0);
+    for round in 0..8 {
+        let (keys, stop) = (24 * round..24 * (round + 1), AtomicBool::new(false));
+        thread::scope(|scope| {
+            for key in keys.clone() {
+                let (mut counter, stop) = (Peer::connect(first.address), &stop);
+                scope.spawn(move || {
+                    let increments = (0..MILLION / 10).take_while(|_| !stop.load(Relaxed));
+                    increments.for_each(|_| drop(counter.ask(&format!("INCR {key}"))));
+                });
+            }
+            let mut last = || value(&mut peer, keys.end - 1);
+            eventually("the counters run", || last() > 0);
+            with_each_disk(&mut dev, copy);
+            let copied = last();
+            eventually("the counters leave the copy behind", || last() > copied + 50);
+            first.freeze();
+            stop.store(true, Relaxed);
+            with_each_disk(&mut dev, restore);
+            for key in keys.clone() {
+                insist(&mut peer, &format!("SETTLE {key}"));
+                insist(&mut peer, &format!("SET {key} {MILLION}"));
+            }
+            signal(first.process.0.id(), Signal::CONT);
+        });
+        thread::sleep(std::time::Duration::from_secs(1));
+        let lost = keys.filter(|key| value(&mut peer, *key) < MILLION).count();
+        assert_eq!(lost, 0, "in round {round}");
+    }
 }
 
 /// The gateway saw these transactions end, in the history that the restore erased.
