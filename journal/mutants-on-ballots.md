@@ -28,6 +28,8 @@ Five more that passed the schedules now name an existing test that catches them.
 
 ## Still not caught
 
+All of these were caught in [a later whole run](whole-run-of-mutants.md).
+
 | Mutants | What is known |
 |---|---|
 | `superseded-peer-counts`, `one-pass-from-everyone`, `recovery-ignores-old-group` | They now break only the merge of facts, such as revocations. Passes have their own rules for writes |

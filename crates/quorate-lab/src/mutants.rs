@@ -63,6 +63,9 @@ pub struct Args {
     /// How many simulations to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Only checks that the source compiles with every mutant in it.
+    #[arg(long)]
+    check: bool,
 }
 
 /// The mutants of every area in the source at `root`, by name.
@@ -217,6 +220,15 @@ impl Workshop {
         Ok(Self { root, threads, passed: BTreeSet::new() })
     }
 
+    /// An edit may apply, and yet be no expression or have the wrong type.
+    fn check(&self) -> anyhow::Result<()> {
+        let mut command = self.cargo("check");
+        let checked =
+            command.args(["--workspace", "--config=profile.release.opt-level=0"]).output()?;
+        ensure!(checked.status.success(), "{}", String::from_utf8_lossy(&checked.stderr));
+        Ok(())
+    }
+
     fn build_simulator(&self) -> anyhow::Result<()> {
         let built = self.cargo("build").arg("--package=quorate-lab").output()?;
         ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
@@ -302,6 +314,9 @@ impl Args {
         mutants.retain(|name, _| self.names.is_empty() || self.names.contains(name));
         let threads = self.threads.map_or_else(thread::available_parallelism, Ok)?;
         let mut copy = Workshop::new(&self.source, threads)?;
+        if self.check {
+            return copy.check();
+        }
         let mut escaped = Vec::new();
         let mut report = |name: &String, catch: Option<String>| match catch {
             Some(catch) => println!("caught   {name:<28} {catch}"),

@@ -135,6 +135,18 @@ fn a_key_that_a_writer_has_seen_expire_never_comes_back() -> Result<(), Error> {
     Ok(())
 }
 
+/// Only a write ends an earlier one of unknown outcome.
+#[test]
+fn an_expire_that_changes_nothing_still_writes() -> Result<(), Error> {
+    let cluster = TestCluster::start(1);
+    let client = cluster.client();
+    client.put("k", "value").wait()?;
+    let before = client.watch("k").wait()?;
+    assert!(futures_executor::block_on(client.expire("k", None))?);
+    assert_ne!(client.watch("k").wait()?, before);
+    Ok(())
+}
+
 #[test]
 fn a_wrong_clock_expires_nothing_early_and_serves_nothing_late() -> Result<(), Error> {
     let (cluster, set_leads) = skewed_cluster();

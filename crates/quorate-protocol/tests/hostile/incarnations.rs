@@ -45,6 +45,16 @@ fn a_lost_disk_is_still_lost_after_a_reboot() {
 }
 
 #[test]
+fn a_restart_does_not_end_a_merge() {
+    let mut group = parted();
+    group.reboot(0);
+    group.run(SECOND);
+    group.restart(0);
+    group.run(SECOND);
+    assert!(!group.is_voting(0));
+}
+
+#[test]
 fn a_disk_that_is_behind_its_marker_does_not_vote() {
     let mut group = parted();
     let (writer, copy) = (group.writer(1), group.disks[0].copy());

@@ -75,3 +75,25 @@ fn until_a_change_ends_a_merge_needs_the_old_group_too() {
     let wait = group.replicas[0].status().wait.expect("it has merged from the new group alone");
     assert_eq!(wait.missing, [NodeId(4), NodeId(5)]);
 }
+
+/// Member 3 is new in a switch. If that has had a swap, a disk has left with what it held.
+#[test]
+fn a_member_that_was_swapped_in_counts_as_a_lost_disk() {
+    for has_swap in [false, true] {
+        let mut group = Group::new();
+        let mut next = group.map.draft_next();
+        next.nodes.insert(NodeId(4), server(4));
+        let mut previous = next.layout.clone();
+        previous.groups.insert(0, vec![group.node(0), group.node(1), group.node(2), NodeId(4)]);
+        (next.phase, next.next_node) = (Phase::Switching { previous, since: next.epoch() }, 5);
+        group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+        install(&mut group, next);
+        if has_swap {
+            let next = group.map.draft_next();
+            install(&mut group, next);
+        }
+        group.wipe(0);
+        group.run(SECOND);
+        assert_eq!(group.replicas[0].status().wait.unwrap().needs_salvage, has_swap);
+    }
+}

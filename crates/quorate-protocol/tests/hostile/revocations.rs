@@ -122,3 +122,12 @@ fn known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_memb
     (0..4).for_each(|member| group.restart(member));
     eras::revoke_for_good(&mut group, 1..4, &writer.sibling(key(77)));
 }
+
+#[test]
+fn a_new_session_is_told_of_a_revocation_that_no_charter_lists() {
+    let (mut group, thief) = revoked_then_rebuilt();
+    group.run(SECOND);
+    let caller = thief.sibling(key(77)).connect(&mut group, 0);
+    let is_told = |it: &Reply| matches!(it, Reply::Revocations(all) if all.len() == 1);
+    assert!(group.replies(caller).iter().any(is_told));
+}

@@ -364,3 +364,19 @@ fn a_writer_does_not_wait_out_a_long_turn_of_its_own() {
         assert_eq!(later, if waits { Queued } else { Promised });
     }
 }
+
+/// The minimum passes the ballot of its predecessor, which brings the key up for review.
+#[test]
+fn a_final_top_above_the_minimum_still_refuses_lower_ballots() {
+    let mut rig = Rig::new();
+    for counter in [5, 9] {
+        assert!(rig.accept(at(counter)));
+        rig.commit();
+    }
+    assert!(rig.acceptor.make_final(ID, at(9).rank().fingerprint));
+    rig.commit();
+    rig.acceptor.raise_minimum(ballot(7));
+    rig.notices();
+    assert_eq!(rig.acceptor.durable_top(&ID).map(|it| it.rank), Some(at(9).rank()));
+    assert!(!rig.accept(at(8)));
+}

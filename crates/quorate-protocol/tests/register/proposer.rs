@@ -274,3 +274,15 @@ fn a_call_whose_trail_is_gone_ends_though_members_decline_a_read_beside_another_
     }
     panic!("the call holds its key until its deadline");
 }
+
+/// That member could still accept a lower ballot.
+#[test]
+fn an_answer_to_a_read_is_no_promise() {
+    let (mut rig, top) = (Rig::new(Goal::Update), stored(5, false));
+    let answer = || shown(&top, State::Final, true);
+    (0..2).for_each(|member| rig.verdict(member, Verdict::Promised, Some(answer())));
+    rig.tell(2, Tell::Shown(Round(99), answer()));
+    assert!(rig.offer().is_none());
+    rig.verdict(2, Verdict::Promised, Some(answer()));
+    assert!(rig.offer().is_some());
+}

@@ -208,3 +208,16 @@ fn a_copy_follows_no_transaction_that_found_its_key_expired() {
     assert!(world.is_locked("lease"));
     assert_eq!(Copy::of(&world).has(&mut world, "lease", World::heal), Some(false));
 }
+
+#[test]
+fn a_copy_stays_open_while_a_slower_right_clock_could_renew_a_key_that_it_lacks() {
+    let mut world = World::new();
+    let (_writer, deadline) = (world.client(true, PATIENCE), world.time + SECOND);
+    world.start(0, "lease", put("lease", vec![1], Some(deadline)));
+    world.finish().unwrap();
+    world.time = deadline + MILLISECOND;
+    let Copy(mut decisions, _) = Copy::of(&world);
+    assert!(decisions.has_passed(deadline) && decisions.doubt() > 0);
+    decisions.go_on(Times { earlier: deadline + SECOND, later: deadline + SECOND });
+    assert_eq!(decisions.doubt(), 0);
+}

@@ -2,11 +2,11 @@
 
 use quorate_protocol::client::{Decision, Operation, Write};
 use quorate_protocol::composite::PATIENCE;
-use quorate_protocol::envelope::Content;
+use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::error::ErrorKind;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
-use crate::world::{Ask, Fate, World, declare};
+use crate::world::{Ask, Fate, World, declare, id};
 
 /// It is longer than a call's timeout.
 const LONG_PATIENCE: Micros = 5 * SECOND;
@@ -49,6 +49,8 @@ fn a_lock_that_lands_after_its_owner_gave_up_holds_nobody_up() {
     world.fate = Box::new(move |_, ask| first.take_if(|_| ask == Ask::Lock).unwrap_or(Fate::Runs));
     world.wait(world.set(&owner, "a", (1, None))).unwrap_err();
     world.pass(2 * SECOND);
+    // A promise alone would leave a lock that a few members have accepted.
+    assert!(world.top(id(Space::User, b"a")).ballot.counter > 0, "the rollback wrote nothing");
     world.adopt();
     assert!(!world.is_locked("a"));
     world.wait(world.set(&other, "a", (2, None))).unwrap();

@@ -2,7 +2,7 @@
 
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::Held;
-use quorate_protocol::formats::bounds::State::Final;
+use quorate_protocol::formats::bounds::State::{Accepted, Final};
 use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, Wanted, run_digest};
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::record::Id;
@@ -80,7 +80,8 @@ fn a_lookup_confirms_only_final_tops() {
     let expected = Some(vec![run_digest(&[open.writes()[0].rank().fingerprint])]);
     let reply =
         bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(20).id], expected });
-    assert_ne!(reply.body, Body::Answers(vec![None], Vec::new()));
+    let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
+    assert_eq!(runs, [Some(vec![(open.writes()[0].rank(), Accepted)])]);
 }
 
 #[test]

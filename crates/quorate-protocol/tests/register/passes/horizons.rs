@@ -47,6 +47,20 @@ fn it_endorses_only_what_all_members_claimed_a_grace_ago() {
     assert_eq!(endorsed(&mut bench).unwrap().watermark, ballot(20));
 }
 
+/// Its slots came from a group that was restored, of which it knows nothing.
+#[test]
+fn a_lost_disk_merges_from_peers_whose_horizons_have_passed_a_restore() {
+    for (restored, is_over) in [(10, true), (18, false)] {
+        let mut bench = super::merges::merging(Condition::Lost, [Condition::Voting; 3]);
+        bench.each(PEERS, |peer| peer.stance.restored = ballot(restored));
+        bench.peer(1).stance.restored.counter += 1;
+        bench.peer(2).stance.restored.counter -= 1;
+        bench.show_horizon(PEERS, ballot(15), 9);
+        bench.run_for(5 * SECOND);
+        assert_eq!(bench.member.votes(), is_over);
+    }
+}
+
 #[test]
 fn a_claim_lasts_only_for_its_incarnation() {
     let mut bench = claimed_by(PEERS);
@@ -270,12 +284,15 @@ fn a_peer_counts_only_once_the_member_knows_what_it_may_have_dropped() {
 
 #[test]
 fn a_horizon_from_before_a_swap_is_taken_during_the_change_and_after_it() {
-    for is_changing in [true, false] {
+    // After two swaps too few of its signers are members for their word to do.
+    for (is_changing, swapped) in [(true, 3..4), (false, 3..4), (true, 2..4)] {
         let mut bench = claimed_by([]);
         let mut group = bench.member.group.clone();
         let mut old_owners = group.scope.clone();
-        (group.scope.members[3].1, old_owners.members[3].1) =
-            (server(8).public(), server(9).public());
+        for at in swapped {
+            group.scope.members[at].1 = server((5 + at) as _).public();
+            old_owners.members[at].1 = server((7 + at) as _).public();
+        }
         group.other_scopes.extend(is_changing.then_some(old_owners));
         bench.member.regroup(group);
         bench.show_horizon([1], ballot(15), 9);

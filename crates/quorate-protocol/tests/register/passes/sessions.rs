@@ -141,6 +141,23 @@ fn a_merge_waits_for_a_slow_voter_rather_than_ask_all_again() {
     assert_eq!((bench.member.votes(), lookups(&mut bench)), (true, 1));
 }
 
+/// Peer 2 votes, but its minimum ballot is too low for its answer to count.
+#[test]
+fn a_voter_waits_for_a_slow_peer_if_a_quick_ones_answer_does_not_count() {
+    let mut bench = Bench::new();
+    bench.seal([1, 3], 5);
+    bench.run();
+    assert_eq!(bench.watermark(), ballot(5));
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.peer(3).ignores = is_lookup;
+    bench.seal([1, 3], 20);
+    bench.reconnect(1);
+    bench.run_for(150 * MILLISECOND);
+    bench.peer(3).ignores = |_| false;
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(10)), Final), 1));
+}
+
 /// Peer 2 hides a saved write. Peer 1's listing leaves the key out, and ends while the
 /// lookup still waits for peers 2 and 3.
 #[test]

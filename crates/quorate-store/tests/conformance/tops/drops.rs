@@ -11,7 +11,7 @@ use quorate_protocol::map::SlotSet;
 use quorate_protocol::storage::writes::{Dead, WriteStore};
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::SECOND;
-use quorate_store::{CommitError, Options};
+use quorate_store::{CommitError, Opened, Options};
 
 use super::model::Tops;
 use super::{
@@ -98,17 +98,28 @@ fn later_orders_find_the_tops_that_earlier_ones_left() {
     assert_eq!(model.tops.len(), 200);
 }
 
+/// Keeps the log's turn for long enough that a scan gets to its next step, and waits there.
+fn commit_slowly(store: &mut Opened, model: &mut Tops, commit: &Commit) {
+    let mark = || {
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        Ok(())
+    };
+    store.writer.commit(commit, mark).unwrap();
+    model.apply(commit);
+}
+
 /// Each round's scan races with commits that write the keys again, and with compaction.
 #[test]
 fn a_drop_spares_the_write_that_replaces_a_dead_top() {
     let (dir, mut model) = (tempfile::tempdir().unwrap(), Tops::default());
     let mut store = open(dir.path());
     for round in 1..60 {
-        let again = [0, 1, 2].map(|part| values(20 * part..20 * (part + 1), 10 * round + 6));
+        let again =
+            Vec::from_iter((0..6).map(|part| values(10 * part..10 * (part + 1), 10 * round + 6)));
         model.commit(&mut store, &storing(tombstones(0..100, 10 * round as u32), State::Final));
         model.commit(&mut store, &dropping(dead_at(10 * round + 5)));
         for writes in again {
-            model.commit(&mut store, &storing(writes, State::Accepted));
+            commit_slowly(&mut store, &mut model, &storing(writes, State::Accepted));
         }
         model.settle(&store.reader);
     }
@@ -120,12 +131,12 @@ fn a_drop_spares_the_write_that_replaces_a_dead_top() {
 fn a_scan_drops_nothing_under_an_order_that_has_been_replaced() {
     let (image, model, _) = deleted();
     let restored = storing(tombstones(500..510, 10), State::Final);
-    for _ in 0..10 {
+    for round in 0..20 {
         let dir = image.restore();
         let (mut store, mut model) = (open(dir.path()), model.clone());
-        model.commit(&mut store, &dropping(dead_at(20)));
-        model.commit(&mut store, &dropping(dead_at(5)));
-        model.commit(&mut store, &restored);
+        (0..=round % 5).for_each(|_| commit_slowly(&mut store, &mut model, &dropping(dead_at(20))));
+        commit_slowly(&mut store, &mut model, &dropping(dead_at(5)));
+        commit_slowly(&mut store, &mut model, &restored);
         model.commit(&mut store, &storing(tombstones([600], 1), State::Final));
         model.commit(&mut store, &dropping(dead_at(5)));
         eventually(|| store.reader.entry(&key(600)).is_none());
