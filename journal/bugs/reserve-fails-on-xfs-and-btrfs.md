@@ -28,3 +28,11 @@ An empty file, `reserve.short`, now remembers that state until the reserve has b
 
 A later run of the tester's script left one server dead after the reboot. An open writes the last frame again, in case its sync had failed, and Btrfs needs new space for that. The frame is usually tiny, so the first two tries to repeat it passed.
 With servers killed amid large writes, one, three and four of them failed to start in the next three runs. That write now borrows from the reserve too. `an_open_that_finds_no_space_draws_on_the_reserve` failed before. It costs nothing on a disk with room.
+
+## Cutting the reserve freed nothing on Btrfs
+
+Once they started, a delete was refused in five of nine such runs, with 13 MiB of each reserve gone. The first suspect was the larger overdraft of a lone namespace, but ext4 passed three of three. Btrfs frees an extent only when all of it is unused, and the reserve had
+a few large ones. So a commit cut off ever more of the file, and gained nothing. The reserve is now allocated 256 KiB at a time, and six of six runs passed. That costs a call for each 256 KiB.
+`the_reserve_is_taken_in_small_extents` counts the calls. It was not run without the fix.
+
+**What is left.** A reserve that an earlier release made keeps its large extents, unless the file is deleted while the replica is stopped. And one replica exited when a commit found no space on Btrfs, probably since cutting its frame off found none either. That was not repeated or fixed.

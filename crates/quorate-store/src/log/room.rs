@@ -23,6 +23,8 @@ use crate::directory::Directory;
 use crate::name::{RESERVE, SHORT_RESERVE, SPARE};
 
 const PAGE: u64 = 4096;
+/// The reserve grows by this much at a time, since Btrfs frees no part of an extent before all of it.
+const EXTENT: u64 = 256 << 10;
 
 /// Who wants space, which decides how much of the reserve they may take.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -332,7 +334,9 @@ impl Room {
         // XFS wants all of a range free, even what the file has already. But a copy of the file may have holes.
         let before = file.metadata()?;
         let solid = if before.blocks() * 512 >= before.len() { before.len() } else { 0 };
-        let allocated = allocate(file, solid.min(length - PAGE), length);
+        let allocated = (solid.min(length - PAGE)..length)
+            .step_by(EXTENT as usize)
+            .try_for_each(|start| allocate(file, start, length.min(start + EXTENT)));
         self.lacks_fallocate |= allocated.as_ref().is_err_and(is_unsupported);
         // A failure may have allocated a part.
         let found = file.metadata()?;

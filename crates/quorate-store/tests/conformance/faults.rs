@@ -113,6 +113,21 @@ fn an_open_that_finds_no_space_draws_on_the_reserve() {
     }
 }
 
+/// Each call makes one extent on Btrfs, and cutting off a part of one frees nothing.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn the_reserve_is_taken_in_small_extents() {
+    if let Some(dir) = child_dir() {
+        return drop(quorate_store::open(&dir, Default::default()).unwrap());
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-e", "trace=fallocate"]).arg(std::env::current_exe().unwrap());
+    let trace = as_child(&mut strace, dir.path()).output().unwrap().stderr;
+    let calls = String::from_utf8_lossy(&trace).matches("fallocate(").count() as u64;
+    assert!(calls << 18 >= fs::metadata(dir.path().join(RESERVE)).unwrap().len(), "{calls} calls");
+}
+
 /// XFS wants the whole of a range free, even the part that the file has already.
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
