@@ -43,4 +43,4 @@ A thief whose revocation was erased is shut out up to a second later, unless the
 
 ## What was run
 
-The tester's four scripts each passed three times after the fix, as did their controls. The directed schedules passed, and so did seeds 0..1200 with `--eras` but for 899. That one has no restore, and had stalled before this change.
+The tester's four scripts each passed three times after the fix, as did their controls. The one with a wiped server failed on 0.4.0, for 50 of 50 writes. The directed schedules passed, and so did seeds 0..1200 with `--eras` but for 899. That one has no restore, and had stalled before this change.

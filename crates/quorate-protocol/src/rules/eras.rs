@@ -119,10 +119,13 @@ impl Eras {
     /// Whether anybody's signature counts at `ballot`.
     pub(crate) fn admit(&self, ballot: Ballot) -> bool {
         // A restore or a salvage may have undone the rotation that left those records behind.
-        let is_void = ballot.form == Form::Record
-            && ballot.era < self.charter.records_from
-            && self.recoveries.is_empty();
+        let is_void = self.is_left_behind(ballot) && self.recoveries.is_empty();
         ballot.era <= self.latest() && !is_void
+    }
+
+    /// Whether a rotation before 0.4.0 has voided the records at `ballot`.
+    pub(crate) fn is_left_behind(&self, ballot: Ballot) -> bool {
+        ballot.form == Form::Record && ballot.era < self.charter.records_from
     }
 
     /// Whether 2f+1 votes for a write at `ballot` still show that it is chosen.

@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use quorate_protocol::client::Operation;
-use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::era::Charter;
 use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Request;
 
 use crate::eras::{self, revoke_for_good, second_era};
 use crate::group::{Group, NEVER, id, key};
@@ -45,8 +47,12 @@ fn update_after(writes: &[(u8, Range<usize>, &'static str)]) -> Option<Vec<u8>> 
     eras::tell(&mut group, 0..4, &erased);
     group.set_script(|_, _, _| MILLISECOND);
     group.run(30 * SECOND);
+    update(group, &kept)
+}
 
-    let mut wired = Wired::join(group, &kept, 0);
+/// What an update of the first key finds, while member 3 is slow.
+fn update(group: Group, writer: &Writer) -> Option<Vec<u8>> {
+    let mut wired = Wired::join(group, writer, 0);
     wired.up.speeds[3] = 0;
     wired.submit(1, Operation::update(|_| Some("updated".into())));
     wired.run(SECOND);
@@ -118,4 +124,20 @@ fn a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers() {
     group.run(SECOND);
     eras::tell(&mut group, 0..1, &restore);
     assert!(store(&mut group, &writer, 0..1, "taken"));
+}
+
+/// The rotation was made before 0.4.0. Member 0 lies, and the restore is another group's.
+#[test]
+fn a_recovery_lets_no_liar_plant_a_record_that_an_old_rotation_has_voided() {
+    let mut group = Group::new();
+    let (kept, thief, restore) = (group.writer(1), thief(&group), recovery(&group, 1, RESTORED));
+    (0..4).for_each(|member| assert!(write(&mut group, &thief, member, put(0, 1))));
+    let rotated = eras::rotation(&group, 2, &[kept.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from: Era(2), ..rotated });
+    [Request::Era(rotated), restore].iter().for_each(|it| order(&mut group, it));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    group.disks[0].plant(thief.sign(item(id(1), ballot, "stolen")));
+    group.restart(0);
+    group.run(SECOND / 10);
+    assert_eq!(update(group, &kept), None);
 }

@@ -100,7 +100,7 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
     }
 
     fn is_void(&self, signer: &PublicKey, ballot: Ballot) -> bool {
-        !self.cx.eras.may_sign(signer, ballot)
+        !self.cx.eras.may_sign(signer, ballot) || self.cx.eras.is_left_behind(ballot)
     }
 
     fn has_ended(&self, signer: &PublicKey) -> bool {
