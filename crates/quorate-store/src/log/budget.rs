@@ -13,8 +13,8 @@ use super::summary;
 const MAX_UNUSED: f64 = 1.2;
 /// The rest of the half is for the unfilled part of the newest segment, the spare, and the rounding
 /// of sizes.
-const DUE: f64 = 1.40;
-const OVERDUE: f64 = 1.42;
+const DUE: f64 = 1.36;
+const OVERDUE: f64 = 1.38;
 /// How many bytes must stay free for each byte of slack.
 const FREE_PER_SLACK: u64 = 3;
 
