@@ -1,6 +1,7 @@
 //! Gateways that run on while their group's disks are restored. They get there before
 //! `cluster restore` does.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
@@ -8,7 +9,7 @@ use rustix::process::Signal;
 
 use super::{Gateway, Peer, patient_gateway};
 use crate::harness::{Dev, eventually, freeze, signal};
-use crate::rotation::restores::{copy, end_restore, restore, with_each_disk};
+use crate::rotation::restores::{copy, end_restore, restore, restore_all, with_each_disk};
 
 /// Repeats a command that is harmless to apply twice, until it succeeds.
 fn insist(peer: &mut Peer, command: &str) -> String {
@@ -51,41 +52,66 @@ fn a_watch_notices_an_update_that_follows_a_restore() {
     assert_a_watch_notices("INCRBY balance 900", "DECRBY balance 100");
 }
 
-/// The pause must meet an update between its two phases, which nearly every round does.
+/// Pauses `first` while it increments `keys`, restores the disks, and sets each key through `second`. Returns how
+/// many of those writes are lost once `first` has gone on.
+fn count_lost_writes(
+    dev: &mut Dev,
+    [first, second]: &[Gateway; 2],
+    keys: Range<u32>,
+    [while_counting, restore]: [fn(&mut Dev); 2],
+) -> usize {
+    const MILLION: u64 = 1_000_000;
+    let (mut peer, stop) = (Peer::connect(second.address), AtomicBool::new(false));
+    let value = |peer: &mut Peer, key| insist(peer, &format!("GET {key}")).parse().unwrap_or(0);
+    thread::scope(|scope| {
+        for key in keys.clone() {
+            let (mut counter, stop) = (Peer::connect(first.address), &stop);
+            scope.spawn(move || {
+                let increments = (0..MILLION / 10).take_while(|_| !stop.load(Relaxed));
+                increments.for_each(|_| drop(counter.ask(&format!("INCR {key}"))));
+            });
+        }
+        let mut last = || value(&mut peer, keys.end - 1);
+        eventually("the counters run", || last() > 0);
+        while_counting(dev);
+        let copied = last();
+        eventually("the counters leave the copy behind", || last() > copied + 50);
+        first.freeze();
+        stop.store(true, Relaxed);
+        restore(dev);
+        for key in keys.clone() {
+            insist(&mut peer, &format!("SETTLE {key}"));
+            insist(&mut peer, &format!("SET {key} {MILLION}"));
+        }
+        signal(first.process.0.id(), Signal::CONT);
+    });
+    thread::sleep(std::time::Duration::from_secs(1));
+    keys.filter(|key| value(&mut peer, *key) < MILLION).count()
+}
+
 #[test]
 fn an_update_that_was_in_flight_at_a_restore_replaces_no_later_write() {
-    const MILLION: u64 = 1_000_000;
     let mut dev = Dev::start("--gateways 0");
-    let first = patient_gateway(&dev, "first", "");
-    let second = Gateway::with(&dev, "second.log", "");
-    let mut peer = Peer::connect(second.address);
-    let value = |peer: &mut Peer, key| insist(peer, &format!("GET {key}")).parse().unwrap_or(0);
+    let gateways = ["first.log", "second.log"].map(|log| Gateway::with(&dev, log, ""));
+    with_each_disk(&mut dev, copy);
+    let steps = [|_: &mut _| {}, |dev: &mut _| with_each_disk(dev, restore)];
+    assert_eq!(count_lost_writes(&mut dev, &gateways, 0..48, steps), 0);
+}
+
+/// These copies are taken under load, and restored as the manual says. The pause must meet an update between its
+/// two phases, which nearly every round does.
+#[test]
+fn updates_that_were_in_flight_at_repeated_restores_replace_no_later_write() {
+    let mut dev = Dev::start("--gateways 0");
+    let gateways = [patient_gateway(&dev, "first", ""), Gateway::with(&dev, "second.log", "")];
     for round in 0..8 {
-        let (keys, stop) = (24 * round..24 * (round + 1), AtomicBool::new(false));
-        thread::scope(|scope| {
-            for key in keys.clone() {
-                let (mut counter, stop) = (Peer::connect(first.address), &stop);
-                scope.spawn(move || {
-                    let increments = (0..MILLION / 10).take_while(|_| !stop.load(Relaxed));
-                    increments.for_each(|_| drop(counter.ask(&format!("INCR {key}"))));
-                });
-            }
-            let mut last = || value(&mut peer, keys.end - 1);
-            eventually("the counters run", || last() > 0);
-            with_each_disk(&mut dev, copy);
-            let copied = last();
-            eventually("the counters leave the copy behind", || last() > copied + 50);
-            first.freeze();
-            stop.store(true, Relaxed);
-            with_each_disk(&mut dev, restore);
-            for key in keys.clone() {
-                insist(&mut peer, &format!("SETTLE {key}"));
-                insist(&mut peer, &format!("SET {key} {MILLION}"));
-            }
-            signal(first.process.0.id(), Signal::CONT);
-        });
-        thread::sleep(std::time::Duration::from_secs(1));
-        let lost = keys.filter(|key| value(&mut peer, *key) < MILLION).count();
+        let keys = 24 * round..24 * (round + 1);
+        let lost = count_lost_writes(
+            &mut dev,
+            &gateways,
+            keys,
+            [|dev| with_each_disk(dev, copy), restore_all],
+        );
         assert_eq!(lost, 0, "in round {round}");
     }
 }
