@@ -200,6 +200,27 @@ fn a_newcomer_waits_for_no_writer_while_too_few_of_the_old_group_vote() {
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
 }
 
+/// Restored members show their final tops as accepted, and the accepts of those that stay don't count.
+#[test]
+fn a_newcomer_waits_for_no_writer_in_a_group_that_switched_during_its_restore() {
+    for is_complete in [false, true] {
+        let mut bench = Bench::with(4, quick());
+        bench.each(PEERS, |peer| peer.hold(&put(10), Copied));
+        let first = restore(&mut bench, ballot(30));
+        bench.each(PEERS, |peer| {
+            let shown = &mut peer.stance.bounds;
+            shown.watermark = if is_complete { first } else { ballot(30) };
+            (shown.ceiling, shown.horizon.ballot) = (first, shown.watermark);
+        });
+        enter(&mut bench, 2, Phase::Switched { staying: vec![NodeId(3)] });
+        bench.each(PEERS, |peer| peer.hold(&put(10), Accepted));
+        bench.run_for(10_000 * MILLISECOND);
+        // Once the restore is complete, f+1 honest members can show the top as final.
+        assert_eq!(bench.member.passes.has_merged(), !is_complete);
+        assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+    }
+}
+
 /// No ceiling covers the peer's top, so each listing sheds it.
 #[test]
 fn a_voter_seldom_repeats_a_listing_that_always_fails() {

@@ -150,7 +150,7 @@ impl Pass {
         }
         if self.books.is_merging() {
             self.watch_writers(cx.now, has_risen);
-            self.end_merge(view, &covers, has_everyone);
+            self.end_merge(cx.now, view, &covers, has_everyone);
             if std::mem::take(&mut self.has_gained)
                 || !self.has_basis(view, |at, _| cx.host.is_voting(view.node_of(at)))
             {
@@ -277,7 +277,7 @@ impl Pass {
         }
     }
 
-    fn end_merge(&mut self, view: &View, covers: &[Cover], has_everyone: bool) {
+    fn end_merge(&mut self, now: Micros, view: &View, covers: &[Cover], has_everyone: bool) {
         let (faults, own) = (view.faults(), self.books.latest());
         // Nobody endorses after a switch. The next group needs only watermarks that back its horizon.
         let must_reach = !view.has_switched();
@@ -285,6 +285,9 @@ impl Pass {
         // With too few voters no writer can help, so it is enough that only its own copies hold it back.
         let has_voters = faults.is_quorum(merged_voters(covers, Ballot::MAX));
         let reach = target(faults, Basis::Everyone, covers).filter(|_| !has_voters);
+        // A group that switched before its restore was complete calls no top final. Only the next one can decide them.
+        let is_in_vain = own.horizon.ballot < own.restored && self.is_stalled(now, view);
+        let reach = reach.max(target(faults, Basis::Voters, covers).filter(|_| is_in_vain));
         let reach = own.watermark.max(reach.unwrap_or_default());
         let is_backed = reach >= own.horizon.ballot.min(self.closed_below(view));
         // A lost disk waits for a writer only if one has a quorum without it. Liars need never end their merges.
