@@ -75,6 +75,8 @@ That is far too few to show a rate, and large sweeps will still have failures.
 | 9107365, 9201817 | A newcomer had a ceiling, or a restore, that the old group lacked | [Fixed](bugs/newcomer-is-ahead-of-the-old-group.md) |
 | 9202323 | One member had not dropped two dead keys after a move, probably for the same reason as in 5028519 | [Fixed](bugs/drop-is-forgotten-after-a-move.md), if so |
 | 899 | A damaged disk had a top above every ceiling | [Fixed](bugs/top-above-every-ceiling-stalls-a-merge.md) |
+| 445 | A group switched before its restore was complete | [Fixed](bugs/switch-during-a-restore-stalls.md) |
+| 841 | The checker of transactions ran out of steps on a serializable history | [Fixed](bugs/checker-gives-up-after-a-restore.md) |
 | 9120145 | An heir got no answer during a change | [Fixed](bugs/salvage-stalls-during-a-change.md) |
 | 9100974 | The simulated operator withheld a safe salvage | Changed, as above |
 | 9200261 | Members refused a transaction's prepares as busy, as in 6006649 | None |

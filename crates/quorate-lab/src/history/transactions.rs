@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 
 use super::{Outcome, Value};
 
@@ -59,7 +59,7 @@ pub fn check_transactions(history: &[Transaction]) -> Result<(), Unserializable>
     let mut operations = Vec::from_iter(history.iter().filter(matters));
     operations.sort_by_key(|operation| operation.start);
     let start = Position { is_placed: vec![false; operations.len()], state: BTreeMap::new() };
-    let (mut stack, mut visited, mut furthest) = (vec![start], HashSet::default(), Vec::new());
+    let (mut stack, mut visited, mut furthest) = (vec![start], Visited::default(), Vec::new());
     let mut fewest = usize::MAX;
     while let Some(position) = stack.pop() {
         let unplaced = || operations.iter().enumerate().filter(|it| !position.is_placed[it.0]);
@@ -94,11 +94,11 @@ pub fn check_transactions(history: &[Transaction]) -> Result<(), Unserializable>
             let mut next = position.clone();
             next.is_placed[index] = true;
             next.state.extend(operation.writes.iter().copied());
-            if visited.insert(next.clone()) {
+            if visited.insert(&next, &operations) {
                 stack.push(next);
             }
         }
-        if visited.len() > STEPS {
+        if visited.count > STEPS {
             return Err(Unserializable::Undecided);
         }
     }
@@ -117,11 +117,40 @@ impl Position {
     }
 }
 
+/// The positions that the search has reached.
+#[derive(Default)]
+struct Visited {
+    /// By a position without its optional operations, the sets of those with which it was reached.
+    spent: HashMap<Position, Vec<Vec<usize>>>,
+    count: usize,
+}
+
+impl Visited {
+    /// Returns whether a position is worth a visit. It is not if an earlier one differs only in having more
+    /// optional operations left, since any order that goes on from this one does from that too.
+    fn insert(&mut self, position: &Position, operations: &[&Transaction]) -> bool {
+        let is_spent =
+            |at: &usize| position.is_placed[*at] && operations[*at].outcome != Outcome::Done;
+        let spent = Vec::from_iter((0..operations.len()).filter(is_spent));
+        let mut bare = position.clone();
+        spent.iter().for_each(|&at| bare.is_placed[at] = false);
+        let earlier = self.spent.entry(bare).or_default();
+        let is_new = !earlier.iter().any(|it| it.iter().all(|&at| position.is_placed[at]));
+        if is_new {
+            earlier.retain(|it| !spent.iter().all(|at| it.contains(at)));
+            earlier.push(spent);
+            self.count += 1;
+        }
+        is_new
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::ops::RangeInclusive;
 
     use rand::rngs::ChaCha8Rng;
+    use rand::seq::SliceRandom;
     use rand::{RngExt, SeedableRng};
 
     use super::*;
@@ -191,6 +220,45 @@ mod tests {
         }
         assert!(!passes(&[&with(Outcome::NotApplied), &read(5, 1, 2)]));
         assert!(!passes(&[&with(Outcome::Done), &read(5, 0, 0)]));
+    }
+
+    /// The simulator recorded this after a restore. Each erased write may return, and most values may expire.
+    #[test]
+    fn many_writes_that_may_return_and_expire_leave_no_doubt() {
+        let mut history = vec![
+            done(13..=40, &[(1, 0)], &[(1, 14), (2, 14)]),
+            done(16..=45, &[(1, 3), (0, 3)], &[(1, 17), (0, 17)]),
+            done(17..=39, &[(1, 0), (0, 0)], &[(1, 12), (0, 0)]),
+            done(18..=42, &[(0, 4)], &[(0, 15), (2, 15)]),
+            done(19..=48, &[(1, 17), (0, 0)], &[(1, 19), (0, 19)]),
+            done(20..=46, &[(0, 17), (1, 17)], &[(0, 18)]),
+            done(21..=50, &[(1, 19)], &[(1, 20), (0, 20)]),
+            done(28..=36, &[(2, 0), (1, 0)], &[]),
+            done(29..=35, &[(0, 0), (1, 0)], &[]),
+            done(30..=51, &[(1, 20), (0, 20)], &[(1, 21)]),
+            done(31..=43, &[(1, 4), (0, 0)], &[(1, 16), (0, 16)]),
+            done(54..=55, &[(2, 0), (0, 0), (1, 21)], &[(2, 23), (0, 23), (1, 23)]),
+        ];
+        let erased: [&[u64]; 3] = [&[0, 2, 4, 3, 22], &[0, 1, 0, 4, 3], &[0, 1, 2, 11, 22]];
+        let expiries: [&[(u64, u64)]; 3] = [
+            &[(13, 2), (21, 18), (21, 22), (22, 15), (29, 19), (35, 16)],
+            &[(7, 1), (19, 12), (20, 14)],
+            &[(7, 1), (13, 2), (13, 11), (20, 14), (21, 22), (22, 15)],
+        ];
+        for (key, (erased, expiries)) in (0..).zip(erased.into_iter().zip(expiries)) {
+            let returns = erased.iter().map(|&value| done(0..=12, &[], &[(key, value)]));
+            let ends =
+                expiries.iter().map(|&(at, value)| done(at..=at, &[(key, value)], &[(key, 0)]));
+            history.extend(
+                returns.chain(ends).map(|it| Transaction { outcome: Outcome::Unknown, ..it }),
+            );
+        }
+        // The search breaks ties by the order of the history.
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        for _ in 0..50 {
+            history.shuffle(&mut rng);
+            assert_eq!(check_transactions(&history), Ok(()));
+        }
     }
 
     /// Tries every order, and shares no shortcut with the search.
