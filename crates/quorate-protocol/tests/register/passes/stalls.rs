@@ -446,10 +446,22 @@ fn a_merge_names_a_key_on_which_members_cannot_agree() {
     assert_ne!(bench.cause(), Some(Cause::Disputed(key(1).id)));
 }
 
-#[test]
-fn a_merge_names_a_member_whose_ceiling_nobody_has_signed() {
+/// A merge that needs every member, of which one shows a ceiling that nobody has signed.
+fn unverified() -> Bench {
     let mut bench = merging(Unproven, [Unproven, Voting, Voting]);
     bench.peer(3).stance.bounds.ceiling = ballot(99);
+    bench
+}
+
+#[test]
+#[should_panic(expected = "the merge waits for the operator")]
+fn known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling() {
+    assert!(votes_in_the_end(&mut unverified()), "the merge waits for the operator");
+}
+
+#[test]
+fn a_merge_names_a_member_whose_ceiling_nobody_has_signed() {
+    let mut bench = unverified();
     assert!(!votes_in_the_end(&mut bench));
     assert_eq!(bench.cause(), Some(Cause::Unverified(vec![NodeId(3)])));
     assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(3)])));
