@@ -26,7 +26,7 @@ Seeds from 6000000 on ran with `--eras`, as did 200896.
 | 5023001, 6000829, 6002043, 403061 | A call in doubt repeated a read that was always declined | [It repeats that alone](bugs/call-in-doubt-holds-its-key.md) | `a_call_whose_trail_is_gone_ends_though_members_decline_a_read_beside_another_request` |
 | 6006513 | The simulated operator repeated an emergency before each request for status. A busy replica refused all 123, so the change was never settled | The operator asks first | None. The system was right |
 | 6008810 | A key's last copy was unreadable, beside a lost disk and a liar. The replica rightly named two members as lost. The check had not counted a lost disk that votes in other namespaces | The check has counted it since 8dcf4a46 | `a_lost_disk_beside_an_unreadable_last_copy_asks_for_a_salvage` |
-| 6005654 | Two members were unmerged in another namespace, and the liar showed a ceiling that nobody could verify | **None.** `status` now names the liar, as `unverified` | `a_merge_names_a_member_whose_ceiling_nobody_has_signed` |
+| 6005654 | Two members were unmerged in another namespace, and the liar showed a ceiling that nobody could verify | **None.** `status` now names the liar, as `unverified` | `known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling` |
 | 6003326 | In another namespace, a liar held a dead write. One member was lost, and another rebooted below the horizon | **None.** `status` now names the key, as `disputed` | `known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write` |
 | 5023210, 6006649 | Members had room for only one or two writes or prepares, and each for different ones. Calls went on, with pauses of seconds, and one missed its deadline | **None** | `known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full` shows one such pause |
 | 6000207, 6000521, 6001799, 6001827, 6008198, 409120 | Runs at f = 3 used up their steps. The first five pass with more | **None** | None. Nothing was seen to stall |
@@ -67,6 +67,8 @@ Eight busy cores ran about five seeds a second. To find more in that time, most 
 | 13277271, before its last changes to `status` and to two other parts of the client | Usual | 0..2600, and 0..1200 with `--eras` | 3,800 | None |
 | The same | Usual | 9330000..9334500 | 4,500 | 9333123 |
 | The same | Harder, `--eras` | 9230000..9232000 | 2,000 | 9230152, 9231052 |
+| 85e177fd with the fix for 445 | Harder, `--eras` | 9240000..9246000 | 6,000 | None |
+| b1c2ed51 | Usual | 0..2600, and 0..1200 with `--eras` | 3,800 | None |
 
 That is far too few to show a rate, and large sweeps will still have failures.
 
