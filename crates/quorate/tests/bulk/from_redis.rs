@@ -138,6 +138,32 @@ fn it_reads_a_source_that_is_full() {
     assert!(matches!(held(&cluster, "k"), Some((Data::String(value), Some(_))) if value == b"v"));
 }
 
+#[test]
+fn it_never_makes_the_source_evict_a_key() {
+    let cases = [
+        ("volatile-lru", "CONFIG SET maxmemory-policy noeviction"),
+        ("allkeys-random", "CONFIG SET maxmemory 0"),
+    ];
+    for (policy, remedy) in cases {
+        let cluster = TestCluster::start(1);
+        let mut source = Valkey::start(cluster.dir.path(), &format!("--maxmemory-policy {policy}"));
+        let value = "v".repeat(10_000);
+        (0..1000).for_each(|key| source.run(&format!("SET {key} {value} EX 9000")));
+        let info: redis::InfoDict = cmd("INFO").query(&mut source.connection).unwrap();
+        let limit = info.get::<usize>("used_memory").unwrap() + (2 << 20);
+        source.run(&format!("CONFIG SET maxmemory {limit}"));
+        let size = |it: &mut Valkey| cmd("DBSIZE").query::<usize>(&mut it.connection).unwrap();
+
+        let output = source.import(&cluster, "");
+        assert_eq!(size(&mut source), 1000);
+        fails(output, remedy);
+        source.run(remedy);
+        succeeds(source.import(&cluster, ""));
+        assert_eq!(size(&mut source), 1000);
+        assert!((0..1000).all(|key| held(&cluster, key.to_string()).is_some()));
+    }
+}
+
 /// Has the source run commands when the first lookup comes, and so after the import has read from it.
 struct Disturbs(Arc<Mutex<(Valkey, Option<&'static str>)>>);
 
@@ -155,6 +181,16 @@ impl Meddler for Disturbs {
     }
 }
 
+fn import_around(cluster: &mut TestCluster, source: Valkey, commands: &'static str) -> Output {
+    let import = format!("import --from {}&pass={PASSWORD}", source.url);
+    let shared = Arc::new(Mutex::new((source, Some(commands))));
+    for server in &mut cluster.servers {
+        let shared = shared.clone();
+        server.start(move |replica| Meddled(replica, Disturbs(shared.clone())));
+    }
+    quorate(cluster, cluster.dir.path(), &import)
+}
+
 #[test]
 fn it_fails_if_the_source_is_written_meanwhile() {
     let changes =
@@ -164,15 +200,17 @@ fn it_fails_if_the_source_is_written_meanwhile() {
         let mut cluster = TestCluster::start(1);
         let mut source = Valkey::start(cluster.dir.path(), "--enable-debug-command yes");
         source.run("SET a 1|SET later 1 EX 9000|SET soon 1 EX 2");
-        let import = format!("import --from {}&pass={PASSWORD}", source.url);
-        let shared = Arc::new(Mutex::new((source, Some(commands))));
-        for server in &mut cluster.servers {
-            let shared = shared.clone();
-            server.start(move |replica| Meddled(replica, Disturbs(shared.clone())));
-        }
-        let output = quorate(&cluster, cluster.dir.path(), &import);
+        let output = import_around(&mut cluster, source, commands);
         if is_torn { fails(output, "was written meanwhile") } else { drop(succeeds(output)) }
     }
+}
+
+#[test]
+fn it_stops_if_the_source_is_set_to_evict_meanwhile() {
+    let mut cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "--maxmemory-policy allkeys-lru");
+    source.run("SET a 1");
+    fails(import_around(&mut cluster, source, "CONFIG SET maxmemory 1gb"), "it evicts keys");
 }
 
 #[test]

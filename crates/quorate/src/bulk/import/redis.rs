@@ -8,7 +8,7 @@ use quorate_client::spooled::{Elements, ElementsWriter, Whole};
 use quorate_client::{Client, Content, Entry, MAX_NAME, Reason};
 use quorate_commands::Unstorable;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use redis::{Cmd, Connection, IntoConnectionInfo, ProtocolVersion, Value, cmd, pipe};
+use redis::{Cmd, Connection, InfoDict, IntoConnectionInfo, ProtocolVersion, Value, cmd, pipe};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 const PAGE_KEYS: usize = 1000;
@@ -63,6 +63,7 @@ impl Source {
         let mut connection = client.get_connection_with_timeout(TIMEOUT)?;
         connection.set_read_timeout(Some(TIMEOUT))?;
         connection.set_write_timeout(Some(TIMEOUT))?;
+        refuse_eviction(&mut connection)?;
 
         let info: String = cmd("INFO").query(&mut connection)?;
         let fields = || info.lines().filter_map(|line| line.split_once(':'));
@@ -98,6 +99,8 @@ impl Source {
 
     /// The next keys, or `None` at the end. A key may come twice.
     pub(super) fn next(&mut self, client: &Client) -> Result<Option<Vec<Found>>> {
+        // Its settings can change at any time.
+        refuse_eviction(&mut self.connection)?;
         while self.listed.is_empty() {
             let Some(cursor) = self.cursor else { return Ok(None) };
             self.list(cursor)?;
@@ -217,6 +220,19 @@ impl Source {
         }
         Ok(data.encode().map_err(|cause| cause.to_string()))
     }
+}
+
+/// Redis counts unsent replies as used memory, and evicts keys to make room for them. No free memory is
+/// surely enough: a key's usage is only an estimate, and its reply can be many times larger.
+fn refuse_eviction(connection: &mut Connection) -> Result<()> {
+    let info: InfoDict = cmd("INFO").arg("memory").query(connection)?;
+    ensure!(
+        info.get("maxmemory") == Some(0u64)
+            || info.get::<String>("maxmemory_policy").is_none_or(|it| it == "noeviction"),
+        "it evicts keys at its maxmemory, and reading it takes memory. Run `CONFIG SET \
+         maxmemory-policy noeviction` or `CONFIG SET maxmemory 0` on it, and undo that after the import"
+    );
+    Ok(())
 }
 
 impl Listed {
