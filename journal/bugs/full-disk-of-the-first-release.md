@@ -28,7 +28,7 @@ needs no byte before its own. A read that races with the hole finds that its rec
 Pieces take only compaction's own part of the reserve, and get back only what the file system has really freed. So where a hole frees nothing, deletes keep their room. A start leaves compaction a quarter of a short reserve, where it could leave none.
 If the summary of a half-moved segment is damaged, the store counts as damaged, where it could have read the frames.
 
-`scattered_deletes_go_on_with_no_room_to_move_a_whole_segment` failed before. So did the script with 3 MiB free on disks of the real 0.1.0. With the fix all its 12,000 deletes worked on tmpfs, once with 3 MiB free and once with 2, and the test replaces it.
+`scattered_deletes_go_on_with_no_room_to_move_a_whole_segment` failed before. So did the script with 3 MiB free on disks of the real 0.1.0. With the fix all its 12,000 deletes worked on tmpfs, once with 3 MiB free and once with 2. The test uses today's store and no replica, so [the script](../../tests/known-issues/fixed/scattered_deletes_stop_on_nearly_full_disks_of_0_1_0.py) stays, as one that must pass.
 
 ## What is left, and what was considered
 

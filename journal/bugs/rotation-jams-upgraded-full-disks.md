@@ -15,7 +15,7 @@ commits. So no proposal is taken, a get can't carry its record, and compaction h
 ## Why it is gone
 
 Release 0.4.0 replaced proposals by identity writes. Those are stored while a quarter of the part for essential commits is left, and from an overdraft below that, where a proposal needed half. The script was then run ten times on the first build of 0.4.1,
-and gets and deletes went on in all. At the old rate, the chance of that is 3%. No code was changed for this bug, and the script was deleted.
+and gets and deletes went on in all. At the old rate, the chance of that is 3%. No code was changed for this bug. [The script](../../tests/known-issues/fixed/rotation_and_kills_jam_upgraded_full_disks.py) was deleted, and came back as one that must pass, since no other test has its scenario.
 
 A restart can also leave compaction too little room to move a segment. That now goes [in pieces](full-disk-of-the-first-release.md#scattered-deletes).
 
