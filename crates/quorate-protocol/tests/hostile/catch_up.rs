@@ -201,10 +201,14 @@ fn a_replica_that_starts_says_it_is_behind_until_it_knows_better() {
     let mut group = Group::new();
     put(&mut group, 0..4, 0..10_000, 10);
     group.wipe(3);
-    while repaired(&group) < 8000 {
-        assert!(group.replicas[3].status().standing.behind && group.now < 100 * SECOND);
+    let mut deadline = 100 * SECOND;
+    while repaired(&group) < 10_000 {
+        assert!(group.replicas[3].status().standing.behind && group.now < deadline);
         group.run(MILLISECOND);
+        if repaired(&group) >= 8000 {
+            deadline = deadline.min(group.now + 200 * MILLISECOND);
+        }
     }
-    group.run(200 * MILLISECOND);
+    group.run(deadline - group.now);
     assert!(!group.replicas[3].status().standing.behind);
 }

@@ -26,6 +26,8 @@ const OWNER: &str = "--owner shop.owner --map operator/cluster.map";
 const COUNTERS: &str = "counter/";
 /// Starts the name of each key that a killed gateway's transactions were writing.
 const CRASHED: &str = "crashed/";
+/// The archives with unfinished writes, which a reader can export only while a writer is connected.
+const UNFINISHED: &[&str] = &["9b5a03a/growing.tar.gz"];
 
 /// An unpacked archive, and its running servers.
 struct Site {
@@ -35,16 +37,19 @@ struct Site {
     memory: TempDir,
     /// The lines that an export must have, apart from the keys of a killed gateway.
     expected: BTreeSet<String>,
+    has_unfinished_writes: bool,
 }
 
 impl Site {
     /// Gives the servers a random loopback address, so that runs of this test share no port.
     fn unpack(archive: &str) -> Self {
+        let has_unfinished_writes = UNFINISHED.contains(&archive);
         let scratch = tempfile::tempdir().unwrap();
         let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(archive);
         finish(Command::new("tar").arg("-xzmf").arg(archive).current_dir(&scratch), b"").ok();
         let memory = tempfile::tempdir_in("/dev/shm").unwrap();
-        let mut site = Self { servers: Vec::new(), scratch, memory, expected: BTreeSet::new() };
+        let (servers, expected) = Default::default();
+        let mut site = Self { servers, scratch, memory, expected, has_unfinished_writes };
         site.expected = entries(&site.read("expected.jsonl"));
 
         for dir in site.server_dirs() {
@@ -126,8 +131,11 @@ impl Site {
     #[track_caller]
     fn check_data(&self) {
         // Replicas offer it the writes that the release left unfinished, once it has sessions with their group.
-        let writer = self.client("writer.toml");
-        (0..64).for_each(|number| drop(writer.get(format!("unused/{number}")).wait().unwrap()));
+        let _writer = self.has_unfinished_writes.then(|| {
+            let writer = self.client("writer.toml");
+            (0..64).for_each(|number| drop(writer.get(format!("unused/{number}")).wait().unwrap()));
+            writer
+        });
         assert_eq!(self.export("reader.toml"), self.expected);
         assert_eq!(self.run("get first/0").ok(), "overwritten");
         for key in self.read("deleted.txt").lines() {

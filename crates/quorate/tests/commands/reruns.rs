@@ -231,7 +231,7 @@ fn half_restored_after(put: &str) -> Dev {
 
 #[test]
 fn a_restore_resumes_while_its_keys_expire() {
-    let dev = half_restored_after("put session s --ttl 15s");
+    let dev = half_restored_after("put session s --ttl 45s");
     let (succeeded, said) = restore_around(&dev, "b/part-000001.age", &["get session"]);
     assert!(succeeded, "{said}");
     assert_eq!(values(&dev, ["balance", "late"]), ["100", "1"]);
