@@ -8,6 +8,8 @@
 
 **Fix.** Only gets count there now. That count had also bounded the heads in memory, so those have their own bound of a window's bytes. Past it, only the key's id is kept, and it is got again once no head waits.
 
+Another tester, a model, showed that this let busy lists starve a backlog, since some head then always waited. So a new head now goes behind the ids that wait. `a_stream_gives_more_lists_than_it_has_room_for` failed before that.
+
 **Test.** `lists_that_wait_for_a_stalled_groups_pages_hold_up_no_large_value` failed before the fix.
 
 **Cost.** Up to a window more of memory for each group, and a second get of each head past the bound.

@@ -163,10 +163,11 @@ impl<'a> Gets<'a> {
         while let Some(Some((reads, began))) = self.batches.next().now_or_never() {
             self.pace(reads.iter().map(|(_, read)| read), began, now);
             self.in_flight -= reads.len();
-            self.end_batch(reads, &mut ended);
+            // Lists that keep changing would otherwise starve those that wait.
+            self.end_batch(reads, self.blocked.lists.is_empty(), &mut ended);
         }
         if let Some(Some((reads, _))) = self.blocked.batch.next().now_or_never() {
-            self.end_batch(reads, &mut ended);
+            self.end_batch(reads, true, &mut ended);
         }
         while let Some(Some((id, got, bytes))) = self.lists.next().now_or_never() {
             self.list_bytes -= bytes;
@@ -175,10 +176,11 @@ impl<'a> Gets<'a> {
         ended
     }
 
-    fn end_batch(&mut self, reads: Vec<(Id, Read)>, ended: &mut Vec<(Id, Got)>) {
+    fn end_batch(&mut self, reads: Vec<(Id, Read)>, keeps_heads: bool, ended: &mut Vec<(Id, Got)>) {
         for (id, (length, read)) in reads {
             self.blocked.lengths.extend(length.filter(|_| read.is_err()).map(|it| (id, it)));
-            let got = read.and_then(|(reading, answer)| self.take(id, reading, answer));
+            let got =
+                read.and_then(|(reading, answer)| self.take(id, reading, answer, keeps_heads));
             ended.extend(got.transpose().map(|got| (id, got)));
         }
     }
@@ -209,6 +211,7 @@ impl<'a> Gets<'a> {
         id: Id,
         reading: Reading,
         answer: Answer,
+        keeps_heads: bool,
     ) -> Result<Option<(Reading, Option<Spooled>)>, Error> {
         let name = match &answer.name {
             Some((Space::User, name)) if self.client.lists().record(name).is_none() => {
@@ -220,7 +223,10 @@ impl<'a> Gets<'a> {
             Ok(whole) => Ok(Some((reading, Some(change(name, whole))))),
             Err(head) => {
                 let length = head.content.bytes.len();
-                if self.head_bytes < self.window.bytes() && self.heads.len() < self.most {
+                if keeps_heads
+                    && self.head_bytes < self.window.bytes()
+                    && self.heads.len() < self.most
+                {
                     self.head_bytes += length;
                     self.heads.push_back((id, reading, head));
                 } else {

@@ -5,6 +5,8 @@ use std::num::NonZeroUsize;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
+use pollster::block_on;
 use quorate_client::changes::{ChangesError, Cursor, Event};
 use quorate_client::collections::{Command, List};
 use quorate_client::keys::Role;
@@ -110,12 +112,22 @@ fn a_stream_gives_more_lists_than_it_has_room_for() {
     let (client, cursor) = (cluster.client(), first_cursor(&reader));
     let mut left = BTreeSet::from_iter((0..200).map(|index| format!("list-{index}").into_bytes()));
     client.execute(List::new("source").push_back(lines(0..2000))).wait().unwrap();
-    for name in &left {
+    let busy = Vec::from_iter((0..100).map(|index| format!("busy-{index}").into_bytes()));
+    for name in left.iter().chain(&busy) {
         client.execute(Command::raw([b"COPY", &b"source"[..], name])).wait().unwrap();
     }
     let (mut stream, began) = (reader.changes(cursor), Instant::now());
-    while !left.is_empty() {
-        assert!(began.elapsed() < 2 * PATIENCE, "{} lists have not come", left.len());
+    for line in 0.. {
+        if left.is_empty() {
+            break;
+        }
+        let is_starved = line > 2000 || began.elapsed() > 10 * PATIENCE;
+        assert!(!is_starved, "{} lists have not come", left.len());
+        // These change faster than their lines are taken.
+        if line % 10 == 0 {
+            let push = |name: &Vec<u8>| client.execute(List::new(name).push_back(["x"]));
+            assert!(block_on(join_all(busy.iter().map(push))).iter().all(Result::is_ok));
+        }
         match stream.wait_next().unwrap() {
             Ok(Event::Written(entry)) => _ = left.remove(&entry.name),
             Ok(_) | Err(ChangesError::Delayed(_)) => {}
