@@ -17,7 +17,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md), which also has the other kinds of seed that still fail |
-| Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16 | No test | [crowds](crowds.md) |
+| Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
 | Workers | With 32 endless scripts on a gateway, other slow scripts wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
@@ -37,6 +37,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
+- Eight restores in a row from unmarked copies [lost 11 saved `SET`s](loosened-tests.md) in one of four runs, with no liar. The promises except such copies, but nobody traced it.
+- `cjson.decode` of a zero byte in a string, `cmsgpack.unpack_limit(s, 0)`, and a `gsub` with an unfinished capture and a table differ from Valkey's.
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
@@ -81,12 +83,13 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it. [A later try](testing-the-fixes-of-0.4.1.md#suspects) did not reproduce it.
 - Around changes of the map under updates, one run had 592 unknown writes and another 837 that were not applied. Six later changes, under up to 73,000 operations a second, gave no error.
-- [Some mutants](mutants-on-ballots.md#still-not-caught) are caught by nothing.
+- The mutant `bitmap-covers-later-erasures` [escaped twice](whole-run-of-mutants.md) on a busy machine.
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- The simulator's crowds of puts failed the check of draining under slower commits, which that plan then lost. A liar's new incarnations may explain it.
+- The simulator's crowds of puts still lack their slower commits. The check of draining that they failed [seems wrong](loosened-tests.md), as does [that of ballots](stalled-seeds.md).
 - The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
 - The manual's salvage has no step that repeats lost revocations. At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - By reading, a `FLUSHDB` that ends as `UNKNOWN` fences no key of its pipeline.
 - A restore's era may be below an erased one, if eras are ahead of the clocks.
-- By reading, `Eras::admit` stops voiding records from before a rotation of 0.3.0 once any recovery exists. `cluster restore` has no offline form.
+- By reading, after a recovery a merging member can copy from a liar a record that a rotation of 0.3.0 had voided. `cluster restore` has no offline form.
+- Gets once failed for some seconds after the restore of a group with unfinished writes. A replica once exited when a commit found no space on a full Btrfs disk.

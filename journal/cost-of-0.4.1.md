@@ -21,3 +21,20 @@ DURATION=1 KEYS=20000 CASES=put-clients bench/hot-keys
 
 The runs of one build differ by more than the two builds do, so they show neither a gain nor a loss in throughput. In four rows the worst run is the new build's.
 The one clear cost is in the last row: in two runs of three, gets of the hot key had a much longer tail. Nobody has traced that. On four busy cores [the fix of absorption](bugs/absorbed-put-is-lost.md) also slowed a crowd's puts.
+
+## After the later fixes
+
+`8be29ff3` was measured in the same way, and no call failed.
+
+| | 0.4.0 | `8be29ff3` |
+|---|---|---|
+| Library gets a CPU-second | 101,831; 103,208; 111,948 | 99,284; 83,676; 103,701 |
+| Library puts a CPU-second | 10,051; 10,570; 9,803 | **7,900; 8,504; 8,672** |
+| Library puts a second | 67,769; 70,979; 70,609 | **49,965; 45,349; 56,414** |
+| Gets and `SET`s through gateways, a CPU-second | 27,050; 28,242; 27,096 | 24,205; 22,672; 28,359 |
+| Transfers a second | 5,924; 5,589; 6,240 | **3,969; 3,866; 4,320** |
+| Payments to one merchant a second | 4,704; 4,080; 4,054 | **2,741; 2,614; 2,678** |
+| Seconds for 5,000 clients to put one key | 1.13; 1.70; 0.89 | 0.94; 1.15; 1.05 |
+| The p99 of that key's gets meanwhile, in ms | 257; 79; 195 | 89; 36; 77 |
+
+These fixes cost 29% of the puts, 33% of the transfers and 34% of the payments a second, by the medians. The long tail of the hot key's gets was noise, since this time 0.4.0 had it.

@@ -44,3 +44,15 @@ Two more runs with the fix, at a load of about 100, still failed calls. Replacin
 - **Carrying an `ERASE` in a script, or in the `EXEC` of a caller with no name.** The second would hold the `ERASE`'s reply past its timeout. The first is possible, but each run of a script would have to apply the carried commands and their cutoffs.
 - **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one.
 - **A slow answer on a slow clock shortens a lifetime.** The client can't tell that from a slow question on a right clock. Adding the whole delay makes `PTTL` show more than was set.
+
+## On a quiet machine
+
+`DURATION=4 bench/crowds` ran three times on `8be29ff3`, on 32 cores that ran nothing else. Cells give the rate of 5,000 callers as a share of that of 500. No call ended as unknown, and every total was right.
+
+| Load | One gateway | Eight gateways |
+|---|---|---|
+| Payment | 105%; 92%; 114% | 112%; 120%; 104% |
+| Push | 92%; 104%; 99% | 88%; 87%; **78%** |
+| Limiter | 160%; 188%; 133% | 193%; 187%; 196% |
+
+With only 500 pushers, up to 1.5% of the pushes were refused. `bench/gateway-change` failed no call in its three runs, and its longest gap was 271 ms. Three bursts of 5,000 puts saved all.

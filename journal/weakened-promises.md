@@ -44,7 +44,7 @@ A model that read release 0.4.0 and its history listed 22 promises that had been
 | W8 | No quota by default | One namespace beside others now has a share. Several together can still fill a disk |
 | W9 | Keep a gateway running | Stays. Only a writer's signature can decide a write, and servers must not have one |
 | W10 | Never store a list's head | Enforced |
-| W11 | Never format twice, or copy a server | The first is enforced: [second-format-serves-an-empty-store](bugs/second-format-serves-an-empty-store.md). A copy with its memory can't be detected |
+| W11 | Never format twice, or copy a server | The first is enforced where the key's directory keeps a record: [second-format-serves-an-empty-store](bugs/second-format-serves-an-empty-store.md). A copy with its memory can't be detected |
 | W12 | Wait before ending another gateway's write | Stays. A shorter wait needs agreed clocks |
 | W13 | Check a backup's signer and time | Enforced for a revoked signer and another namespace. Nothing shows that a newer backup exists: [restore-takes-the-wrong-backup](bugs/restore-takes-the-wrong-backup.md) |
 | W14 | Don't clone a client, or let it dump core | Nonces are fixed: [cloned-client-repeats-nonces](bugs/cloned-client-repeats-nonces.md). Ballots stay, and a library must not change its host's limits |

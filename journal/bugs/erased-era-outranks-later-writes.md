@@ -64,7 +64,9 @@ The release names the operator's epoch, and a member refuses it under an older m
 
 Rule 2 needs one stored flag. It is the last byte of a namespace's ledger, and a ledger of 0.4.0 that ends before it reads as having none. A first version added a plain field, and the stores of 0.4.0 no longer opened.
 
-### Why the untouched key has no fix
+### Why the untouched key has no fix if a member lacks a copy
+
+A second reader, a model, accepted this argument only for that case. With every copy there, a write that was saved before them has f+1 honest holders. So a fix is left to try, and the bug stays open.
 
 A later attempt looked for a rule that refuses the erased write. Here are two histories of members A, B, C and D, in which B has no copy. A key has the old value V and a later write W.
 

@@ -33,6 +33,8 @@ The first replaces a test that had the same set-up and demanded the loss. `a_sal
 
 ## Why a dropped key can still return
 
+This holds only for the evidence that stores keep today. A signed digest of the live keys has not been tried, so the bug stays open.
+
 A later attempt wrote the two histories out. A has an old copy with the value V, B and C are empty, and D is the only member that claims to be intact.
 
 | | The key is live | The key was dropped |

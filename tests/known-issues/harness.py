@@ -131,12 +131,14 @@ class Process:
 
 
 class Gateway(Process):
-    def __init__(self, cluster: "Cluster", is_patient: bool = False) -> None:
+    def __init__(
+        self, cluster: "Cluster", is_patient: bool = False, options: Sequence[str] = ()
+    ) -> None:
         """A patient gateway gives each command a minute, so that a busy machine fails none."""
         self.port = next(PORTS)
         config = "patient.toml" if is_patient else "app.toml"
         words = ["--config", config, "gateway", "--listen", f"127.0.0.1:{self.port}"]
-        super().__init__(cluster, f"gateway{self.port}", *words)
+        super().__init__(cluster, f"gateway{self.port}", *words, *options)
         wait_until("the gateway listens", self.listens)
 
     def listens(self) -> bool:

@@ -158,7 +158,7 @@ def stray_put() -> Outcome:
 def fences_from_other_groups() -> Outcome:
     """The liar of each of six groups fences the first group. In the control only its own does."""
     cluster = Cluster(groups=6)
-    gateway, groups = Gateway(cluster), groups_of(cluster, 6)
+    gateway, groups = Gateway(cluster, options=("--threads", "1")), groups_of(cluster, 6)
     redis, keys = gateway.connect(), [f"k{n}" for n in range(128)]
     need(redis.succeeds([("SET", key, 1) for key in keys], 30), "the first writes failed")
     for replica in groups[0][:2]:
@@ -174,6 +174,7 @@ def fences_from_other_groups() -> Outcome:
     loops = load(gateway, 30, [(("GET", key), 0.005) for key in own + others])[: len(own)]
     late = [call.has_failed for calls in loops for call in calls if call.answered > 15]
     need(late, "no key of the first group was read")
+    need(all(each.child.poll() is None for each in cluster.replicas), "a server has ended")
     return sum(late) * 10 > len(late), f"{sum(late)} of its last {len(late)} GETs failed"
 
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::messages::Tell;
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::{Event, Output, SessionId};
@@ -19,7 +20,7 @@ const FIRST_NUMBER: u32 = 1000;
 /// This gives 19 fences a second, which is within a peer's allowance.
 const PERIOD: Micros = 52 * MILLISECOND;
 
-/// Answers no lookup, and fences each server of the first group once a period, at its own place among
+/// Answers no read, and fences each server of the first group once a period, at its own place among
 /// the liars. The liar of that group also tells its peers of new incarnations in between.
 #[derive(Default)]
 pub struct Fences {
@@ -107,7 +108,12 @@ impl Fault for Fences {
         if !scene.has_begun {
             return;
         }
-        scene.outputs.retain(|output| !matches!(output, Output::Reply(_, Reply::Found { .. })));
+        scene.outputs.retain(|output| {
+            !matches!(
+                output,
+                Output::Reply(_, Reply::Found { .. } | Reply::Tell { tell: Tell::Shown(..), .. })
+            )
+        });
         let (node, map) = (scene.node(), scene.replica.map());
         let targets = map.layout.members(0);
         for &peer in targets {

@@ -379,7 +379,7 @@ fn known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies() {
 }
 
 /// These disks have two histories. In one the write was saved before any copy was made, and member 0 hides it.
-/// In the other it came after the copies, and member 3 has kept its disk. So the known issue above has no fix.
+/// In the other it came after the copies, and member 3 has kept its disk.
 #[test]
 fn a_restore_keeps_a_saved_write_that_only_one_copy_shows() {
     let mut group = Group::new();

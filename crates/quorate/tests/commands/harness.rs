@@ -162,7 +162,8 @@ impl Dev {
     /// Whether one of its processes has this id. A busy machine soon gives a dead one's to another.
     pub fn runs(&self, pid: u32) -> bool {
         let own = self.dir().canonicalize().unwrap();
-        fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|dir| dir == own)
+        let words = fs::read_to_string(format!("/proc/{pid}/cmdline"));
+        words.is_ok_and(|words| words.contains(own.to_str().unwrap()))
     }
 
     /// Sends SIGKILL to `quorate dev` alone.
