@@ -55,8 +55,8 @@ pub(crate) struct Lists {
     held: AtomicUsize,
     /// A permit for each page that calls may be getting, unless they need only a few.
     gets: Arc<Semaphore>,
-    /// Taken to fetch much of a whole list.
-    bulk: futures_util::lock::Mutex<()>,
+    /// Taken to fetch much of a whole list. Its waiters get it in order.
+    bulk: tokio::sync::Mutex<()>,
     sweeps: Mutex<sweep::Pace>,
 }
 
