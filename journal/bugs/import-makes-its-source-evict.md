@@ -17,9 +17,11 @@ A source that tells an eviction policy but hides its limit is refused too. A ful
 | Fail if `evicted_keys` has risen | The keys are gone by then |
 | Bring `MULTI` back | It lost keys too, and a full Redis refuses it |
 
-**What is left.** Any connection takes some memory, so a cache that is quite full may evict for the one that asks for its settings, as it would for `redis-cli`. A policy that is set during a batch is noticed only after it.
+**What is left.** Any connection takes some memory, so a cache that is quite full may evict for the one that asks for its settings. With 0.1 MiB of room the tester's script lost 6 of 40,000 keys around the refused import,
+5 with one `redis-cli PING` in its place, and 492 with 0.4.0. With 0.15 MiB it lost none. So the manual says to change the setting first. A policy that is set during a batch is noticed only after it.
 
 **The tests.** `it_never_makes_the_source_evict_a_key` failed before, with 544 of 1,000 keys left. Its first form had 200 values of 50 kB, and Valkey evicted none of those.
 `it_stops_if_the_source_is_set_to_evict_meanwhile` covers the later checks. The mutant is `import-reads-a-source-that-evicts`.
+The tester's script, with its 2 MiB of room, lost 595 keys before the fix and none in three runs after it. Its control copied every key.
 
 **The cost.** A source with plenty of room needs the setting too. Each batch takes one more round trip.
