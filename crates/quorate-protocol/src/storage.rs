@@ -92,6 +92,8 @@ pub struct Space {
     pub is_full: bool,
     /// What is free on the disk, apart from the reserve.
     pub free_bytes: u64,
+    /// About how much more would be free if compaction removed every superseded record.
+    pub garbage_bytes: u64,
     /// How much of the reserve essential commits may take, when it is whole.
     pub reserve_size: u64,
     /// How much of that is left, as of the last commit or later.
@@ -100,8 +102,13 @@ pub struct Space {
 
 impl Space {
     /// The room of a store in memory.
-    pub const UNLIMITED: Self =
-        Self { is_full: false, free_bytes: 1 << 60, reserve_size: 1 << 30, reserve_left: 1 << 30 };
+    pub const UNLIMITED: Self = Self {
+        is_full: false,
+        free_bytes: 1 << 60,
+        garbage_bytes: 0,
+        reserve_size: 1 << 30,
+        reserve_left: 1 << 30,
+    };
 }
 
 /// Which of a namespace's records a store keeps.

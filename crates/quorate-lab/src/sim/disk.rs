@@ -254,6 +254,12 @@ impl Shortage {
 
     pub fn space(self, store: &Store) -> Space {
         let reserve_left = self.reserve.saturating_sub(used(store).saturating_sub(self.used));
-        Space { is_full: true, free_bytes: 0, reserve_size: self.reserve, reserve_left }
+        Space {
+            is_full: true,
+            free_bytes: 0,
+            garbage_bytes: 0,
+            reserve_size: self.reserve,
+            reserve_left,
+        }
     }
 }

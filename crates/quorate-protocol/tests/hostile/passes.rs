@@ -180,7 +180,13 @@ fn a_merge_that_had_no_room_for_a_charter_takes_the_writes_that_it_admits() {
     let item = writes::item(id(0), Ballot::at(Era(2), 1), "value");
     (0..2).for_each(|member| assert!(write(&mut group, &writer, member, item.clone())));
     (0..2).for_each(|member| group.restart(member));
-    let full = Space { is_full: true, free_bytes: 0, reserve_size: 1 << 30, reserve_left: 1 << 20 };
+    let full = Space {
+        is_full: true,
+        free_bytes: 0,
+        garbage_bytes: 0,
+        reserve_size: 1 << 30,
+        reserve_left: 1 << 20,
+    };
     group.disks[3].set_space(full);
     group.set_script(|_, _, _| MILLISECOND);
     group.reboot(3);

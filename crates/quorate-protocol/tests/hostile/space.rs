@@ -31,8 +31,13 @@ const VALUE: usize = 4000;
 const TOMBSTONE: usize = 50;
 const RESERVE: u64 = 400_000;
 const OVERDRAFT: u64 = 40_000;
-const FULL: Space =
-    Space { is_full: true, free_bytes: 0, reserve_size: RESERVE, reserve_left: RESERVE };
+const FULL: Space = Space {
+    is_full: true,
+    free_bytes: 0,
+    garbage_bytes: 0,
+    reserve_size: RESERVE,
+    reserve_left: RESERVE,
+};
 
 fn group() -> Group {
     let limits = Limits { quota_overdraft_bytes: OVERDRAFT, ..Limits::default() };

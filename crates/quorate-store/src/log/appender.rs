@@ -67,6 +67,9 @@ pub struct Appender {
     /// A moving average of commits' lengths.
     pub commit_bytes: usize,
     pub room: Room,
+    /// The log's garbage as last counted, and the disk's free space then.
+    garbage: u64,
+    free_at_count: u64,
     /// Which tops are dead. It is kept here so that no top is dropped under an order that a commit has replaced.
     pub orders: Orders,
     /// Segments that have left the log, until their files are durably gone.
@@ -153,6 +156,8 @@ impl Appender {
             salvaged: state.directory.is_flagged(),
             commit_bytes: 0,
             room: Room::new(state.directory.clone()),
+            garbage: 0,
+            free_at_count: 0,
             orders: Orders::default(),
             retired,
             active,
@@ -193,6 +198,13 @@ impl Appender {
     pub fn survey(&mut self) {
         self.size_reserve();
         self.room.survey();
+        self.count_garbage();
+    }
+
+    fn count_garbage(&mut self) {
+        let spare = if self.room.has_spare { self.segment_bytes } else { 0 };
+        self.garbage = self.state.segments.read().garbage_bytes() + spare;
+        self.free_at_count = self.room.free;
     }
 
     /// The length at which the active segment is due to be sealed. It dwarfs the checkpoint that
@@ -225,8 +237,13 @@ impl Appender {
 
     /// Tells readers how much room there is. A disk does not begin to count as full while
     /// compaction is making room, unless it `is_stuck`.
-    pub fn publish(&self, is_stuck: bool) {
+    pub fn publish(&mut self, is_stuck: bool) {
+        // A count visits every segment, which is too much for each commit.
+        if self.room.free.abs_diff(self.free_at_count) > self.segment_bytes / 8 {
+            self.count_garbage();
+        }
         let mut space = self.state.space.lock();
+        space.garbage_bytes = self.garbage;
         space.is_full = self.room.is_full() && (is_stuck || space.is_full);
         space.free_bytes = self.room.free;
         (space.reserve_left, space.reserve_size) = self.room.essential_part();

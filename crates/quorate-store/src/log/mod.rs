@@ -16,6 +16,8 @@ mod marks;
 mod namespaces;
 mod parity;
 mod presence;
+#[cfg(test)]
+mod races;
 mod reclaim;
 mod recovery;
 mod retention;

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -59,6 +59,7 @@ pub struct Segment {
     pub dropped: AtomicU64,
     /// One of its records has been found unreadable.
     pub has_bad_block: AtomicBool,
+    freed: AtomicU32,
     /// Its entries, until they are on disk and too old to be in demand.
     recent: Mutex<Option<Vec<Entry>>>,
     /// The offset of one read in the background, and when it began.
@@ -79,6 +80,7 @@ impl Segment {
             has_writes: false.into(),
             dropped: 0.into(),
             has_bad_block: false.into(),
+            freed: 0.into(),
             recent: Mutex::new(Some(Vec::new())),
             awaited: Mutex::default(),
         }
@@ -114,6 +116,13 @@ impl Segment {
     pub fn live_bytes(&self) -> u64 {
         let (live, totals) = (self.live_size(), self.totals.lock());
         (live * totals.blocks).div_ceil(totals.sizes.max(1))
+    }
+
+    /// About how much of the disk its other records take, with their part of its notes and summary.
+    pub fn garbage_bytes(&self) -> u64 {
+        let live = self.live_size();
+        let all = self.totals.lock().sizes;
+        self.disk_bytes() * all.saturating_sub(live) / all.max(1)
     }
 
     pub fn seal(&self) -> Seal {
@@ -329,9 +338,15 @@ impl Segment {
         if end == 0 || self.file.metadata()?.nlink() > 1 {
             return Ok(());
         }
+        self.freed.fetch_max(end, Release);
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         retry_on_intr(|| fallocate(&self.file, flags, 0, end.into()))?;
         self.file.sync_all()
+    }
+
+    /// Its bytes before this may have turned to zeros under a reader.
+    pub fn freed(&self) -> u32 {
+        self.freed.load(Acquire)
     }
 
     /// The bytes that are sure to hold the record at `location`, with its proof.

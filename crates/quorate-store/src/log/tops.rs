@@ -1,6 +1,7 @@
 //! Reads of tops. A record of an earlier release is one of them, in the lower of the two forms.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::task::Poll;
 
 use quorate_protocol::formats::ballot::{Ballot, Form, Rank};
@@ -15,6 +16,13 @@ use super::state::{State, transpose};
 use super::summary::{self, Totals};
 
 type OpenTop = (Key, Rank, bounds::State);
+
+/// A segment's open tops by their ordinals, and how much of it had been freed when they were listed.
+pub struct Listed {
+    segment: Arc<Segment>,
+    open: BTreeMap<usize, bounds::State>,
+    freed: u32,
+}
 
 /// At or above the ballot of each record of `namespace` in a segment, if that has this form or a lower one.
 fn highest(totals: &Totals, namespace: Namespace, form: Form) -> Ballot {
@@ -46,6 +54,34 @@ impl State {
         positions
     }
 
+    /// Compaction may be under way, so all are listed at one moment.
+    pub(super) fn list_open(&self) -> Vec<Listed> {
+        let (_showing, segments, marks) =
+            (self.showing.lock(), self.segments.read(), self.marks.lock());
+        Vec::from_iter(segments.order.iter().map(|segment| {
+            let (first, freed, live) = (segment.name.first, segment.freed(), segment.live.lock());
+            let open = marks.open(first..segment.end()).map(|(at, it)| ((at - first) as usize, it));
+            let open = open.filter(|(ordinal, _)| !live.is_released(*ordinal)).collect();
+            Listed { segment: segment.clone(), open, freed }
+        }))
+    }
+
+    /// Reads the `listed` tops. It lists them again if compaction has freed the space of one meanwhile.
+    pub(super) fn read_listed(&self, mut listed: Vec<Listed>) -> Result<Vec<OpenTop>, Damaged> {
+        loop {
+            let mut tops = Vec::new();
+            let read = listed.iter().try_for_each(|Listed { segment, open, freed }| {
+                let read = self.read_open(segment, open, &mut tops);
+                read.map_err(|cause| (segment.freed() == *freed).then_some(cause))
+            });
+            match read {
+                Ok(()) => return Ok(tops),
+                Err(Some(damage)) => return Err(damage),
+                Err(None) => listed = self.list_open(),
+            }
+        }
+    }
+
     /// Reads the ballots of a segment's `open` tops, which are given by their ordinals, in order.
     fn read_open(
         &self,
@@ -55,7 +91,7 @@ impl State {
     ) -> Result<(), Damaged> {
         let mut buffer = Vec::new();
         for page in segment.pages().filter(|page| open.range(page.clone()).next().is_some()) {
-            // One that has been moved since it was listed is a hole, and is still there to be read.
+            // One that has been moved since it was listed is a hole, and can be read until its space is freed.
             let mut entries = Vec::from_iter(page.clone().zip(segment.entries(page)?));
             let retention = self.rules.retention();
             entries.retain(|(ordinal, entry)| {
@@ -166,17 +202,6 @@ impl WriteStore for State {
     }
 
     fn open_tops(&self) -> Result<Vec<OpenTop>, Damaged> {
-        // Compaction may be under way, so all are listed at one moment.
-        let (showing, segments, marks) =
-            (self.showing.lock(), self.segments.read(), self.marks.lock());
-        let open = Vec::from_iter(segments.order.iter().map(|segment| {
-            let (first, live) = (segment.name.first, segment.live.lock());
-            let open = marks.open(first..segment.end()).map(|(at, it)| ((at - first) as usize, it));
-            (segment.clone(), open.filter(|(ordinal, _)| !live.is_released(*ordinal)).collect())
-        }));
-        drop((showing, segments, marks));
-        let mut tops = Vec::new();
-        open.iter().try_for_each(|(segment, open)| self.read_open(segment, open, &mut tops))?;
-        Ok(tops)
+        self.read_listed(self.list_open())
     }
 }

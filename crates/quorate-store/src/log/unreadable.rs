@@ -77,6 +77,10 @@ impl State {
         (key, location): (&Key, Location),
         cause: Damaged,
     ) -> Result<(), Damaged> {
+        // The record was moved or replaced during the read, and nothing is wrong.
+        if location.offset() < segment.freed() {
+            return Ok(());
+        }
         let is_cut = !segment.file.metadata().is_ok_and(|file| file.len() >= segment.length());
         let mut marks = self.unreadable.marks.lock();
         if is_cut || marks.len() >= MAX_UNREADABLE {

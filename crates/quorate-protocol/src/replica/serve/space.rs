@@ -1,5 +1,6 @@
 //! Decides which records a namespace may still store, once it is at its quota or its share, or the disk is full.
 //! A namespace that has neighbours and no quota is at its *share* when it holds [`SHARE`] times the free space.
+//! Garbage counts as free for a share, since the store may put off compaction until the disk is nearly full.
 //!
 //! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
@@ -82,14 +83,21 @@ pub(crate) enum Source {
 pub(crate) struct Room {
     /// Without touching the reserve.
     pub(crate) free: u64,
+    garbage: u64,
     pub(crate) reserve_left: u64,
     pub(crate) reserve_size: u64,
 }
 
 impl Room {
     pub(crate) fn of(space: Space) -> Self {
-        let Space { is_full, free_bytes, reserve_left, reserve_size } = space;
-        Self { free: if is_full { 0 } else { free_bytes }, reserve_left, reserve_size }
+        let Space { is_full, free_bytes, garbage_bytes: garbage, reserve_left, reserve_size } =
+            space;
+        Self { free: if is_full { 0 } else { free_bytes }, garbage, reserve_left, reserve_size }
+    }
+
+    /// What current records leave of the disk. Overwrites and compaction don't change it.
+    fn unused(self) -> u64 {
+        self.free + self.garbage
     }
 
     /// Whether `bytes` more leave at least one in `part` of the reserve.
@@ -136,7 +144,8 @@ impl Occupancy {
         } else if bytes > self.room.free {
             Some(Refusal::DiskFull)
         } else {
-            (self.must_share && self.used / SHARE > self.room.free).then_some(Refusal::OverShare)
+            (self.must_share && self.used / SHARE > self.room.unused())
+                .then_some(Refusal::OverShare)
         }
     }
 }
@@ -212,7 +221,7 @@ impl Overdrafts {
             _ => reserve_size / part / self.namespaces.max(1),
         };
         let of_disk = match shortage {
-            Refusal::OverShare => of_reserve.max(free),
+            Refusal::OverShare => of_reserve.max(occupancy.room.unused()),
             _ if is_on_reserve => of_reserve,
             _ => u64::MAX,
         };

@@ -23,6 +23,30 @@ fn only_a_namespace_with_neighbours_and_no_quota_must_leave_free_space() {
 }
 
 #[test]
+fn garbage_takes_nothing_from_a_share_or_from_its_overdraft() {
+    let mut group = group();
+    let (writer, neighbour) = (group.writer(1), group.writer(2));
+    (0..20).for_each(|at| store(&mut group, &writer, 0..4, at * 100..at * 100 + 100));
+    store(&mut group, &neighbour, 0..4, 0..1);
+    let leave = |group: &mut Group, free: u64, garbage: u64| {
+        let (free_bytes, garbage_bytes) = (free * size(VALUE), garbage * size(VALUE));
+        let space = Space { is_full: false, free_bytes, garbage_bytes, ..FULL };
+        group.disks[0].set_space(Space { reserve_left: 1 << 30, ..space });
+        group.run(2 * SECOND);
+    };
+    let grow = |group: &mut Group, key| write(group, &writer, 0, item(key, 1, VALUE));
+    leave(&mut group, 20, 400);
+    assert_eq!(shortage(&mut group, 0), None);
+
+    leave(&mut group, 200, 0);
+    (2000..2020).for_each(|key| grow(&mut group, key).unwrap());
+    leave(&mut group, 20, 160);
+    assert_eq!(grow(&mut group, 2020), Ok(()));
+    leave(&mut group, 20, 0);
+    assert_eq!(grow(&mut group, 2021), Err(Refusal::OverShare));
+}
+
+#[test]
 fn a_writer_that_ignores_refusals_leaves_free_space() {
     const DISK: u64 = 4_000_000;
     let mut group = group();

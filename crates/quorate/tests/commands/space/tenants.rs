@@ -22,3 +22,18 @@ fn a_writer_with_no_quota_leaves_room_for_the_others_and_can_be_revoked() {
         });
     });
 }
+
+#[test]
+fn deletes_give_a_namespace_at_its_share_room_again() {
+    with_own_mounts(|| {
+        let dev = with_small_disks(4, 96);
+        dev.run("put mine v").ok();
+        let (_, client) = tenant(&dev);
+        let is_saved = |key: &usize| put_all(&client, *key..key + 1).is_ok();
+        assert!((0..1000).filter(is_saved).count() < 1000);
+        for key in (0..500).step_by(5) {
+            eventually("the key is deleted", || client.delete(format!("k{key}")).wait().is_ok());
+        }
+        (1000..1040).for_each(|key| eventually("a new key fits", || is_saved(&key)));
+    });
+}
