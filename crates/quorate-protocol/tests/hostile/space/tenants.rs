@@ -122,3 +122,24 @@ fn a_lone_namespace_decides_a_burst_of_over_half_the_reserve_and_can_still_delet
     assert!((65..75).contains(&decided), "{decided} were decided");
     assert_eq!(write(&mut group, &writer, 0, item(0, 2, TOMBSTONE)), Ok(()));
 }
+
+/// Compaction frees nothing meanwhile, as when it has fallen behind.
+#[test]
+#[should_panic(expected = "the neighbour has no room")]
+fn known_issue_overwrites_that_outrun_compaction_take_a_neighbours_room() {
+    let mut group = group();
+    let (neighbour, writer) = (group.writer(1), group.writer(2));
+    store(&mut group, &neighbour, 0..4, 0..1);
+    store(&mut group, &writer, 0..4, 0..100);
+    group.run(2 * SECOND);
+    let mut space = Space { is_full: false, free_bytes: 10 * size(VALUE), ..FULL };
+    group.disks[0].set_space(space);
+    for key in 0..10 {
+        if write(&mut group, &writer, 0, item(key, 2, VALUE)).is_ok() {
+            space.free_bytes -= size(VALUE);
+            space.garbage_bytes += size(VALUE);
+            group.disks[0].set_space(space);
+        }
+    }
+    assert_eq!(shortage(&mut group, 0), None, "the neighbour has no room");
+}
