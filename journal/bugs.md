@@ -16,6 +16,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
+| Ended writers | An unfinished write of a credential that has been expired for a minute, or whose sessions alone were ended, blocks its key while another member is down. Two can block it with no fault. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs), [known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_no_fault](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md), which also has the other kinds of seed that still fail |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |

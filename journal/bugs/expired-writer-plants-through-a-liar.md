@@ -38,7 +38,7 @@ A replica now casts no such vote for an ended signer, and the tests give repair 
 | A copy counts as a holder | Restores and switches turn accepts into copies, and old disks have many expired signers |
 
 **The cost** is availability. If such a writer left a write on f members or fewer, and nobody decided it in time, its key waits while another member is silent. Two such writes of one key on different members can block it with no fault.
-A `revoke` or a rotation frees it, and so does a put unless the write may be a lock. A session of a namespace with unlisted revocations begins with 112 B for each.
+A `revoke` or a rotation frees it. A put was thought to, but [is blocked too](expired-writers-write-blocks-its-key.md). A session of a namespace with unlisted revocations begins with 112 B for each.
 
 **The tests** are `an_expired_writer_plants_nothing_through_a_liar` and `a_writer_whose_sessions_alone_were_ended_plants_nothing`, which failed before, and two beside them for saved writes and for freeing a key.
 

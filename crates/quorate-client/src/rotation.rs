@@ -160,11 +160,17 @@ impl Rotator {
         let Some((charter, certificate)) = self.kept.clone() else { return Ok(()) };
         let surveys = self.wait_until(self.timeout, |_, _, _| true)?;
         let (map, none) = (self.admin.map(), Eras::new(charter.namespace));
-        let waiting = surveys.lag(map, &none, |reports| {
+        let serves = |reports: &[(usize, EraReport)]| {
             let voters = reports.iter().filter(|(_, it)| it.is_voting);
             Faults(map.faults()).is_quorum(voters.map(|(member, _)| *member))
-        });
-        if waiting.is_some() && self.eras.last_recovery() < Some(charter.era) {
+        };
+        // Whom it shuts out may have written in a later recovery's era. But a salvage, or a `cluster restore` that
+        // failed, begins such an era before any group serves.
+        let is_in_time = match self.eras.last_recovery() < Some(charter.era) {
+            true => surveys.lag(map, &none, serves).is_some(),
+            false => surveys.lag(map, &none, |reports| !serves(reports)).is_none(),
+        };
+        if is_in_time {
             self.learn(certificate);
         }
         self.deliver().map(drop)

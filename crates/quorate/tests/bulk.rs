@@ -17,6 +17,9 @@ mod long_lists;
 mod pipes;
 #[path = "bulk/resuming.rs"]
 mod resuming;
+#[allow(dead_code)]
+#[path = "../../quorate-client/tests/support/rubbish.rs"]
+mod rubbish;
 #[path = "bulk/signing.rs"]
 mod signing;
 #[path = "bulk/snapshots.rs"]

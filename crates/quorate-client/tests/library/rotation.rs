@@ -4,22 +4,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::channel;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
 use quorate_client::rotation::{Era, Rotator};
 use quorate_client::{Client, Options};
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output, SessionId};
-use quorate_protocol::time::{Now, SECOND};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
 
-use crate::support::rubbish::plant;
+use crate::support::rubbish::{Backdated, plant, plant_expired_in};
 use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 
 const LARGE: usize = 100_000;
@@ -164,7 +163,8 @@ fn appears(cluster: &mut TestCluster, client: &Client, name: &str) -> bool {
     cluster.servers[1].stop();
     let mut found = client.with_timeout(Duration::from_secs(3)).get(name).wait();
     if found.as_ref().is_err_and(|it| !it.reason().is_unreadable_record()) {
-        // Only a charter lets three members show that the write was never saved.
+        // Only a charter lets three members show that the write was never saved. That stall is a known issue,
+        // with a test of its own below.
         if open(cluster).latest().unwrap().era == Era::FIRST {
             cluster.servers[1].start(|replica| replica);
         }
@@ -202,35 +202,11 @@ fn any_revocation_also_voids_those_of_earlier_releases() {
     }));
 }
 
-/// A liar that serves expired credentials, by setting its clock back an hour.
-struct Backdated;
-
-fn backdated(now: Now) -> Now {
-    Now { wall: now.wall - 3600 * SECOND, ..now }
-}
-
-impl Meddler for Backdated {
-    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
-        replica.handle(backdated(now), event);
-    }
-
-    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
-        replica.poll(backdated(now), outputs);
-    }
-}
-
-/// Has the first few `servers` take a write of `k` from a credential that expired so many seconds ago.
-fn plant_expired(seconds: u64, servers: usize) -> (TestCluster, PublicKey) {
+/// A new cluster, after [`plant_expired_in`].
+fn plant_expired(seconds: u64, servers: usize) -> (TestCluster, Access) {
     let mut cluster = TestCluster::start(1);
-    cluster.servers[..servers].iter_mut().for_each(|it| it.start(|it| Meddled(it, Backdated)));
-    cluster.wait_until_voting();
-    let expiry = SystemTime::now() - Duration::from_secs(seconds);
-    let (stolen, id) = (cluster.owner.issue(Role::Writer, Some(expiry)), cluster.client().id("k"));
-    cluster.admin().deliver(&Fact::Writer(stolen.credential.clone().into()), PATIENCE);
-    // The members then follow each other's receipts.
-    std::thread::sleep(Duration::from_secs(2));
-    plant(&cluster, &stolen, (id, Ballot::at(Era::FIRST, Now::read().wall)), servers);
-    (cluster, stolen.key.public())
+    let expired = plant_expired_in(&mut cluster, seconds, servers);
+    (cluster, expired)
 }
 
 fn is_planted_after_expiry(seconds: u64, servers: usize) -> bool {
@@ -255,8 +231,39 @@ fn a_revocation_frees_a_key_that_an_expired_writer_left_unfinished() {
     let (mut cluster, expired) = plant_expired(600, 1);
     cluster.servers[1].stop();
     cluster.servers[0].start(|replica| replica);
-    open(&cluster).revoke(&[expired]).unwrap();
+    open(&cluster).revoke(&[expired.key.public()]).unwrap();
     assert!(cluster.client().get("k").wait().unwrap_err().reason().is_unreadable_record());
+}
+
+#[track_caller]
+fn assert_the_get_ends(cluster: &TestCluster) {
+    let found = cluster.client().get("k").wait();
+    let waits = found.as_ref().is_err_and(|it| !it.reason().is_unreadable_record());
+    assert!(!waits, "the key is blocked: {found:?}");
+}
+
+#[test]
+#[should_panic(expected = "the key is blocked")]
+fn known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member_is_down() {
+    let (mut cluster, _) = plant_expired(600, 1);
+    cluster.servers[1].stop();
+    cluster.servers[0].start(|replica| replica);
+    assert_the_get_ends(&cluster);
+}
+
+#[test]
+#[should_panic(expected = "the key is blocked")]
+fn known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_no_fault() {
+    let (mut cluster, expired) = plant_expired(600, 1);
+    cluster.servers[0].stop();
+    cluster.servers.swap(0, 1);
+    cluster.servers[0].start(|it| Meddled(it, Backdated));
+    let write = (cluster.client().id("k"), Ballot::at(Era::FIRST, Now::read().wall));
+    plant(&cluster, &expired, write, 1);
+    cluster.servers[0].stop();
+    cluster.servers[..2].iter_mut().for_each(|it| it.start(|replica| replica));
+    cluster.wait_until_voting();
+    assert_the_get_ends(&cluster);
 }
 
 #[test]

@@ -1,20 +1,23 @@
 //! What a stolen writer can store.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
-use quorate_client::keys::Access;
+use quorate_client::keys::{Access, Role};
 use quorate_net::{Endpoint, Event};
 use quorate_protocol::crypto::Signed;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::{HashedBatch, MAX_ITEMS};
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::write::{HashedWrite, Header, Write};
 use quorate_protocol::record::{Id, Key};
-use quorate_protocol::time::Now;
+use quorate_protocol::replica::{self, Machine, Output};
+use quorate_protocol::time::{Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
+use quorate_replica::Replica;
 
-use super::{PATIENCE, TestCluster};
+use super::cluster::{Meddled, Meddler, PATIENCE, TestCluster};
 
 /// Has every server store a write that does not decrypt.
 pub fn plant_rubbish(cluster: &TestCluster, thief: &Access, id: Id, era: u32) {
@@ -71,4 +74,34 @@ pub fn plant_all(
             }
         }
     }
+}
+
+/// A liar that serves expired credentials, by setting its clock back an hour.
+pub struct Backdated;
+
+fn backdated(now: Now) -> Now {
+    Now { wall: now.wall - 3600 * SECOND, ..now }
+}
+
+impl Meddler for Backdated {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: replica::Event) {
+        replica.handle(backdated(now), event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(backdated(now), outputs);
+    }
+}
+
+/// Has the first few `servers` take a write of `k` from a credential that expired so many seconds ago.
+pub fn plant_expired_in(cluster: &mut TestCluster, seconds: u64, servers: usize) -> Access {
+    cluster.servers[..servers].iter_mut().for_each(|it| it.start(|it| Meddled(it, Backdated)));
+    cluster.wait_until_voting();
+    let expiry = SystemTime::now() - Duration::from_secs(seconds);
+    let (stolen, id) = (cluster.owner.issue(Role::Writer, Some(expiry)), cluster.client().id("k"));
+    cluster.admin().deliver(&Fact::Writer(stolen.credential.clone().into()), PATIENCE);
+    // The members then follow each other's receipts.
+    std::thread::sleep(Duration::from_secs(2));
+    plant(cluster, &stolen, (id, Ballot::at(Era::FIRST, Now::read().wall)), servers);
+    stolen
 }

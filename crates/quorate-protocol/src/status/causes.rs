@@ -60,7 +60,7 @@ impl Cause {
         match self {
             Self::Undecided(id) => {
                 format!(
-                    "key {id} has an unfinished write, which needs a client with a writer's credential"
+                    "key {id} has an unfinished write, which needs a client with a writer's credential. If one is connected, the credential that made the write may have expired: start every server, or have the owner run `quorate namespace revoke` on that credential"
                 )
             }
             Self::Full => "the disk is full".into(),

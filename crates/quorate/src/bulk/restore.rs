@@ -37,6 +37,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(40);
 )]
 pub(crate) struct Stuck;
 
+const BLOCKED: &str = "nothing is deleted or restored, since the namespace has an unfinished write \
+    and can't be listed. If the credential that made the write has expired, start every server, or \
+    have the owner run `quorate namespace revoke` on that credential. `quorate status` shows other \
+    causes";
+
 const DISTURBED: &str = "the backup's keys were put, but the namespace was written meanwhile, and \
     differs from the backup. Stop its applications, and run this again with --overwrite";
 
@@ -77,6 +82,11 @@ impl Restore {
             kept.sort_unstable();
             // No scan shows a key whose only write is unfinished, so no delete would outrank that.
             is_stuck = !client.end_unfinished_writes(LONGEST_WAIT)?;
+            if is_stuck {
+                // A key that such a write blocks would stop the deletes halfway.
+                let mut scan = client.scan().heads_only().skip_unreadable();
+                while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
+            }
             // Deleting comes first, since the other keys may be what has filled the quota.
             let deleted = delete_others(client, &mut loader, &kept)?;
             note(format_args!("Deleted {} that the backup lacks.", count(deleted, "key")));

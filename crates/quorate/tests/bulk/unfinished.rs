@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use quorate_client::Options;
+use quorate_client::rotation::Rotator;
 use quorate_protocol::record::Id;
 use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
@@ -12,6 +14,7 @@ use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
 
 use super::cluster::{Meddled, Meddler, PATIENCE, TestCluster};
+use super::rubbish::plant_expired_in;
 use super::{command, contents, fails, pipes, quorate, succeeds};
 
 /// Loses writes, or else what its peers ask.
@@ -134,6 +137,32 @@ fn an_overwriting_restore_does_not_succeed_while_the_watermark_is_stuck() {
     let (_, output) = restore_over_an_unfinished_write(true);
     assert_eq!(output.status.code(), Some(3));
     fails(output, "can still appear");
+}
+
+#[test]
+fn an_overwriting_restore_changes_nothing_until_a_blocked_key_is_freed() {
+    let mut cluster = TestCluster::start(1);
+    let script = "quorate put k old; quorate backup-key key; quorate backup b --recipient key.pub";
+    succeeds(pipes::shell(&cluster, script));
+    let (client, newer) = (cluster.client(), Vec::from_iter((0..2000).map(|n| format!("n{n}"))));
+    let puts = Vec::from_iter(newer.iter().map(|name| client.put(name, "1")));
+    puts.into_iter().for_each(|put| _ = put.wait().unwrap());
+    drop(client);
+    let expired = plant_expired_in(&mut cluster, 600, 1);
+    cluster.servers[1].stop();
+    cluster.servers[0].start(|replica| replica);
+
+    let restore = || quorate(&cluster, cluster.dir.path(), "restore b --identity key --overwrite");
+    let (output, client) = (restore(), cluster.client());
+    let left = client.multi_get(&newer).wait().into_iter().filter_map(Result::unwrap).count();
+    assert_eq!((output.status.code(), left), (Some(3), newer.len()), "{output:?}");
+    fails(output, "namespace revoke");
+
+    let options = Options { timeout: PATIENCE, ..Options::default() };
+    let mut owner = Rotator::open(&cluster.owner, cluster.map.clone(), options, None).unwrap();
+    owner.revoke(&[expired.key.public()]).unwrap();
+    succeeds(restore());
+    assert_eq!(contents(&cluster), [(b"k".into(), b"old".into())].into());
 }
 
 /// Reports each write, and loses it, until its flag is cleared. It lets those of `rival` pass.

@@ -309,15 +309,35 @@ fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
 
 #[test]
 fn an_owner_shuts_a_thief_out_before_the_restored_group_serves() {
+    the_owner_goes_first(false);
+}
+
+#[test]
+fn an_owner_shuts_a_thief_out_between_a_salvage_and_the_end_of_a_restore() {
+    the_owner_goes_first(true);
+}
+
+fn the_owner_goes_first(salvages: bool) {
     let mut dev = Dev::start("--gateways 0");
     issue(&dev, "thief", "writer");
     dev.run("--config thief.toml put key before").ok();
     with_each_disk(&mut dev, copy);
     dev.run(&format!("namespace revoke thief {OWNER}")).ok();
-    with_each_disk(&mut dev, |node| {
+    dev.stop();
+    let _servers = Vec::from_iter(dev.manifest().nodes.iter().enumerate().map(|(at, node)| {
         restore(node);
+        if salvages && at < 2 {
+            empty(&node.data_dir);
+        }
         mark(node).ok();
-    });
+        empty(&node.runtime_dir);
+        dev.restart(node)
+    }));
+    if salvages {
+        eventually("the group is salvaged", || {
+            dev.run("salvage --group 0 --accept-loss").code == 0
+        });
+    }
     let repeat = format!("namespace rotate {OWNER} --disks-restored");
     let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
     eventually("the thief is refused", || {
