@@ -11,4 +11,4 @@ needed about as much again around them. With its huge pages and its delay in fre
 
 **Tests.** That test is unchanged, and measured 32 to 49 MiB in 20 runs on a very busy machine. `keys_that_will_pass_the_limit_are_counted_and_not_kept` has both the refusal and the second reading.
 
-**The cost.** A transaction of over 16 keys whose first values are far larger than the rest reads those twice. One whose keys do hold nearly 32 MiB still takes about twice that in resident memory.
+**The cost.** A transaction of over 16 keys whose first values were far larger than the rest read those twice, until [a later fix](fitting-transaction-reads-twice.md). One whose keys do hold nearly 32 MiB still takes about twice that in resident memory.

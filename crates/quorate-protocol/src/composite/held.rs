@@ -15,6 +15,8 @@ pub(super) const FEW_KEYS: usize = 16;
 /// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes.
 const FIRST_WAVE: usize = 8;
 const WAVE_BYTES: usize = 4 << 20;
+/// Once large values have been dropped, a wave has at most so many times the keys of the last.
+const GROWTH: usize = 8;
 
 /// What all of a client's counts that have a limit may reach together. The second half is kept for those of up to
 /// one value's size.
@@ -78,8 +80,8 @@ impl Held {
     /// Runs steps that each add a key's value. If there is a limit, they go in waves that fit the sizes
     /// so far, since a value takes memory before it can be counted.
     ///
-    /// While those sizes say that the keys will pass the limit, large values are only counted. If the keys fit
-    /// after all, their steps run again.
+    /// While those sizes say that the keys hold over twice the limit, large values are only counted. If the keys
+    /// fit after all, their steps run again.
     pub(super) async fn in_waves<T, E>(
         &self,
         steps: impl ExactSizeIterator<Item = impl Future<Output = Result<T, E>>> + Clone,
@@ -88,29 +90,44 @@ impl Held {
             return all(steps).await;
         }
         let (keys, Count { bytes, expired, total }) = (steps.len(), &*self.count);
-        let (mut steps, mut size, mut waves) = (steps, FIRST_WAVE, Vec::new());
-        while steps.len() > 0 {
-            let (again, before) = (steps.clone().take(size), self.count.both());
-            let outputs = all(steps.by_ref().take(size)).await?;
-            let added = [0, 1].map(|it| self.count.both()[it] - before[it]);
-            let likely = self.count.live() / (keys - steps.len()) * keys;
-            let is_kept = likely <= self.limit || added[0] < MAX_VALUE * 2;
-            waves.push(if is_kept { Ok(outputs) } else { Err((again, added)) });
-            size = (WAVE_BYTES / (added[0] / size).max(1)).max(1);
+        let mut steps = steps;
+        // Each gives its key's step, as often as that is needed.
+        let starts = Vec::from_iter((0..keys).map(|_| {
+            let start = steps.clone();
+            steps.next();
+            start
+        }));
+        let run = |wave: Vec<usize>| {
+            all(wave.into_iter().map(|key| starts[key].clone().next().expect("it has a step")))
+        };
+        let (mut unread, mut size) = (Vec::from_iter(0..keys), FIRST_WAVE);
+        let (mut kept, mut dropped) = (Vec::with_capacity(keys), Vec::new());
+        while !unread.is_empty() {
+            let wave = Vec::from_iter(unread.drain(..size.min(unread.len())));
+            let before = self.count.both();
+            let outputs = run(wave.clone()).await?;
+            let [added, of_expired] = [0, 1].map(|it| self.count.both()[it] - before[it]);
+            let likely = self.count.live() + (added - of_expired) / size * unread.len();
+            if likely / 2 <= self.limit || added < MAX_VALUE * 2 {
+                kept.extend(wave.into_iter().zip(outputs));
+            } else {
+                dropped.push((wave, added, of_expired));
+                // Neighbours tend to be alike, so Fibonacci hashing makes each later wave a fair sample.
+                unread.sort_by_key(|key| (*key as u32).wrapping_mul(0x9e37_79b9));
+            }
+            // A small sample can miss the large values.
+            let most = if dropped.is_empty() { usize::MAX } else { size * GROWTH };
+            size = (WAVE_BYTES / (added / size).max(1)).clamp(1, most);
         }
-        let mut outputs = Vec::with_capacity(keys);
-        for wave in waves {
-            outputs.extend(match wave {
-                Ok(kept) => kept,
-                Err((again, [added, of_expired])) => {
-                    bytes.fetch_sub(added, Relaxed);
-                    expired.fetch_sub(of_expired, Relaxed);
-                    total.fetch_sub(added - of_expired, Relaxed);
-                    all(again).await?
-                }
-            });
+        for (wave, added, of_expired) in dropped {
+            bytes.fetch_sub(added, Relaxed);
+            expired.fetch_sub(of_expired, Relaxed);
+            total.fetch_sub(added - of_expired, Relaxed);
+            let outputs = run(wave.clone()).await?;
+            kept.extend(wave.into_iter().zip(outputs));
         }
-        Ok(outputs)
+        kept.sort_by_key(|(key, _)| *key);
+        Ok(kept.into_iter().map(|(_, output)| output).collect())
     }
 
     fn check(&self) -> Result<(), Error> {
@@ -162,5 +179,27 @@ fn keys_that_will_pass_the_limit_are_counted_and_not_kept() {
         assert_eq!(most.load(Relaxed), most_kept);
         drop(held);
         assert_eq!(total.load(Relaxed), 0);
+    }
+}
+
+#[test]
+fn keys_that_fit_are_seldom_read_twice_though_the_large_ones_come_first() {
+    use futures_util::FutureExt;
+
+    let content = Some(crate::envelope::Content::string(vec![0; 1_000_000].into()));
+    let value = Version { content, ..Version::missing(Default::default()) };
+    for (keys, most_again) in [(60, 0), (100, 12), (200, 12), (1000, 12), (8192, 12)] {
+        let (held, reads) = (Held::new(32 << 20, &Total::default()), AtomicUsize::new(0));
+        let read = async |key: usize| {
+            if key < 30 {
+                reads.fetch_add(1, Relaxed);
+                held.add(&value, 0)?;
+            }
+            Ok::<_, Error>(key)
+        };
+        let outputs = held.in_waves((0..keys).map(&read)).now_or_never().unwrap();
+        assert!(outputs.unwrap().into_iter().eq(0..keys));
+        assert!(reads.load(Relaxed) <= 30 + most_again, "{reads:?} reads among {keys} keys");
+        assert_eq!(held.count.live(), 30_000_000);
     }
 }
