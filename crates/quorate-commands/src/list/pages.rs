@@ -61,14 +61,18 @@ struct State {
     /// Those that were read ahead and that no command has needed yet, and their size. The limit is for the others.
     ahead: HashMap<PageId, usize>,
     ahead_bytes: usize,
+    /// The size of those that were read ahead and then needed, since a walk last began.
+    walked: usize,
     limit: usize,
     fetches: usize,
 }
 
 impl State {
-    /// Notes that a page no longer counts as read ahead.
-    fn reach(&mut self, page: PageId) {
-        self.ahead_bytes -= self.ahead.remove(&page).unwrap_or(0);
+    /// Notes that a page no longer counts as read ahead, and returns what it counted as.
+    fn reach(&mut self, page: PageId) -> usize {
+        let bytes = self.ahead.remove(&page).unwrap_or(0);
+        self.ahead_bytes -= bytes;
+        bytes
     }
 }
 
@@ -182,10 +186,23 @@ impl Pages {
         self.state().and_then(|state| state.by_slot.get(&list.slot?).copied()).unwrap_or(0)
     }
 
+    fn has_walked(&self) -> bool {
+        self.state().is_some_and(|state| state.walked > 0)
+    }
+
     /// Also wants the pages that a reader of `list` is coming to, so that it needs few fetches to go far.
-    fn read_ahead<'a>(&self, list: &List, pieces: impl Iterator<Item = Piece<'a>>) {
-        let stride = 7 * self.bytes_of(list);
+    /// One that is new to the list is likely to go as far as it did in the last.
+    fn read_ahead<'a>(
+        &self,
+        list: &List,
+        has_begun: bool,
+        pieces: impl Iterator<Item = Piece<'a>>,
+    ) {
+        let mut stride = 7 * self.bytes_of(list);
         let Some(mut state) = self.state() else { return };
+        if !has_begun {
+            stride += std::mem::take(&mut state.walked);
+        }
         let left = state.limit.saturating_sub(state.bytes);
         let mut room = stride.min(left).min((state.limit / 4).saturating_sub(state.ahead_bytes));
         let fits =
@@ -265,7 +282,7 @@ impl Piece<'_> {
             Source::Inline(inline) => visit(inline, self.offsets.clone()),
             Source::Page(page, _, latest) => {
                 let held = pages.state().and_then(|mut state| {
-                    state.reach(page);
+                    state.walked += state.reach(page);
                     state.held.get(&page).cloned()
                 });
                 let held = held.ok_or_else(Reply::lacks_pages)?;
@@ -335,13 +352,14 @@ impl List {
                 let before = || self.pieces(0..positions.start).rev().filter(Piece::is_paged);
                 let after = || self.pieces(positions.end..self.len()).filter(Piece::is_paged);
                 // At an end of the list, pops may have taken the pages that were read.
+                let is_walking = has_begun || pages.has_walked();
                 let was_read = |neighbour: Option<Piece>| {
-                    is_first && neighbour.map_or(has_begun, |it| it.is_held(pages))
+                    is_first && neighbour.map_or(is_walking, |it| it.is_held(pages))
                 };
                 if was_read(before().next()) {
-                    pages.read_ahead(self, after());
+                    pages.read_ahead(self, has_begun, after());
                 } else if was_read(after().next()) {
-                    pages.read_ahead(self, before());
+                    pages.read_ahead(self, has_begun, before());
                 }
                 return Err(Reply::lacks_pages());
             }
@@ -365,9 +383,9 @@ impl List {
             && let Some(piece) = pieces.next()
         {
             if !piece.is_held(pages) {
-                let is_first = !pages.are_lacking();
+                let (is_first, has_begun) = (!pages.are_lacking(), pages.bytes_of(self) > 0);
                 pages.want([piece].into_iter())?;
-                pages.read_ahead(self, pieces.take_while(|_| is_first));
+                pages.read_ahead(self, has_begun, pieces.take_while(|_| is_first));
                 return Err(Reply::lacks_pages());
             }
             piece.visit(pages, |source, offsets| {

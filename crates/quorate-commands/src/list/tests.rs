@@ -262,6 +262,28 @@ fn reading_ahead_in_some_lists_leaves_room_for_the_pages_of_others() {
 }
 
 #[test]
+fn a_walk_of_many_lists_takes_one_fetch_for_each_after_the_first() {
+    for length in [1000, 3000, 20_000] {
+        let mut store = Store::default();
+        store.push_numbers("rpush", 20_000);
+        let list = List::open(store.head().clone()).unwrap();
+        let (pages, mut fetches) = (Pages::new(64 << 20), [0; 10]);
+        for slot in 0..10 {
+            let own = List { slot: Some(slot), ..list.clone() };
+            for at in (0..length).step_by(5) {
+                while own.read(at..at + 1, &pages, |_, _| Ok(())).is_err() {
+                    fetches[slot as usize] += 1;
+                    for (page, _) in pages.wanted() {
+                        pages.supply(page, store.pages.get(&page.at(7)).cloned());
+                    }
+                }
+            }
+        }
+        assert_eq!(fetches[1..], [1; 9], "{length}");
+    }
+}
+
+#[test]
 fn the_positions_of_an_element_must_fit_a_reply() {
     let mut store = Store::default();
     (0..50).for_each(|_| _ = store.say(&format!("rpush 0{}", " x".repeat(10_000))));
