@@ -11,7 +11,7 @@
 - Every run is timed, by its thread's CPU time. An estimate of bytes only decides whether one command is too wide to begin, and now covers those commands.
 - The runs of a thread share a token bucket, of half its time. A lone run may take 50 ms, where it had 5.
 - Connections take turns at wide reads, and the thread serves all others between two turns. Before that, 300 `SMEMBERS` of 1 MB kept a `SET` waiting for 3.8 s, and after it for 0.5 s.
-- A client gets at most 1,024 pages at once for calls that need many.
+- A client gets at most 1,024 pages at once for calls that need many. That [was too few](distant-servers-refuse-list-reads.md), and is now 16,384.
 
 At first the tester's pipeline took 53 s. A batch runs again after each fetch of pages, and the runs that still lacked some emptied the bucket. Such a run now ends at its next search, and the pipeline takes 13 s.
 

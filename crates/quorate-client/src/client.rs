@@ -127,7 +127,7 @@ impl Client {
             options,
             namer: Namer::new(&access.secrets),
             combiner: Combiner::new(link.budget(Namer::new(&access.secrets))),
-            lists: Lists::new(&Namer::new(&access.secrets)),
+            lists: Lists::new(&Namer::new(&access.secrets), room),
             link,
             spawner,
         };

@@ -3,13 +3,16 @@
 //! A page is also absent if the head that named it never took effect, or has been replaced since.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use quorate_commands::{List, PageId, Pages};
 use quorate_protocol::time::Now;
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore};
 
 use super::Record;
+use crate::room::Room;
 use crate::{Client, Error};
 
 /// How many pages a call gets at once, and how many bytes.
@@ -17,9 +20,28 @@ const AT_ONCE: (usize, usize) = (512, 4 << 20);
 /// So many calls that get pages at once fit in the room of one bulk job.
 const CALLS: usize = 32;
 
-/// How many all the calls of a client get at once, so that its other operations wait behind no more. A call that
-/// needs only a few is not counted.
-pub(super) const SHARED_GETS: usize = 2 * AT_ONCE.0;
+/// A permit for each page that a client's calls get at once, so that its other operations wait behind no more.
+/// They must fill the round trip to distant servers.
+pub(super) struct Gets {
+    permits: Arc<Semaphore>,
+    per_call: usize,
+}
+
+impl Gets {
+    pub(super) fn new(room: Room) -> Self {
+        let permits = room.count(0).min(CALLS * AT_ONCE.0);
+        Self { permits: Semaphore::new(permits).into(), per_call: permits.div_ceil(CALLS) }
+    }
+
+    fn turn(
+        &self,
+        pages: usize,
+    ) -> impl Future<Output = Result<OwnedSemaphorePermit, AcquireError>> + use<> {
+        self.permits.clone().acquire_many_owned(pages.min(self.per_call) as u32)
+    }
+}
+
+/// A call that needs only so many is not counted.
 const FEW: usize = 8;
 
 /// Each with its likely size.
@@ -37,7 +59,7 @@ pub(super) async fn fetch(
     let _turn = match wanted.len() {
         ..=FEW => None,
         count => {
-            let turn = own.lists().gets.clone().acquire_many_owned(count.min(AT_ONCE.0) as u32);
+            let turn = own.lists().gets.turn(count);
             // A hurried write is likely to end as unknown.
             let latest = Now::read().steady + own.timeout_micros() / 2;
             Some(own.spawner().wait_for_room(latest, turn).await?)
@@ -89,4 +111,17 @@ pub(crate) async fn get_pages(
         }
     }
     Ok(absent)
+}
+
+#[test]
+fn hundreds_of_calls_get_their_pages_in_one_round_trip_and_leave_room_for_others() {
+    use futures_util::FutureExt;
+
+    let calls_at_once = |max_in_flight| {
+        let gets =
+            Gets::new(Room::new(&crate::config::Tuning { max_in_flight, ..Default::default() }));
+        Vec::from_iter((0..9999).map_while(|_| gets.turn(50).now_or_never())).len()
+    };
+    assert!((300..400).contains(&calls_at_once(None)));
+    assert!((1024..=2048).contains(&(50 * calls_at_once(4096.try_into().ok()))));
 }

@@ -19,18 +19,18 @@ mod turns;
 mod whole;
 
 use std::sync::atomic::AtomicUsize;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_commands::{List, PageId};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Kind, Space};
 use quorate_protocol::record::Id;
-use tokio::sync::Semaphore;
 
 pub(crate) use self::fetch::get_pages;
 pub use self::pager::Pager;
 pub(crate) use self::whole::{LARGEST, LARGEST_PUT, Replacement, join};
+use crate::room::Room;
 use crate::seal::Namer;
 use crate::{Client, Error, Reason};
 
@@ -53,17 +53,16 @@ pub(crate) struct Lists {
     turns: Mutex<turns::Turns>,
     /// The bytes of pages that calls hold.
     held: AtomicUsize,
-    /// A permit for each page that calls may be getting, unless they need only a few.
-    gets: Arc<Semaphore>,
+    gets: fetch::Gets,
     /// Taken to fetch much of a whole list. Its waiters get it in order.
     bulk: tokio::sync::Mutex<()>,
     sweeps: Mutex<sweep::Pace>,
 }
 
 impl Lists {
-    pub(crate) fn new(namer: &Namer) -> Self {
+    pub(crate) fn new(namer: &Namer, room: Room) -> Self {
         let (turns, held, bulk, sweeps) = Default::default();
-        let gets = Semaphore::new(fetch::SHARED_GETS).into();
+        let gets = fetch::Gets::new(room);
         // No status record has this name, so servers never see its id.
         Self { prefix: namer.id(Space::Status, b"long lists"), turns, held, gets, bulk, sweeps }
     }
