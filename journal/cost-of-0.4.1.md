@@ -38,3 +38,5 @@ The one clear cost is in the last row: in two runs of three, gets of the hot key
 | The p99 of that key's gets meanwhile, in ms | 257; 79; 195 | 89; 36; 77 |
 
 These fixes cost 29% of the puts, 33% of the transfers and 34% of the payments a second, by the medians. The long tail of the hot key's gets was noise, since this time 0.4.0 had it.
+One profile of puts on a busy machine traced a part of the cost to [taking nonces from the kernel](bugs/cloned-client-repeats-nonces.md). The clients' threads went from 19% to 23% of all CPU, and each client has only one. The rest is not traced.
+Other suspects are the gateway's counting allocator, which servers have too, and the time that is now left for merged transactions.

@@ -94,3 +94,23 @@ Another reader, also a model, read the changes from 506262b5 to 9226e0d6.
 | The bench of passes, in which one peer now confirms any time | As strict. A drop needs f+1 clocks, so this keeps the member's own decisive |
 | Extracted helpers, and edited mutants | As strict. No mutant was removed |
 | The repairs above, and the test of a renewed certificate | Stricter |
+
+## The later fixes
+
+Another model read every test, mutant and promise that changed between `bd6f5267` and `667f356a`. It ran nothing.
+
+It asked for these repairs. A test of expired writers hid a new stall by restarting the silent server. Two deleted scripts had no successor as strict. Three tests had a lighter load or a needless writer, one could fail on a slow machine, and one check worked only as root.
+One scenario of [the six liars](six-liars.md) differed from its original. The arguments that K11 and the salvage have no fix hold only in part, so both stay open. About ten sentences of the manual were false or incomplete.
+
+It accepted these looser forms.
+
+| Change | Why |
+|---|---|
+| A drop needs 2f+1 clocks, a reader's copy fails with no writer, and a stuck restore exits with 3 | The old tests demanded the bugs |
+| The inventory for a restore refuses only for a ripe horizon | A new era drops no key |
+| A multi-get may fall between two puts | Only if one of them was delayed |
+| The flood's test cuts off its liar, and the lost vote's has a harder scenario | The limits are the same, and the old scenario is now a plain test |
+| Some tests set a large quota, delete the record of a format, or allow another namespace's backup | That is set-up, to get past new guards |
+| The tests of restores have patient gateways | Writes in flight then live longer |
+| The simulated operator and owner changed | No check or limit did |
+| The mutant `copy-from-after-the-read` is gone | Another rule covers it |

@@ -39,4 +39,26 @@ Of 97 new or changed tests of real processes, 93 passed in each of about 20 runs
 | A vote names the wrong incarnation | [Its test passes](bugs/vote-in-a-later-incarnation.md) on the unchanged code |
 | A write that was saved under `WATCH` is lost | Not seen in about 5,700 such writes, 1,761 of them through redis.asyncio beside killed gateways and stalls. Retries were off, and redis-rs was not run |
 | A history has a cycle | Not seen in nine runs with about 107,000 confirmed calls. Absorbed puts gave two cycles in another load |
-| Full disks ignore a revocation | Not tried |
+| Full disks ignore a revocation | The thief's sessions ended. But `revoke` itself [could not finish](bugs/revoke-never-ends-on-full-disks.md) |
+
+## Three testers of `bd6f5267`
+
+They found 16 bugs, and none needed a liar. Most followed the restore of a group.
+
+| Part | Found | What held |
+|---|---|---|
+| The core | Six, among them [evicting-a-register-destroys-its-namespace](bugs/evicting-a-register-destroys-its-namespace.md), [erased-incarnations-make-a-group-lost](bugs/erased-incarnations-make-a-group-lost.md), [revoke-never-ends-on-full-disks](bugs/revoke-never-ends-on-full-disks.md) | Recorded loads at f = 1, 2 and 3 with liars, the largest with 132,561 successful calls. Secrecy on the wire and on disk, limits, upgrades and overrides. It did not check scale, secrecy between gateways, or most promises of gateways and bulk tools |
+| Gateways and clients | Four: [delete-in-a-full-namespace-ends-no-write](bugs/delete-in-a-full-namespace-ends-no-write.md), [refusal-fails-merged-commands](bugs/refusal-fails-merged-commands.md), [read-ahead-uses-up-the-page-limit](bugs/read-ahead-uses-up-the-page-limit.md), [cheap-differences-count-as-slow](bugs/cheap-differences-count-as-slow.md) | About 16,000 commits on shared lists under faults, replayed on Valkey |
+| The operator's tools | Six, among them [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md), [replacing-list-is-swept-away](bugs/replacing-list-is-swept-away.md), [shared-key-outlives-a-restore](bugs/shared-key-outlives-a-restore.md) | Over 100 rounds of old, empty, moved or dead members, and 47 at upgrades |
+
+## Three testers of the next fixes
+
+Each had about 20 to 30 minutes. They found 15 bugs, and the fixes had caused 13 of them in whole or in part.
+
+| Part | Found | What held |
+|---|---|---|
+| The library and bulk tools | An import that made its Redis evict keys, a stream that busy lists starved, and a restore that stopped between its deletes and its puts | Readers' backups, and the restore's new checks. No run had a liar |
+| Gateways | Nine stalls or wrong refusals with no fault. Four came from the one change that shared out memory and threads | Three recorded loads, and memory, which peaked at 1.6 GiB |
+| Replicas and the operator's commands | Two from garbage that counted against a namespace's share, and a thief that got in after a salvage | Six recorded loads with about 127,000 successful calls, five of them beside three liars. 129 changes of the map, and 56 restores |
+
+The fixes that added a mechanism caused nearly all of these. No tester has tried the fixes that followed.

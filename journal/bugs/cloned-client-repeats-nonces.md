@@ -14,4 +14,4 @@
 
 **Test.** `a_copy_of_the_process_uses_other_nonces` failed before the fix. The temporary file's key has no test.
 
-**Cost.** One system call for each write.
+**Cost.** One system call for each write. I guessed that it would not show, but it takes about a seventh of a client's thread, and [puts are slower](../cost-of-0.4.1.md#after-the-later-fixes). One call for each batch would win most of that back.
