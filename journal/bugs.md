@@ -31,6 +31,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update that loses a race just before its key moves to another group ends as unknown. | [known_issue_an_update_that_lost_before_a_move_does_not_learn_so](../crates/quorate-lab/src/sim/directed.rs) | Nothing. New owners do not take over the kept headers that a trail needs |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
+| Refused pipelines | In a full namespace, refused writes of one key that differ take a round each, and their connection's later replies wait | [known_issue_refused_writes_that_differ_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Overwrites | On a nearly full disk, one namespace's overwrites can outrun compaction, and its neighbours' new keys are refused meanwhile | [known_issue_overwrites_that_outrun_compaction_take_a_neighbours_room](../crates/quorate-protocol/tests/hostile/space/tenants.rs) | [garbage-counts-against-a-share](bugs/garbage-counts-against-a-share.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-protocol/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |

@@ -263,6 +263,11 @@ impl Gather {
 }
 
 impl Invocation {
+    /// Whether it is the same command, apart from its random choices.
+    pub fn repeats(&self, other: &Self) -> bool {
+        (self.spec.name, &self.arguments) == (other.spec.name, &other.arguments)
+    }
+
     fn writes(&self, position: usize) -> bool {
         self.spec.flags & if position == 0 { STORE } else { COPY } != 0
     }
@@ -328,8 +333,7 @@ impl BorshDeserialize for Invocation {
 
 impl PartialEq for Invocation {
     fn eq(&self, other: &Self) -> bool {
-        (self.spec.name, &self.arguments, self.seed)
-            == (other.spec.name, &other.arguments, other.seed)
+        self.repeats(other) && self.seed == other.seed
     }
 }
 

@@ -88,6 +88,16 @@ impl Action {
         matches!(self, Self::Settle) || self.is(KeyAction::returns_value)
     }
 
+    /// Whether it is the same command, apart from its random choices.
+    pub(crate) fn repeats(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Apply(KeyAction::Invoke(one)), Self::Apply(KeyAction::Invoke(other))) => {
+                one.repeats(other)
+            }
+            _ => self == other,
+        }
+    }
+
     /// Which earlier writes it ends, if it writes. One that changes a part of its key ends none, since
     /// their effects would have outlasted it.
     pub(crate) fn reach(&self) -> Option<Reach> {

@@ -292,7 +292,10 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
             if self.is_full() {
                 self.pipeline.lanes.deadlines.filled(arrival);
-                return Ok(Intake::Full);
+                // Otherwise only a read tells whether any input waits.
+                if !self.input.buffer.is_empty() || !self.parser.is_between_requests() {
+                    return Ok(Intake::Full);
+                }
             }
             if self.take_request(arrival) {
                 self.delay = Duration::ZERO;

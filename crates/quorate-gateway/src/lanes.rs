@@ -444,7 +444,7 @@ impl<S: Store> Lanes<S> {
             // Only an update serves commands on lists together with others.
             let is_alike = step.action.is_for_lists() == first.action.is_for_lists();
             if !can_ride
-                || first.writes_alone && !method.is_repeatable()
+                || first.writes_alone && !matches!(method, Method::Get | Method::Clock)
                 || !is_alike && !matches!(method, Method::Update | Method::Clock)
                 || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
@@ -585,7 +585,7 @@ impl<S: Store> Lanes<S> {
         self.resume(next);
     }
 
-    fn fail(&mut self, first: StepId, run: Run, mut failure: Failure, now: Instant) {
+    fn fail(&mut self, first: StepId, mut run: Run, mut failure: Failure, now: Instant) {
         failure.outcome_unknown &= run.method != Method::Settle;
         if failure.is_outage && !failure.outcome_unknown && run.due < run.deadline {
             return self.resume(Some(first));
@@ -601,7 +601,9 @@ impl<S: Store> Lanes<S> {
         if failure.lacks_room && !failure.outcome_unknown && !is_overdue {
             // Each step takes a round, so together they may need more than one timeout.
             self.deadlines.hold_back(self.steps.ids().end);
-            if first < run.last {
+            if self.steps[first].writes_alone {
+                run.last = run.last.max(self.last_repeat(first));
+            } else if first < run.last {
                 return self.resume_singly(first, run.last);
             }
         }
@@ -634,6 +636,14 @@ impl<S: Store> Lanes<S> {
             (self.steps[id].writes_alone, next) = (true, self.steps[id].next);
         }
         self.resume(Some(first));
+    }
+
+    /// The last of the steps right behind `first` that were refused together with it, and do just the same.
+    /// Each would find the key as it did, and need as much room.
+    fn last_repeat(&self, first: StepId) -> StepId {
+        let Step { key, action, .. } = &self.steps[first];
+        let repeats = |it: &Step| it.writes_alone && it.key == *key && it.action.repeats(action);
+        self.steps.lane(first).take_while(|(_, it)| repeats(it)).last().map_or(first, |(id, _)| id)
     }
 
     /// Resumes a lane, and says whether the `TTL`s among the reads at its head are to read the time first.

@@ -57,6 +57,21 @@ async fn a_slow_cluster_does_not_stretch_a_short_pipeline() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_barrier_that_times_out_refuses_only_what_waited_behind_it() {
+    for waiting in [0, 2] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        gateway.script([Fate::Stalled]);
+        peer.send("EVAL return 1 k\n".to_owned() + &each("INCR", waiting)).await;
+        let replies = peer.first_lines(1 + waiting).await;
+        assert_eq!((count(&replies, "-UNKNOWN"), count(&replies, "-NOTAPPLIED")), (1, waiting));
+        if waiting == 0 {
+            assert_eq!(peer.ask("GET a|SET b 1|SETTLE k").await, "$-1|+OK|$-1|");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_connection_works_again_after_a_timeout() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();

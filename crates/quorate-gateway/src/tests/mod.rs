@@ -16,6 +16,7 @@ mod mends;
 mod ordering;
 mod pacing;
 mod pauses;
+mod quotas;
 mod refusals;
 mod remedies;
 mod stalls;
@@ -78,6 +79,8 @@ enum Fate {
     /// The same, and later operations of its key don't wait for it, as when it has met a lock.
     Overtaken(u64),
     NotApplied,
+    /// A full namespace refuses it.
+    NoRoom,
     /// It fails after a second, since too many replicas are down.
     Outage,
     /// The client refuses it as too much, after this many milliseconds in its queue.
@@ -158,7 +161,9 @@ impl Memory {
                 Fate::After(delay) | Fate::Overtaken(delay) | Fate::Shed(delay) => {
                     sleep(Duration::from_millis(delay)).await
                 }
-                Fate::NotApplied | Fate::Unknown => sleep(Duration::from_millis(10)).await,
+                Fate::NotApplied | Fate::NoRoom | Fate::Unknown => {
+                    sleep(Duration::from_millis(10)).await
+                }
                 Fate::Outage => {
                     sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))).await
                 }
@@ -181,6 +186,7 @@ impl Memory {
                 }
                 Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
                 Fate::Shed(_) => Err(Failure { is_overload: true, ..Failure::not_applied("busy") }),
+                Fate::NoRoom => Err(Failure { lacks_room: true, ..Failure::not_applied("full") }),
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();

@@ -1,0 +1,46 @@
+//! Pipelines in a full namespace.
+
+use super::{Fate, Gateway};
+
+const FULL: &str = "-NOTAPPLIED full|";
+
+#[tokio::test(start_paused = true)]
+async fn a_settle_goes_on_without_the_write_that_was_refused_with_it() {
+    for (write, operation) in [("SET k v", "overwrite"), ("APPEND k v", "update")] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::NoRoom, Fate::After(1), Fate::NoRoom]);
+        let replies = gateway.connect().ask(&format!("SETTLE k|{write}|STRLEN k")).await;
+        assert_eq!(replies, format!("$-1|{FULL}:0|"));
+        assert_eq!(gateway.started(), ["update", "settle", operation, "get"]);
+    }
+}
+
+/// How many operations it takes to refuse all of these writes.
+async fn rounds_to_refuse(write: fn(usize) -> String) -> usize {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::NoRoom);
+    let writes = Vec::from_iter((0..100).map(write));
+    assert_eq!(gateway.connect().ask(&writes.join("|")).await, FULL.repeat(100));
+    gateway.started().len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_repeats_of_a_refused_write_are_refused_with_it() {
+    assert_eq!(rounds_to_refuse(|_| "INCR k".into()).await, 2);
+    assert_eq!(rounds_to_refuse(|_| "SET k v".into()).await, 2);
+    assert_eq!(rounds_to_refuse(|_| "HINCRBY k f 1".into()).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_is_tried_again_behind_one_that_may_have_made_room() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::NoRoom; 2]);
+    let replies = gateway.connect().ask("INCR k|INCR k|DECR k|INCR k").await;
+    assert_eq!(replies, format!("{FULL}{FULL}:-1|:0|"));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a round for each")]
+async fn known_issue_refused_writes_that_differ_hold_up_later_replies() {
+    assert!(rounds_to_refuse(|number| format!("SET k {number}")).await < 100, "a round for each");
+}

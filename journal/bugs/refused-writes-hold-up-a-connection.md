@@ -1,0 +1,24 @@
+# Refused writes of one key held up a connection's reads
+
+**Found by** an independent tester, a model. No release has it. It is fixed for identical writes only.
+
+**How it showed.** In a full namespace 20 ms away, 500 pipelined `INCR`s of a new key and a `GET` of another took 10.8 s.
+
+**The cause.** Steps that are refused together [start again singly](refusal-fails-merged-commands.md), a round each, and replies come in order.
+
+**The fix.** When such a step is refused by itself, so are the identical steps right behind it. They had arrived before it began, and would find the key as it did. They take two rounds in all.
+
+**What is left.** Writes that differ still take a round each: `known_issue_refused_writes_that_differ_hold_up_later_replies`.
+
+| Option, judged by reading | Why it lost |
+|---|---|
+| Refuse the whole batch, as before | A push then fails the trim or delete that would make room, which is worse than a delay |
+| Halve a refused batch | If every write is refused, it doubles the rounds |
+| Refuse the same command if its arguments are no shorter | An `HSET` of a present field would fail for one of a new field |
+| Have the client judge each step's growth within one update | It is the whole fix, but changes how a batch is applied and forwarded. It was not tried |
+
+**A wrong guess** was that identical commands have equal actions. Each command on a collection has a random seed of its own.
+
+**Tests.** `the_repeats_of_a_refused_write_are_refused_with_it` failed before. `a_refused_write_is_tried_again_behind_one_that_may_have_made_room` keeps the rule narrow.
+
+**The cost** is a comparison for each refused step.
