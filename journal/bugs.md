@@ -92,7 +92,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The simulator's crowds of puts still lack their slower commits. The check of draining that they failed [seems wrong](loosened-tests.md), as does [that of ballots](stalled-seeds.md).
 - The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
 - The manual's salvage has no step that repeats lost revocations. At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
-- By reading, a `FLUSHDB` that ends as `UNKNOWN` fences no key of its pipeline.
 - A restore's era may be below an erased one, if eras are ahead of the clocks.
 - By reading, after a recovery a merging member can copy from a liar a record that a rotation of 0.3.0 had voided. `cluster restore` has no offline form.
 - Gets once failed for some seconds after the restore of a group with unfinished writes. A replica once exited when a commit found no space on a full Btrfs disk.

@@ -10,6 +10,6 @@
 
 Testing for input after the commands have run would leave a race. The reply has been sent by then, and a quick caller's next command would seem to have waited.
 
-**Test.** `a_barrier_that_times_out_refuses_only_what_waited_behind_it` failed before.
+**Test.** `a_barrier_that_times_out_refuses_only_what_waited_behind_it` failed before. The tester's script failed on the last build. With the fix it passed three times, and its control once.
 
 **The cost** is none, since a full connection already read ahead.

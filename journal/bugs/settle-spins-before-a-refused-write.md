@@ -8,6 +8,6 @@
 
 **The fix.** Only a get or a reading of the time is still shared, and neither serves a write. Also, a step now starts again at most once for lack of room, so no other kind of operation can spin.
 
-**Test.** `a_settle_goes_on_without_the_write_that_was_refused_with_it` failed before.
+**Test.** `a_settle_goes_on_without_the_write_that_was_refused_with_it` failed before. The tester's script failed on the last build. With the fix it passed three times, and its control once.
 
 **The cost** is one round for the settle, in a full namespace alone.

@@ -499,7 +499,7 @@ impl<S: Store> Lanes<S> {
                     transaction.settle_first(self.unsettled.clone());
                     transaction.taken = self.barriers.contains(&id).then(|| self.taken(id));
                 } else if let Call::List(listing) = &mut call {
-                    listing.order = Some((judge(), received));
+                    listing.order = Some((judge(), received, self.unsettled.clone()));
                 }
                 Operation::Call(call, account.reservation())
             }

@@ -25,6 +25,7 @@ use crate::resources::Resources;
 use crate::resp::{Reply, integer};
 use crate::steps::Outcome;
 use crate::store::Failure;
+use crate::unsettled::Unsettled;
 
 /// Each scan has threads and sessions of its own.
 const MOST_RUNNING: usize = 4;
@@ -54,8 +55,11 @@ pub(crate) struct Listing {
     shared: Arc<Listings>,
     purpose: Purpose,
     /// Present once it has started.
-    pub(crate) order: Option<(Judge, Received)>,
+    pub(crate) order: Option<Order>,
 }
+
+/// What keeps a flush's deletes in order with other commands.
+type Order = (Judge, Received, Arc<Unsettled>);
 
 enum Purpose {
     Page { cursor: u64, count: usize, filter: Filter },
@@ -230,7 +234,7 @@ async fn scan(
 fn delete(
     client: &Client,
     name: &[u8],
-    (judge, received): (Judge, Received),
+    (judge, received, unsettled): Order,
 ) -> impl Future<Output = Result<bool, Failure>> + use<> {
     let is_refused = Arc::new(AtomicBool::new(false));
     let verdict = is_refused.clone();
@@ -244,7 +248,13 @@ fn delete(
         verdict.store(!is_admitted, Ordering::Release);
         is_admitted
     });
-    update.err_into().map_ok(move |_| !is_refused.load(Ordering::Acquire))
+    let name = name.to_vec();
+    let note = move |failure: &Failure| {
+        if failure.outcome_unknown {
+            unsettled.note_stray(&name);
+        }
+    };
+    update.err_into().inspect_err(note).map_ok(move |_| !is_refused.load(Ordering::Acquire))
 }
 
 /// Deletes every key. It goes on past `stop` for as long as its caller waits, since deleted keys must be read
@@ -252,7 +262,7 @@ fn delete(
 async fn flush(
     resources: &Resources,
     flushed: &Mutex<Option<ScanPosition>>,
-    order: &(Judge, Received),
+    order: &Order,
     stop: Instant,
 ) -> Outcome {
     let (mut deletes, mut has_begun, mut has_all) = (FuturesUnordered::new(), false, true);

@@ -99,3 +99,25 @@ fn a_flush_ends_although_reading_the_deleted_keys_outlasts_the_timeout() {
     assert!(error(&mut connection, &cmd("DBSIZE")).starts_with("NOTAPPLIED"));
     assert!(client.scan().wait_next().is_none());
 }
+
+#[test]
+fn a_flush_fences_the_keys_whose_deletes_may_yet_take_effect() {
+    let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
+    let (client, address) = (cluster.client(), cluster.manifest().gateways[0].address);
+    let (names, mut all) = (Vec::from_iter((0..KEYS).map(|it| it.to_string())), pipe());
+    all.cmd("FLUSHDB");
+    names.iter().for_each(|name| _ = all.exists(name));
+    // The pause may come when no delete has been proposed.
+    cluster.eventually("a key is fenced", |cluster| {
+        let puts = Vec::from_iter(names.iter().map(|name| client.put(name, "1")));
+        puts.into_iter().for_each(|put| _ = put.wait());
+        let (mut connection, nodes) = (connect(address).unwrap(), cluster.honest_nodes());
+        connection.send_packed_command(&all.get_packed_pipeline()).unwrap();
+        _ = names.iter().find(|name| client.get(name).wait() == Ok(None));
+        nodes.iter().for_each(|node| cluster.set_paused(&node.name, true).unwrap());
+        let replies = (0..=KEYS).map(|_| format!("{:?}", connection.recv_response()));
+        let fenced = replies.filter(|reply| reply.contains("an earlier write to this key")).count();
+        nodes.iter().for_each(|node| cluster.set_paused(&node.name, false).unwrap());
+        fenced > 0
+    });
+}
