@@ -11,6 +11,6 @@ The tester's script passed once [that intersection needed no worker](cheap-inter
 
 **The test** is `a_slow_command_waits_for_no_endless_script`, which got no reply in 60 s before the fix.
 
-**The cost.** Up to 68 workers compete with the other threads. Beside 100 connections with endless scripts on three busy cores, a small write waited up to 0.7 s, and none failed.
+**The cost.** Up to 68 workers compete with the other threads, though they [start a few at a time](a-crowd-of-workers-starves-a-gateway.md). Beside 100 connections with endless scripts on three busy cores, a small write waited up to 0.7 s, and none failed.
 
 **What stays.** With 32 endless scripts running, which takes four connections, other slow *scripts* wait and can time out. `known_issue_many_endless_scripts_keep_a_slow_one_waiting` shows it. A script can't be suspended, since it would keep its heap.

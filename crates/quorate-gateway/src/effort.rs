@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-const BUCKET: Duration = Duration::from_millis(100);
+pub(crate) const BUCKET: Duration = Duration::from_millis(100);
 /// Any run may take so long.
 const FREE: Duration = Duration::from_millis(1);
 /// Nothing can interrupt a command, so one may go through only so many bytes for each microsecond of its run,
@@ -46,6 +46,15 @@ pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
+fn time_in_bucket(now: Instant) -> Duration {
+    BUCKET.saturating_sub(FULL_AT.get().map_or(Duration::ZERO, |full| (full - now) / 2))
+}
+
+/// Whether the thread's bucket is at least half full.
+pub(crate) fn has_spare_time() -> bool {
+    time_in_bucket(Instant::now()) >= BUCKET / 2
+}
+
 impl Effort {
     pub(crate) fn at_least(least: Duration) -> Self {
         Self { run: Cell::default(), least }
@@ -55,8 +64,7 @@ impl Effort {
     pub(crate) fn allows(&self, bytes: usize) -> bool {
         let now = Instant::now();
         let mut run = self.run.get().unwrap_or_else(|| {
-            let missing = FULL_AT.get().map_or(Duration::ZERO, |full| (full - now) / 2);
-            let time = self.least.max(BUCKET.saturating_sub(missing) / 2) + FREE;
+            let time = self.least.max(time_in_bucket(now) / 2) + FREE;
             Run { began: now, time, first_cpu: None, next_check: now + FREE }
         });
         if run.next_check <= now {

@@ -228,7 +228,7 @@ impl<S: Store> Lanes<S> {
         let (count, mut kept) = (ended.len(), Vec::new());
         for (tag, found) in ended.drain(..) {
             let (id, method) = (tag / METHODS, Method::ALL[(tag % METHODS) as usize]);
-            if self.is_wide(id, &found) && !(has_turn && effort.allows(0)) {
+            if self.is_wide(id, &found) && !wide::may_go(&found, has_turn, &effort) {
                 self.turn.ask(cx);
                 kept.push((tag, found));
                 continue;

@@ -96,7 +96,13 @@ impl Runner {
                 search: QUICK_SEARCH,
             };
             let effort = Effort::at_least(limits.cpu);
-            match scope.run(values, self.clock.now(), (limits, &|bytes| effort.allows(bytes))) {
+            // An update goes through its one value on this thread anyway, so that size makes no script slow.
+            let own = match values {
+                [Some(value)] if scope.transaction.may_update() => value.bytes.len(),
+                _ => 0,
+            };
+            let allows = |bytes: usize| effort.allows(bytes.saturating_sub(own));
+            match scope.run(values, self.clock.now(), (limits, &allows)) {
                 Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
                 ran => return Some(ran),
             }
@@ -128,6 +134,12 @@ impl Runner {
 
     pub(super) fn poll_slow(&mut self, context: &mut Context) -> Poll<()> {
         self.slow.as_mut().map_or(Poll::Ready(()), |(_, run)| run.poll_unpin(context))
+    }
+
+    /// The size of the values that the last slow run would write.
+    pub(super) fn written_bytes(&self) -> usize {
+        let Some((_, MaybeDone::Done(Ran::Done(_, written)))) = &self.slow else { return 0 };
+        written.values().flat_map(|(value, _)| value).map(|value| value.bytes.len()).sum()
     }
 
     /// Whether the deadline has passed while a run was on a worker, or waited for one.

@@ -1,18 +1,21 @@
 //! Runs what is too slow for the client's thread.
 //!
 //! Each run gets a thread, so that a short one waits for no long one. What limits them is the memory that is set
-//! aside first, for their scripts and for each wide command.
+//! aside first, for their scripts and for each wide command. Runs start in order, a few at a time, since a crowd
+//! that shared the cores would all end late, and would leave little for the other threads.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use quorate_commands::Value;
 use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use super::run::{Ran, Scope};
 use crate::budget::{Budget, NO_MEMORY, Purpose};
@@ -24,6 +27,14 @@ const MAX_CPU: Duration = Duration::from_secs(5);
 pub(super) const MAX_SEARCH: u64 = 1 << 32;
 /// A run's own charge covers a command that goes through so many bytes.
 const NARROW: usize = 256 << 10;
+
+/// For so long, a run that has started keeps the next one waiting.
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// The permits for head starts, of runs without scripts and with them.
+static STARTS: LazyLock<[Semaphore; 2]> = LazyLock::new(|| {
+    [available_parallelism().map_or(1, usize::from).max(2); 2].map(Semaphore::new)
+});
 
 /// The most memory of a command that goes through so many `bytes`. The reply for a collection of tiny members is
 /// 16 times its size, and the union of the most members that may be combined takes about 640 MiB.
@@ -53,9 +64,10 @@ pub(super) async fn run(
         };
         let admitted = timeout_at(deadline.into(), async {
             let workers = resources.workers.clone().acquire_many_owned(workers as u32).await;
-            Some((workers, resources.budget.charge(purpose, bytes).await?))
+            let admitted = (workers, resources.budget.charge(purpose, bytes).await?);
+            Some((admitted, STARTS[usize::from(has_script)].acquire().await))
         });
-        let admitted = match admitted.await {
+        let (admitted, start) = match admitted.await {
             Ok(Some(admitted)) => admitted,
             Ok(None) => return (Ran::Refused(NO_MEMORY.into()), None),
             Err(_) => return (Ran::Stopped(Stop::Time), None),
@@ -63,12 +75,15 @@ pub(super) async fn run(
         let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
         let (scope, values, times) = (scope.clone(), values.clone(), times());
         let budget = resources.budget.clone();
-        let run = spawn_blocking(move || {
+        let mut run = spawn_blocking(move || {
             // It runs on if its result is no longer wanted.
             let _admitted = admitted;
             run_here(&scope, (&values, times), limits, &budget)
         });
-        match run.await {
+        let early = timeout(HEAD_START, &mut run).await;
+        drop(start);
+        let ended = if let Ok(ended) = early { ended } else { run.await };
+        match ended {
             Ok((Ran::Stopped(Stop::Memory), _)) if memory < LARGE_HEAP => is_large = true,
             ended => return ended.unwrap_or_else(|_| (failed(), None)),
         }

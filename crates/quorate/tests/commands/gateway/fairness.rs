@@ -1,8 +1,11 @@
 //! One connection's slow commands keep no other's waiting.
 
 use std::io::BufRead;
+use std::slice::from_mut;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use super::{Gateway, Peer, patient_gateway};
 use crate::harness::Dev;
@@ -11,7 +14,7 @@ use crate::harness::Dev;
 fn others_are_served_throughout_a_slow_pipeline_or_transaction() {
     let dev = Dev::start("--gateways 0");
     let gateway = patient_gateway(&dev, "gateway", "");
-    let mut busy = Peer::connect(gateway.address);
+    let [mut busy, mut other] = connect(&gateway);
     busy.send_words(&format!("HSET h {} 1", "a".repeat(1_000_000)));
     assert_eq!(busy.reply(), ":1");
     let scan = format!("HSCAN h 0 MATCH *{}b\n", "a".repeat(40));
@@ -21,19 +24,21 @@ fn others_are_served_throughout_a_slow_pipeline_or_transaction() {
         format!("MULTI\n{scan}EXEC\n").repeat(100),
         format!("MULTI\n{}EXEC\n", scan.repeat(200)),
     ] {
-        assert_served_beside(&gateway, 1, &commands);
+        assert_served_beside(&mut other, from_mut(&mut busy), &commands);
     }
 }
 
+fn connect<const N: usize>(gateway: &Gateway) -> [Peer; N] {
+    [(); N].map(|()| Peer::connect(gateway.address))
+}
+
 /// Fails if one get waits for most of the time that the peers take to be answered up to their `PING`s.
-fn assert_served_beside(gateway: &Gateway, peers: usize, commands: &str) {
-    let mut other = Peer::connect(gateway.address);
-    let mut busy = Vec::from_iter((0..peers).map(|_| Peer::connect(gateway.address)));
+fn assert_served_beside(other: &mut Peer, busy: &mut [Peer], commands: &str) {
     let (began, mut longest) = (Instant::now(), Duration::ZERO);
-    busy.iter_mut().for_each(|peer| peer.send(&format!("{commands}PING")));
     thread::scope(|scope| {
         let work = scope.spawn(|| {
-            for peer in &mut busy {
+            busy.iter_mut().for_each(|peer| peer.send(&format!("{commands}PING")));
+            for peer in busy {
                 let replies = std::iter::repeat_with(|| peer.reply());
                 for reply in replies.take_while(|reply| reply != "+PONG") {
                     assert!(!reply.is_empty() && !reply.starts_with('-'), "{reply}");
@@ -64,7 +69,8 @@ fn others_are_served_throughout_commands_that_cost_more_than_their_keys_size() {
         "LREM jobs 1 none\n".repeat(600),
         format!("MULTI\n{}EXEC\n", "LCS text text LEN\n".repeat(100)),
     ] {
-        assert_served_beside(&gateway, 1, &commands);
+        let [busy, mut other] = connect(&gateway);
+        assert_served_beside(&mut other, &mut [busy], &commands);
     }
 }
 
@@ -76,7 +82,115 @@ fn others_are_served_throughout_the_slow_reads_of_many_connections() {
     peer.send_words(&format!("HSET h {} 1", "a".repeat(100_000)));
     assert_eq!(peer.reply(), ":1");
     let scans = format!("HSCAN h 0 MATCH *{}b\n", "a".repeat(300)).repeat(30);
-    assert_served_beside(&gateway, 50, &scans);
+    assert_served_beside(&mut peer, &mut connect::<50>(&gateway), &scans);
+}
+
+#[test]
+fn cheap_reads_of_a_large_hash_keep_up_beside_pipelines() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "--threads 1");
+    let mut readers = connect::<200>(&gateway);
+    for (key, bytes) in [("narrow", 30_000), ("wide", 40_000)] {
+        readers[0].send_words(&format!("HSET {key} n 1 text {}", "a".repeat(bytes)));
+        assert_eq!(readers[0].reply(), ":2");
+    }
+    let busy = connect::<20>(&gateway);
+    let reads = thread::spawn(move || {
+        let mut read = |key| {
+            let began = Instant::now();
+            readers.iter_mut().for_each(|peer| peer.send(&format!("HGET {key} n")));
+            readers.iter_mut().for_each(|peer| assert_eq!(peer.reply(), "1"));
+            began.elapsed()
+        };
+        [(); 7].map(|()| (read("narrow"), read("wide")))
+    });
+    repeat_until(busy, ("GET other", 2000), || reads.is_finished());
+    let times = reads.join().unwrap();
+    let slow = times.iter().filter(|(narrow, wide)| *wide > 5 * *narrow);
+    assert!(slow.count() < 5, "{times:?}");
+}
+
+/// Has each peer send pipelines of one command, whose reply is one line.
+fn repeat_until<const N: usize>(
+    peers: [Peer; N],
+    (command, depth): (&str, usize),
+    is_over: impl Fn() -> bool + Sync,
+) {
+    let (pipeline, is_over) = (&vec![command; depth].join("\n"), &is_over);
+    thread::scope(|scope| {
+        for mut peer in peers {
+            scope.spawn(move || {
+                while !is_over() {
+                    peer.send(pipeline);
+                    (0..depth).for_each(|_| assert_ne!(peer.reply(), ""));
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_cheap_script_on_a_large_hash_stays_an_update_beside_slow_commands() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "--threads 1");
+    let mut callers = connect::<20>(&gateway);
+    let members = String::from_iter((0..15_000).map(|member| format!(" {member}")));
+    let hash = format!("HSET h text {}", "a".repeat(400_000));
+    for command in [hash, format!("SADD a{members}"), format!("SADD b{members}")] {
+        callers[0].send_words(&command);
+        assert!(callers[0].reply().starts_with(":1"));
+    }
+    let busy = connect::<30>(&gateway);
+    let calls = thread::spawn(move || {
+        let script = r#"EVAL 'return redis.call("HINCRBY", KEYS[1], "n", 1)' 1 h"#;
+        for _ in 0..20 {
+            callers.iter_mut().for_each(|peer| peer.send(script));
+            for reply in callers.iter_mut().map(Peer::reply) {
+                assert!(reply.starts_with(':'), "{reply}");
+            }
+        }
+    });
+    repeat_until(busy, ("SINTERCARD 2 a b", 1), || calls.is_finished());
+    calls.join().unwrap();
+}
+
+#[test]
+fn slow_scripts_that_race_on_a_large_hash_each_count_once() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "");
+    let mut callers = connect::<8>(&gateway);
+    callers[0].send_words(&format!("HSET h text {}", "a".repeat(400_000)));
+    assert_eq!(callers[0].reply(), ":1");
+    let script =
+        r#"EVAL 'for i = 1, 1e6 do end return redis.call("HINCRBY", KEYS[1], "n", 1)' 1 h"#;
+    callers.iter_mut().for_each(|peer| peer.send(script));
+    let mut replies = callers.each_mut().map(Peer::reply);
+    replies.sort();
+    assert_eq!(replies.concat(), ":1:2:3:4:5:6:7:8");
+}
+
+#[test]
+fn a_crowd_of_slow_scripts_on_one_core_starts_a_few_at_a_time() {
+    let dev = Dev::start("--gateways 0");
+    let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    one.set(sched_getcpu());
+    sched_setaffinity(None, &one).unwrap();
+    let mut gateway = patient_gateway(&dev, "gateway", "");
+    sched_setaffinity(None, &all).unwrap();
+    let mut peers = connect::<32>(&gateway);
+    peers.iter_mut().for_each(|peer| assert_eq!(peer.ask("PING"), "+PONG"));
+    let tasks = format!("/proc/{}/task", gateway.process.0.id());
+    let threads = || std::fs::read_dir(&tasks).unwrap().count();
+    let (before, began) = (threads(), Instant::now());
+    peers.iter_mut().zip(0..).for_each(|(peer, key)| peer.send(&script("1e15", key)));
+    while threads() < before + 12 {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        thread::sleep(Duration::from_millis(10));
+    }
+    let took = began.elapsed();
+    gateway.process.0.kill().unwrap();
+    // Two start in each quarter of a second.
+    assert!(took > Duration::from_millis(750), "{took:?}");
 }
 
 fn script(rounds: &str, key: usize) -> String {
