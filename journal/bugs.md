@@ -7,7 +7,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
-| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
+| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased revocation can come back. If two credentials that it shuts out then each have an unfinished write of one key, that key is stuck until `share` lets one in, or for good if both are revoked | [known_issue_rival_writes_of_two_signers_from_before_a_charter_returned_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | K19 | Until `revoke` or `rotate` has voided a credential that has expired, or whose sessions alone were ended, a liar can plant its writes within a minute of the expiry, while a server merges, under an override, or during that command | [known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar](../crates/quorate-client/tests/library/rotation.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md) |
@@ -17,11 +17,12 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Ended writers | An unfinished write of a credential that has been expired for a minute, or whose sessions alone were ended, blocks its key while another member is down. Two can block it with no fault. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs), [known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_no_fault](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
-| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md), which also has the other kinds of seed that still fail |
+| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md), which also has the other kinds of seed that still fail |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
 | Workers | With 32 endless scripts on a gateway, other slow scripts wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
+| Slow scripts | On a core that other programs use, slow scripts overlap and can all time out. One that writes over 256 KiB holds no lock, so it times out if its key keeps changing | No test | Nothing |
 | Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | No test | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
 | Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-protocol/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
@@ -54,22 +55,23 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 
 | | Limit | The argument |
 |---|---|---|
-| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
+| A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs), [known_issue_records_do_not_return_when_errors_pass_after_a_rescue](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
 | D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K14 | Liars, lost disks and old disks that together pass 2f can lose writes | [false-override-loses-writes](bugs/false-override-loses-writes.md) |
+| K14 | Liars, lost disks and old disks that together pass 2f can lose writes. So can a wrong override, and a wrong `--assume-newest` forks the map | [false-override-loses-writes](bugs/false-override-loses-writes.md), [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs), [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
-| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
+| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs), [known_issue_a_liar_forces_a_merge_and_then_ignores_it](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
 | K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bugs/small-differences-from-redis.md) |
-| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
+| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs), [known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknown](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
+|  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bugs/servers-see-more-than-sizes.md) |
-| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs) |
-| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md) |
-|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md) |
+| A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs), [known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime](../crates/quorate-protocol/src/rules/clock.rs) |
+| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_namespace_that_changes_in_every_round_gets_no_copy](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_reader_holds_up_the_writes_of_its_own_namespace](../crates/quorate-protocol/tests/hostile/holds.rs) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md), [known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try](../crates/quorate-protocol/tests/transactions/limits.rs) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md), [known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed](../crates/quorate-protocol/tests/transactions/limits.rs) |
 | D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
 | K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
 
@@ -95,3 +97,5 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - A restore's era may be below an erased one, if eras are ahead of the clocks.
 - By reading, after a recovery a merging member can copy from a liar a record that a rotation of 0.3.0 had voided. `cluster restore` has no offline form.
 - Gets once failed for some seconds after the restore of a group with unfinished writes. A replica once exited when a commit found no space on a full Btrfs disk.
+- A new client's 600 reads of a list of 100 kB, at a round trip of 500 ms, took over 20 s.
+- After a salvage, `cluster restore` often takes a minute longer than usual in one test, and then succeeds.
