@@ -8,6 +8,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
+| Unmarked restores | Eight restores in a row from unmarked copies lost 11 later `SET`s in one of four runs, with no liar. The promises except such copies, but nobody has shown that the missing mark is the cause | No test. The test of repeated restores did before `b77decc8` | Nothing: [loosened-tests](loosened-tests.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased revocation can come back. If two credentials that it shuts out then each have an unfinished write of one key, that key is stuck until `share` lets one in, or for good if both are revoked | [known_issue_rival_writes_of_two_signers_from_before_a_charter_returned_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | K19 | Until `revoke` or `rotate` has voided a credential that has expired, or whose sessions alone were ended, a liar can plant its writes within a minute of the expiry, while a server merges, under an override, or during that command | [known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar](../crates/quorate-client/tests/library/rotation.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md) |
@@ -41,7 +42,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 ## Seen once or twice, with no script
 
-- Eight restores in a row from unmarked copies [lost 11 saved `SET`s](loosened-tests.md) in one of four runs, with no liar. The promises except such copies, but nobody traced it.
 - `cjson.decode` of a zero byte in a string, `cmsgpack.unpack_limit(s, 0)`, and a `gsub` with an unfinished capture and a table differ from Valkey's.
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.

@@ -114,3 +114,6 @@ It accepted these looser forms.
 | The tests of restores have patient gateways | Writes in flight then live longer |
 | The simulated operator and owner changed | No check or limit did |
 | The mutant `copy-from-after-the-read` is gone | Another rule covers it |
+
+A third reading covered the changes up to `248c64e9`. It found those repairs made, and the checker of transactions as strict as before. It accepted marked copies in the test of repeated restores only on a condition that is not met yet:
+the unmarked form lost writes, so it must be traced, and kept as an expected failure. It also asks for a try at the record that a merging member may copy from a liar, which is still only a lead.

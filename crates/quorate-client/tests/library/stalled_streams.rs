@@ -104,6 +104,12 @@ fn lists_that_wait_for_a_stalled_groups_pages_hold_up_no_large_value() {
 
 #[test]
 fn a_stream_gives_more_lists_than_it_has_room_for() {
+    follow_a_backlog_of_lists(0, 2 * PATIENCE);
+    // This one is judged by its lines, and its pushes take most of the time.
+    follow_a_backlog_of_lists(100, 10 * PATIENCE);
+}
+
+fn follow_a_backlog_of_lists(busy: usize, limit: Duration) {
     let cluster = TestCluster::start(1);
     let tuning = Tuning { max_in_flight: NonZeroUsize::new(64), ..Tuning::default() };
     let options = Options { timeout: PATIENCE, tuning, ..Options::default() };
@@ -112,7 +118,7 @@ fn a_stream_gives_more_lists_than_it_has_room_for() {
     let (client, cursor) = (cluster.client(), first_cursor(&reader));
     let mut left = BTreeSet::from_iter((0..200).map(|index| format!("list-{index}").into_bytes()));
     client.execute(List::new("source").push_back(lines(0..2000))).wait().unwrap();
-    let busy = Vec::from_iter((0..100).map(|index| format!("busy-{index}").into_bytes()));
+    let busy = Vec::from_iter((0..busy).map(|index| format!("busy-{index}").into_bytes()));
     for name in left.iter().chain(&busy) {
         client.execute(Command::raw([b"COPY", &b"source"[..], name])).wait().unwrap();
     }
@@ -121,7 +127,7 @@ fn a_stream_gives_more_lists_than_it_has_room_for() {
         if left.is_empty() {
             break;
         }
-        let is_starved = line > 2000 || began.elapsed() > 10 * PATIENCE;
+        let is_starved = line > 2000 || began.elapsed() > limit;
         assert!(!is_starved, "{} lists have not come", left.len());
         // These change faster than their lines are taken.
         if line % 10 == 0 {
