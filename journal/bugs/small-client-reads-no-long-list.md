@@ -9,3 +9,5 @@
 **Fix.** A call takes at most a 64th of its client's operations for pages. That changes nothing with the defaults.
 
 **Test.** `a_stream_gives_more_lists_than_it_has_room_for` failed before the fix.
+
+**Cost.** A client with a small `max_in_flight` takes more rounds to read a list.

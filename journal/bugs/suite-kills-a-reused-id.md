@@ -11,3 +11,5 @@
 **Elsewhere.** The manual's tests and those of the known issues have process ids of their own.
 
 **Test.** None.
+
+**Cost.** None.
