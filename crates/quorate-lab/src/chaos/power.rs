@@ -29,6 +29,8 @@ impl Images {
         for NodeEntry { name, data_dir, .. } in rig.nodes() {
             rig.kill(&[&name])?;
             let image = Image { file: data_dir.with_extension("ext4"), mount_point: data_dir };
+            // The server would replace it, but a run without fsync could lose that, and hold its clients off.
+            fs::remove_file(image.mount_point.join(quorate_store::BIRTH_FILE))?;
             File::create_new(&image.file)?.set_len(IMAGE_BYTES)?;
             run(Command::new("mkfs.ext4")
                 .args(["-q", "-d"])
