@@ -94,3 +94,9 @@ return {("abc"):gsub("b", "100%"), ("abc"):gsub("b", {b = 1 / 3}), (("abc"):gsub
 return {("a\0b"):match("a\0("), ("a\0."):find("\0."), ("ab"):find("", 9), ("ab"):match("x*", "9"), ("a%g"):find("%%g")}
 return {struct.pack("s", "a\0b"), table.concat({1, 2, 3}, "", 1.5, 2.5), string.format(1 / 3), bit.tobit(1 / 0)}
 return {cmsgpack.unpack_limit("\1\2\3", 1.5, 1.5)}
+return {{cmsgpack.unpack_limit("\1\2\3", 0)}, {cmsgpack.unpack_limit("\1\2\3", 0, 1)}, {cmsgpack.unpack_limit("\1\2\3", 0.5, 0.5)}, {cmsgpack.unpack_limit("", 0)}}
+local t = {} for i, s in ipairs({'"\0"', '"\0a"', '"ab\0c"', '"ab"\0c"'}) do t[i] = pcall(cjson.decode, s) end return t
+return {{("abc"):gsub("(a)(b", {a = 1 / 3})}, {("abc"):gsub("()b", {[2] = "x"})}, {("abc"):gsub(".", {a = false})}, (pcall(string.gsub, "abc", "(ab", {}))}
+return {("%s|%5s|%.2s|%q"):format("a\0b", "a\0b", "a\0b", "a\0b"), ("a\0b%d%%"):format(1), ("%c|%3c|%-3c|%c"):format(0, 256, 0, 65)}
+local long = ("a\0"):rep(50) return {("%s|%5s|%.70s|%s"):format(long, long, long, long:sub(3))}
+return redis.error_reply("a\0 c")

@@ -82,17 +82,29 @@ local function unescape(character)
 end
 
 local function replacement(value)
-    if type(value) == "function" or type(value) == "table" then
+    if type(value) == "function" then
         return function(...)
-            return text(if type(value) == "table" then value[...] else value(...))
+            return text(value(...))
         end
+    elseif type(value) == "table" then
+        -- A table is given only the first capture, so the others may be unfinished.
+        return setmetatable({}, {
+            __index = function(_, capture)
+                return text(value[capture])
+            end,
+        })
     end
     return if type(value) == "string" then (gsub(value, "%%(.?)", unescape)) else text(value)
 end
 
+-- What C sees of a string.
+local function before_zero(bytes)
+    return string.match(bytes, "^%Z*")
+end
+
 -- Lua 5.1's pattern ends at a zero byte, and has no class `%g`.
 local function old_pattern(pattern)
-    pattern = string.match(pattern, "^%Z*")
+    pattern = before_zero(pattern)
     for class in gmatch(pattern, "%%(.)") do
         if class == "g" or class == "G" then
             native.unsupported()
@@ -126,14 +138,20 @@ strings.gfind, strings.dump = strings.gmatch, native.unsupported
 
 function strings.format(template, ...)
     local values, at = table.pack(...), 0
-    template = text(template)
-    for kind in gmatch(template, "%%[^%a%%]*(.)") do
+    -- This file's interpolated strings come here too, with items of the kind `*`.
+    return (gsub(text(template), "(%%[^%a%%*]*(.?))", function(item, kind)
         at += if kind == "%" then 0 else 1
-        if kind == "s" or kind == "q" then
-            values[at] = text(values[at])
+        if kind == "%" or at > values.n then
+            return format(item)
         end
-    end
-    return format(template, unpack(values, 1, values.n))
+        local value = if kind == "s" or kind == "q" then text(values[at]) else values[at]
+        if kind == "s" and type(value) == "string" then
+            -- Lua 5.1 has C format everything but a long string with no precision.
+            local is_whole = #value >= 100 and not string.find(item, ".", 1, true)
+            return format(item, if is_whole then value else before_zero(value))
+        end
+        return before_zero(format(item, value))
+    end))
 end
 
 local tables = pick(table, "foreach foreachi getn maxn remove")
@@ -259,7 +277,7 @@ function redis.status_reply(...)
 end
 
 function redis.error_reply(...)
-    local message = gsub(only_string(...) or MISUSED, "^%-", "")
+    local message = gsub(before_zero(only_string(...) or MISUSED), "^%-", "")
     message = gsub(message, "[\r\n]+$", "")
     return { err = if string.find(message, " ", 1, true) then message else "ERR " .. message }
 end

@@ -17,8 +17,11 @@ pub(super) struct Parser<'a> {
 
 impl<'a> Parser<'a> {
     pub(super) fn new((lua, meter): (&'a Lua, &'a Meter), text: &'a [u8]) -> Self {
-        // A zero in the first two bytes is a sign of UTF-16, and stays to fail.
-        let length = memchr::memchr(0, text).filter(|at| *at > 1).unwrap_or(text.len());
+        let length = match memchr::memchr(0, text) {
+            // This is a sign of UTF-16, of which nothing is read.
+            Some(0 | 1) => 0,
+            end => end.unwrap_or(text.len()),
+        };
         Self { lua, meter, rest: &text[..length], length }
     }
 

@@ -38,8 +38,15 @@ pub(crate) fn library(lua: &Lua, meter: &Rc<Meter>) -> Result<Table> {
     add(
         lua,
         (&library, "unpack_limit"),
-        move |lua, (packed, limit, offset): (LuaString, f64, _)| {
-            unpack((lua, &own), &packed.as_bytes(), whole(limit)?, offset)
+        move |lua, (packed, limit, offset): (LuaString, f64, Option<f64>)| {
+            // With no limit and no offset it is `unpack`.
+            let is_plain = whole(limit)? == 0 && whole(offset.unwrap_or(0.0))? == 0;
+            let limit = if is_plain { usize::MAX } else { whole(limit)? };
+            let (next, mut values) = unpack((lua, &own), &packed.as_bytes(), limit, offset)?;
+            if !is_plain {
+                values.push_front(Value::Number(next as f64));
+            }
+            Ok(values)
         },
     )?;
     Ok(library)
