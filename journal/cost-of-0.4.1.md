@@ -38,5 +38,21 @@ The one clear cost is in the last row: in two runs of three, gets of the hot key
 | The p99 of that key's gets meanwhile, in ms | 257; 79; 195 | 89; 36; 77 |
 
 These fixes cost 29% of the puts, 33% of the transfers and 34% of the payments a second, by the medians. The long tail of the hot key's gets was noise, since this time 0.4.0 had it.
-One profile of puts on a busy machine traced a part of the cost to [taking nonces from the kernel](bugs/cloned-client-repeats-nonces.md). The clients' threads went from 19% to 23% of all CPU, and each client has only one. The rest is not traced.
-Other suspects are the gateway's counting allocator, which servers have too, and the time that is now left for merged transactions.
+
+## Where that cost came from
+
+A profile on a busy machine blamed [nonces from the kernel](bugs/cloned-client-repeats-nonces.md) for only a part. The other suspects were the counting allocator, and the time that is left for merged transactions.
+So these builds ran the second command above in turn, three times each.
+
+| Build | Transfers a second | Payments to one merchant a second |
+|---|---|---|
+| 0.4.0 | 4,774; 5,873; 5,530 | 3,761; 4,526; 3,761 |
+| `a089e9db` | 5,403; 6,145; 5,387 | 3,889; 4,208; 4,463 |
+| The last commit before the nonces | 5,331; 5,580; 5,666 | 4,271; 4,399; 4,590 |
+| The last before the allocator | 4,983; 4,460; 4,669 | 2,996; 3,251; 3,060 |
+| `13277271`, with the time for merged transactions | 4,524; 4,281; 4,538 | 2,996; 2,933; 3,155 |
+| `f9761dba` | 4,706; 4,457; 4,663 | 2,687; 2,614; 3,188 |
+| The same, with the old nonces | 5,701; 5,513; 5,651 | 4,144; 4,208; 4,526 |
+| The same, with the old allocator too | 5,901; 5,399; 6,130 | 4,540; 4,208; 4,399 |
+
+The nonces were all of it, and the other suspects show nothing. The fix had a mistake, which asked the kernel for each byte by itself.

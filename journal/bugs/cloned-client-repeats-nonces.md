@@ -14,4 +14,5 @@
 
 **Test.** `a_copy_of_the_process_uses_other_nonces` failed before the fix. The temporary file's key has no test.
 
-**Cost.** One system call for each write. I guessed that it would not show, but it takes about a seventh of a client's thread, and [puts are slower](../cost-of-0.4.1.md#after-the-later-fixes). One call for each batch would win most of that back.
+**Cost.** One system call for each write. The first form of the fix made 24, since `rand` draws an array one element at a time, and that [cost a third of the payments](../cost-of-0.4.1.md#where-that-cost-came-from).
+A profile had shown the time in the kernel, and I wrongly took it for the price of one call. `a_nonce_takes_one_call_to_the_kernel_and_not_one_for_each_byte` counted 24,072 calls for 1,000 writes.

@@ -14,7 +14,6 @@ use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::MAX_LOOKUP;
-use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
@@ -23,7 +22,7 @@ use crate::certificate_log::CertificateLog;
 use crate::config::Options;
 use crate::error::Error;
 use crate::health::Monitor;
-use crate::keys::{Access, system_rng};
+use crate::keys::{Access, random_bytes};
 use crate::link::{self, Charge, Completion, Inbox, Link, Submission};
 use crate::seal::{Namer, Sealer};
 
@@ -50,7 +49,7 @@ pub(crate) fn spawn(
         map,
         credential: access.credential.clone(),
         key: access.key.clone(),
-        seed: system_rng().random(),
+        seed: random_bytes(),
         tuning: options.tuning.machine(),
     };
     let max_in_flight = config.tuning.max_in_flight;
@@ -63,7 +62,7 @@ pub(crate) fn spawn(
     let setup = Setup {
         namer: Arc::new(move |space, name| namer.id(space, name)),
         may_write: access.credential.grant.body.role == Role::Writer,
-        seed: system_rng().random(),
+        seed: random_bytes(),
         patience: PATIENCE,
         notify: Box::new(move || waker.wake()),
         jobs,

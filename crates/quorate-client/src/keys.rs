@@ -23,7 +23,7 @@ use quorate_protocol::crypto::{Cluster, Digest, HashDomain, PublicKey, SecretKey
 use quorate_protocol::fact::Fact;
 use quorate_protocol::record::Namespace;
 use quorate_protocol::time::Micros;
-use rand::RngExt;
+use rand::Rng;
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -35,9 +35,11 @@ const OWNER_FILE: &str = "namespace-owner";
 /// The kind of a credential file.
 const CREDENTIAL_FILE: &str = "credential";
 
-/// The operating system's generator. A thread's own would give forked processes the same numbers.
-pub(crate) fn system_rng() -> UnwrapErr<SysRng> {
-    UnwrapErr(SysRng)
+/// Bytes from one call to the operating system. A thread's own generator would give forked processes the same.
+pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    UnwrapErr(SysRng).fill_bytes(&mut bytes);
+    bytes
 }
 
 /// What hides a namespace's names and values. Servers never see it.
@@ -56,7 +58,7 @@ impl NamespaceSecrets {
 
     /// Fresh random secrets.
     pub fn generate() -> Self {
-        Self::new(system_rng().random(), system_rng().random())
+        Self::new(random_bytes(), random_bytes())
     }
 
     /// What the namespace's admission commits to.
@@ -102,10 +104,10 @@ impl Owner {
         if operator.public() != cluster.operator {
             return Err(NotTheOperator);
         }
-        let key = SecretKey::generate(&mut system_rng());
+        let key = SecretKey::from_seed(random_bytes());
         let secrets = NamespaceSecrets::generate();
         let admission = Admission {
-            namespace: Namespace(system_rng().random()),
+            namespace: Namespace(random_bytes()),
             owner: key.public(),
             secrets_check: secrets.check(),
         };
@@ -138,7 +140,7 @@ impl Owner {
     /// Grants `role` to a new key. Replicas end its sessions at `expires`, by their own clocks.
     /// After a rotation it also needs [`Rotator::share`](crate::rotation::Rotator::share).
     pub fn issue(&self, role: Role, expires: Option<SystemTime>) -> Access {
-        self.grant(SecretKey::generate(&mut system_rng()), role, expires)
+        self.grant(SecretKey::from_seed(random_bytes()), role, expires)
     }
 
     /// The owner's own credential. It can connect even when the namespace is restricted to the

@@ -13,11 +13,10 @@ use quorate_protocol::envelope::Space;
 use quorate_protocol::formats::ballot::{Ballot, Era, Form};
 use quorate_protocol::formats::era::{Charter, Keyring};
 use quorate_protocol::record::{Id, Key};
-use rand::RngExt;
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
-use crate::keys::{NamespaceSecrets, system_rng};
+use crate::keys::{NamespaceSecrets, random_bytes};
 use crate::share;
 use xaes::{NONCE, TAG, Xaes};
 
@@ -39,7 +38,7 @@ fn subkey(secrets: &NamespaceSecrets, label: &[u8]) -> Zeroizing<[u8; 32]> {
 
 /// Encrypts the retired data key of `era` under the current one.
 pub(crate) fn wrap_key(current: &[u8; 32], era: Era, retired: &[u8; 32]) -> Bytes {
-    Xaes::new(current).seal(&system_rng().random(), &encode(&(RETIRED_DOMAIN, era)), retired).into()
+    Xaes::new(current).seal(&random_bytes(), &encode(&(RETIRED_DOMAIN, era)), retired).into()
 }
 
 /// Turns names into ids.
@@ -125,7 +124,7 @@ impl Cipher for Sealer {
 
     fn seal(&mut self, key: &Key, origin: Ballot, plaintext: &[u8]) -> Bytes {
         // A copy of this process would repeat the numbers of any generator in its memory.
-        let mut nonce: [u8; NONCE] = system_rng().random();
+        let mut nonce: [u8; NONCE] = random_bytes();
         nonce[..size_of::<Era>()].copy_from_slice(&self.current.0.to_le_bytes());
         self.keys[&self.current].seal(&nonce, &self.context(key, origin), plaintext).into()
     }

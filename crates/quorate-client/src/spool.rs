@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::RngExt;
 use zeroize::Zeroizing;
 
-use crate::keys::system_rng;
+use crate::keys::random_bytes;
 
 /// Where a plaintext is.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -43,7 +42,7 @@ fn in_directory(directory: &Path, error: io::Error) -> io::Error {
 impl Spool {
     pub(crate) fn new(directory: &Path) -> io::Result<Self> {
         let file = tempfile::tempfile_in(directory).map_err(|why| in_directory(directory, why))?;
-        let secret = Zeroizing::new(system_rng().random::<[u8; 32]>());
+        let secret = Zeroizing::new(random_bytes::<32>());
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &*secret).expect("it fits"));
         let file = BufWriter::with_capacity(256 << 10, file);
         Ok(Self { directory: directory.into(), file, key, end: 0 })

@@ -59,6 +59,22 @@ fn a_command_that_has_succeeded_has_synced_every_directory_that_it_changed() {
 
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
+fn a_nonce_takes_one_call_to_the_kernel_and_not_one_for_each_byte() {
+    const KEYS: usize = 1000;
+    let dev = Dev::start("--gateways 0");
+    let line = |key| format!("{{\"key\":\"{key}\",\"value\":\"v\"}}\n");
+    fs::write(dev.path("keys.jsonl"), (0..KEYS).map(line).collect::<String>()).unwrap();
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "--seccomp-bpf", "-o", "trace", "-e", "trace=getrandom", QUORATE]);
+    strace.args(["--config", "cluster/client/client.toml", "import", "keys.jsonl"]);
+    finish(strace.current_dir(dev.dir()), b"").ok();
+    let calls = fs::read_to_string(dev.path("trace")).unwrap().matches("getrandom(").count();
+    // A write that is tried again is encrypted again.
+    assert!((1..4 * KEYS).contains(&calls), "{calls} calls");
+}
+
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
 fn an_interrupted_fallocate_does_not_cost_a_replica_its_disk() {
     let dev = Dev::start("--gateways 0");
     let node = dev.node("node-1");
