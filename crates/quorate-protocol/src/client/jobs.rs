@@ -71,6 +71,11 @@ pub(crate) enum News {
         ballot: Ballot,
         tail: Option<Ballot>,
     },
+    /// The write at `ballot` is not sent to a member, which may have forgotten its promise.
+    Withheld {
+        place: usize,
+        ballot: Ballot,
+    },
     /// These checked votes have chosen one of its writes.
     Chosen(Fingerprint, Vec<VoteSet>),
     /// The clocks have been read, or differ too much.

@@ -17,7 +17,7 @@ use crate::crypto::Signed;
 use crate::fact::Fact;
 use crate::formats::ballot::Ballot;
 use crate::formats::bounds::{Bounds, Ceiling};
-use crate::incarnation::{Incarnations, Standing};
+use crate::incarnation::{Incarnation, Incarnations, Standing};
 use crate::map::{GroupId, Map, NodeId, Phase, SlotSet, slot};
 use crate::offence::Offence;
 use crate::record::Id;
@@ -41,6 +41,13 @@ pub(crate) struct Link {
     /// The incarnation number in which its answers count, if they do.
     incarnation: Option<u32>,
     pub(crate) era: u64,
+    /// The incarnation that it last gave as its own.
+    life: Option<Incarnation>,
+    /// The client's lower ballots are from before that incarnation, and it is sent no write at one of them.
+    ///
+    /// After a reboot it would refuse the write, which is under its ceiling. But a restore sets the ceiling back
+    /// and erases the promises, so the write could replace one that has been saved since.
+    pub(crate) first_ballot: Ballot,
     /// At least the bytes of its replies that rounds keep. See [`super::policy::retention`].
     pub(crate) retained: usize,
     /// When it last gave a large value that proved true.
@@ -96,6 +103,8 @@ impl Link {
             trouble: None,
             incarnation: None,
             era: 0,
+            life: None,
+            first_ballot: Ballot::ZERO,
             retained: 0,
             gave_large_at: None,
         }
@@ -266,6 +275,16 @@ impl Links {
         (link.answers, link.votes, link.deferrals) = Default::default();
         if std::mem::replace(&mut link.session, session).is_some() {
             self.review(group);
+        }
+    }
+
+    /// Notes whether a replica has changed its incarnation, before the client's ballots reached `unused`.
+    pub(crate) fn note_life(&mut self, node: NodeId, standing: &Standing, unused: Ballot) {
+        let reported = self.incarnations.get(node).map(|it| it.body);
+        let Some((.., link)) = self.find(node) else { return };
+        let Some(&own) = standing.incarnation(node) else { return };
+        if link.life.replace(own).or(reported).is_some_and(|last| last != own) {
+            link.first_ballot = unused;
         }
     }
 

@@ -51,7 +51,10 @@ impl<C: Cipher> Client<C> {
             Reply::Bounds(_) if !fits => session.bounds = ShownBounds::default(),
             _ if !fits => cx.caught_lying(node, Offence::UnfitReply),
             Reply::Denied(why) => cx.links.reset(node, None, Some(Obstacle::Denied(why))),
-            Reply::Standing(standing) => cx.links.set_standing(now, node, standing),
+            Reply::Standing(standing) => {
+                cx.links.note_life(node, &standing, cx.unused_ballot());
+                cx.links.set_standing(now, node, standing);
+            }
             Reply::Map(_) | Reply::Writer(_) | Reply::Era(_) | Reply::Revocations(_)
                 if session.allowance.is_forging(now) => {}
             Reply::Map(map) => self.offer_map(node, map),

@@ -38,6 +38,7 @@ mod open_writes;
 mod operator;
 mod overload;
 mod passes;
+mod paused_writers;
 mod preemption;
 mod read_errors;
 mod reconnects;

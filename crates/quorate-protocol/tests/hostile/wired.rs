@@ -135,9 +135,13 @@ impl Wired {
         self.finish(key).unwrap().found
     }
 
-    /// Restarts a member, and gives the client, which must be the first writer's, a new session to it.
     pub fn restart(&mut self, member: usize) {
         self.group.restart(member);
+        self.reconnect(member);
+    }
+
+    /// Gives the client, which must be the first writer's, a new session to a member.
+    pub fn reconnect(&mut self, member: usize) {
         self.callers[member] = self.group.writer(1).connect(&mut self.group, member);
         self.client.handle(self.group.clock(), Event::Connected(self.group.node(member)));
     }

@@ -51,6 +51,11 @@ impl<C: Cipher> Context<C> {
         Ballot::at(self.eras.latest(), last.max(before_now))
     }
 
+    /// A ballot above all that it has issued, and above none that it will.
+    pub(crate) fn unused_ballot(&self) -> Ballot {
+        Ballot::at(self.eras.latest(), self.ballots.last.saturating_add(1))
+    }
+
     /// The counter that a ballot must exceed to pass `other`. One of another era may be a liar's, and sets no bound.
     pub(crate) fn counter_of(&self, other: Ballot) -> Micros {
         let first = Ballot::first_of(self.eras.latest());

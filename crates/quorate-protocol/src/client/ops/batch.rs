@@ -41,6 +41,8 @@ struct Claim {
 pub(crate) struct Batch {
     hashed: Verified<HashedBatch>,
     sent: Arc<batch::Batch>,
+    /// The lowest ballot of its writes.
+    lowest: Ballot,
     /// The job of each write's call.
     jobs: Vec<JobId>,
     /// The writes that have not been chosen.
@@ -75,10 +77,12 @@ impl Batch {
         let essential = (0..jobs.len()).filter(is_essential).collect();
         let sent = Arc::new(batch::Batch { essential, ..hashed.batch() });
         let bytes = hashed.writes().iter().map(weight).sum();
+        let lowest =
+            hashed.writes().iter().map(|it| it.header().ballot).fold(Ballot::MAX, Ord::min);
         round.wake += cx.grace(round.group);
         // A member that is catching up would otherwise fetch the writes from its peers at several times the
         // cost, and under full load might never finish.
-        let links = cx.group(round.group).links.iter();
+        let links = cx.group(round.group).links.iter().filter(|link| link.first_ballot <= lowest);
         let recovering = links.filter(|link| !link.counts() && link.standing().is_some());
         for node in Vec::from_iter(recovering.map(|link| link.node)) {
             cx.send_ceiling(node);
@@ -91,6 +95,7 @@ impl Batch {
             load: Some((bytes, cx.outbox.started(round.group, bytes))),
             hashed,
             sent,
+            lowest,
             jobs,
             given_up: Bitmap::EMPTY,
             watched: Bitmap::EMPTY,
@@ -258,8 +263,7 @@ impl Batch {
             self.land(cx, round);
         } else {
             for place in round.recruits(cx) {
-                let (request, batch) = (round.request, self.sent.clone());
-                round.ask(cx, place, Request::Write { request, batch });
+                self.send(cx, round, place);
             }
         }
         if self.open.is_empty() {
@@ -273,6 +277,18 @@ impl Batch {
             round.wake = round.wake.min(until);
         }
         if self.unchecked.is_empty() { Progress::Waiting } else { Progress::HasVotes }
+    }
+
+    fn send(&self, cx: &mut Context<impl Cipher>, round: &mut Round, place: usize) {
+        if cx.link(round.group, place).first_ballot <= self.lowest {
+            let (request, batch) = (round.request, self.sent.clone());
+            return round.ask(cx, place, Request::Write { request, batch });
+        }
+        round.members[place].asked = true;
+        for index in (self.open - self.given_up).iter() {
+            let ballot = self.hashed.writes()[index].header().ballot;
+            cx.jobs.tell(self.jobs[index], News::Withheld { place, ballot });
+        }
     }
 
     /// Stops counting it as in flight.

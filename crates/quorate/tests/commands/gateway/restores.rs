@@ -98,22 +98,26 @@ fn an_update_that_was_in_flight_at_a_restore_replaces_no_later_write() {
     assert_eq!(count_lost_writes(&mut dev, &gateways, 0..48, steps), 0);
 }
 
-/// These copies are taken under load, and restored as the manual says. The pause must meet an update between its
-/// two phases, which nearly every round does.
-#[test]
-fn updates_that_were_in_flight_at_repeated_restores_replace_no_later_write() {
+/// The copies are taken under load. The pause must meet an update between its two phases, which nearly every round
+/// does.
+fn assert_repeated_restores_lose_no_later_write(restore: fn(&mut Dev)) {
     let mut dev = Dev::start("--gateways 0");
     let gateways = [patient_gateway(&dev, "first", ""), Gateway::with(&dev, "second.log", "")];
     for round in 0..8 {
-        let keys = 24 * round..24 * (round + 1);
-        let lost = count_lost_writes(
-            &mut dev,
-            &gateways,
-            keys,
-            [|dev| with_each_disk(dev, copy), restore_all],
-        );
-        assert_eq!(lost, 0, "in round {round}");
+        let (keys, steps) =
+            (24 * round..24 * (round + 1), [|dev: &mut _| with_each_disk(dev, copy), restore]);
+        assert_eq!(count_lost_writes(&mut dev, &gateways, keys, steps), 0, "in round {round}");
     }
+}
+
+#[test]
+fn updates_that_were_in_flight_at_repeated_restores_replace_no_later_write() {
+    assert_repeated_restores_lose_no_later_write(restore_all);
+}
+
+#[test]
+fn updates_that_were_in_flight_at_repeated_unmarked_restores_replace_no_later_write() {
+    assert_repeated_restores_lose_no_later_write(|dev| with_each_disk(dev, restore));
 }
 
 /// The gateway saw these transactions end, in the history that the restore erased.

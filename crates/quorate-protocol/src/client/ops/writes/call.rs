@@ -334,10 +334,15 @@ impl Call {
                     alone.patience.answered(place, None);
                 }
             }
+            News::Withheld { place, ballot } if ballot == self.proposer.ballot() => {
+                let (verdict, tail) = (Verdict::Preempted, ballot);
+                let refusal = Tell::Verdict { ballot, verdict, tail, shown: None };
+                self.hear(cx, place, (Bounds::default(), refusal), 0);
+            }
             News::Chosen(write, votes) => {
                 self.proposer.chosen(write, cx.links.map.epoch(), votes, &mut self.steps)
             }
-            News::Clocks(_) => {}
+            News::Withheld { .. } | News::Clocks(_) => {}
             News::Failed(cause) => self.failure = Some(cause),
         }
     }
