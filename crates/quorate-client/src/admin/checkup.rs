@@ -9,7 +9,7 @@ use quorate_protocol::map::{GroupId, Map, Node, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::status::Status;
-use quorate_protocol::wire::{Lookup, Reply, Request, RequestId};
+use quorate_protocol::wire::{Lookup, Refusal, Reply, Request, RequestId};
 use rand::RngExt;
 
 use super::ordinary::{Shown, lasting_dissents};
@@ -269,6 +269,10 @@ impl Exam<'_> {
                     _ => self.blame(node, Fault::Invalid),
                 }
             }
+        }
+        // A member lists nothing until a restore's era is complete. The reads show whether it serves.
+        for finding in self.found.findings.values_mut() {
+            finding.fault.take_if(|it| *it == Fault::Failed(Problem::Refused(Refusal::CatchingUp)));
         }
         let listed: BTreeMap<_, _> =
             samplers.into_iter().map(|(node, sampler)| (node, sampler.sample())).collect();

@@ -24,7 +24,7 @@ use quorate_protocol::wire::{Cursor, Reply, Request};
 use crate::eras::{self, second_era};
 use crate::gains::install;
 use crate::group::{Group, LONG_AGO, NEVER, OPERATOR, id, key, server};
-use crate::passes::write;
+use crate::passes::{held, write};
 use crate::wired::Wired;
 use crate::writes::{self, Item};
 
@@ -104,9 +104,13 @@ pub fn recovery(group: &Group, restored: GroupId, era: u32) -> Request {
 
 /// Does what `cluster restore` does, while the members can't hear each other. So its era stays incomplete.
 fn release(group: &mut Group) {
+    release_in(group, 3);
+}
+
+fn release_in(group: &mut Group, era: u32) {
     group.set_script(|_, _, _| NEVER);
     for request in [
-        recovery(group, 0, 3),
+        recovery(group, 0, era),
         Request::Release { request: 1, epoch: group.map.epoch(), number: 0 },
     ] {
         order(group, &request);
@@ -397,6 +401,69 @@ fn a_restore_keeps_a_saved_write_that_only_one_copy_shows() {
     assert_eq!(wired.perform(1, Operation::Get), Some("saved".into()));
 }
 
+/// Every member has a copy. Either member 3's was made last, or that member lies and has kept its disk.
+#[test]
+fn a_restore_keeps_a_saved_write_that_only_the_latest_of_all_copies_shows() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "old");
+    group.run(LONG_AGO);
+    let mut copies = Vec::from_iter(group.disks.iter().map(|disk| disk.copy()));
+    save(&mut group, 0..4, 1, "saved");
+    copies[3] = group.disks[3].copy();
+    group.restore(copies, Origin::Restored);
+    group.run(LONG_AGO);
+    release(&mut group);
+    let writer = group.writer(1);
+    assert_eq!(Wired::join(group, &writer, 0).perform(1, Operation::Get), Some("saved".into()));
+}
+
+/// The liar shows a write only to the last member that merges, and then falls silent.
+#[test]
+fn a_write_that_one_restored_member_has_copied_from_a_liar_blocks_no_key() {
+    let mut group = Group::new();
+    save(&mut group, 0..4, 1, "old");
+    group.run(LONG_AGO);
+    group.restore(group.disks.clone(), Origin::Restored);
+    group.reboot(LIAR);
+    group.run(5 * SECOND);
+    group.set_script(|_, _, _| NEVER);
+    save(&mut group, LIAR..4, 1, "erased");
+    group.reboot_on(0, Origin::Restored);
+    group.set_script(|_, to, _| if to == 0 { MILLISECOND } else { NEVER });
+    group.run(5 * SECOND);
+    assert!(group.is_voting(0) && held(&group, 0, 1) > held(&group, 1, 1));
+    release(&mut group);
+    let writer = group.writer(1);
+    let mut wired = Wired::join(group, &writer, 0);
+    wired.up.speeds[LIAR] = 0;
+    assert!(wired.perform(1, Operation::Get).is_some());
+}
+
+/// The servers' clocks were an hour fast for the erased rotation, and are right for the restore.
+#[test]
+#[should_panic(expected = "the erased write is back")]
+fn known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    let era_at = |clock| Eras::new(writer.namespace).next(clock).unwrap().0;
+    save(&mut group, 0..4, 1, "copied");
+    group.run(LONG_AGO);
+    let copies = group.disks.iter().map(|disk| disk.copy()).collect();
+    let fast = era_at(group.now + 3600 * SECOND);
+    let charter = eras::sign(&group, eras::rotation(&group, fast, &[writer.key.public()]));
+    let charter = Request::Era(charter);
+    eras::tell(&mut group, 0..4, &charter);
+    let write = save(&mut group, 0..4, fast, "erased");
+    group.restore(copies, Origin::Restored);
+    group.run(5 * SECOND);
+    let restored = era_at(group.now);
+    release_in(&mut group, restored);
+    group.run(3 * SECOND);
+    save(&mut group, 1..4, restored, "saved");
+    let found = Erased { charter, write }.show(group, fast);
+    assert_ne!(found, Some("erased".into()), "the erased write is back");
+}
+
 /// Member 0 misses a write and a whole era. Then member 1 loses its disk, and member 2 lies with an old one.
 #[test]
 fn a_write_from_before_an_era_that_a_member_has_missed_outlives_a_liar_and_a_lost_disk() {
@@ -482,4 +549,25 @@ fn listings_and_gets_that_write_nothing_return_once_the_era_is_complete() {
 #[test]
 fn a_copy_from_before_a_namespace_began_shows_the_lowest_watermark() {
     assert_eq!(surveyed_bounds(&mut Group::new()).watermark, Ballot::ZERO);
+}
+
+/// Only member 3's copy has the last write, so only a writer can decide the key. Readers and listings wait for that.
+#[test]
+fn a_restore_ends_soon_after_a_writer_connects_however_late_that_is() {
+    for waited in [30, 100, 200] {
+        let mut group = Group::new();
+        save(&mut group, 0..4, 1, "old");
+        group.run(LONG_AGO);
+        group.set_script(|_, _, _| NEVER);
+        save(&mut group, 3..4, 1, "unfinished");
+        group.restore(group.disks.clone(), Origin::Restored);
+        release(&mut group);
+        group.set_script(|_, _, _| MILLISECOND);
+        group.run(waited * SECOND);
+        assert!(surveyed_bounds(&mut group).horizon.ballot.era < Era(3));
+        let writer = group.writer(1);
+        let mut wired = Wired::connect(group, &writer, 0);
+        wired.run(5 * SECOND);
+        assert_eq!(surveyed_bounds(&mut wired.group).horizon.ballot.era, Era(3), "{waited} s");
+    }
 }

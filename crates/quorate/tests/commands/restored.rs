@@ -533,6 +533,28 @@ fn decide_copies_of_different_ages(is_marked: bool) {
     assert!(client.multi_get(&names).wait().into_iter().all(|value| value.unwrap().is_some()));
 }
 
+#[test]
+fn a_restored_group_that_waits_for_a_writer_is_not_called_unavailable() {
+    let mut dev = Dev::start("--gateways 0");
+    dev.run("put key old").ok();
+    copy_disks(&mut dev);
+    dev.run("put key new").ok();
+    dev.stop();
+    let nodes = dev.manifest().nodes;
+    nodes[1..].iter().for_each(restore_disk);
+    nodes.iter().for_each(|node| _ = mark(node).ok());
+    let _running = Vec::from_iter(nodes.iter().map(|node| dev.restart(node)));
+    eventually("they have merged", || {
+        nodes.iter().all(|it| dev.status_of(&it.name)["state"] == "restored")
+    });
+    let report = dev.run("--json cluster restore --group 0 --timeout 5s").json();
+    assert_ne!(report["unfinished"], serde_json::json!([]));
+    eventually("all count as voters", || {
+        dev.run("status --json").json()["groups"][0]["voting"] == 4
+    });
+    assert_eq!(dev.run("get key").ok(), "new");
+}
+
 /// The put is on three servers. One of them is silent, and the other two come back with older disks.
 #[test]
 #[should_panic(expected = "a saved put is lost")]

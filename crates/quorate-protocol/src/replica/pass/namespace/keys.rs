@@ -169,9 +169,10 @@ impl Pass {
     /// The key's lookup is over.
     pub(in crate::replica::pass) fn release(&mut self, cx: Context, id: Id) {
         self.books.note_replaced(&id);
+        // Room or a writer may come at any moment, and a merge or a restore must then go on.
+        let is_urgent = self.books.is_merging() || self.books.latest().is_restoring;
         match self.is_unsettled(cx, id) {
-            // Room or a writer may come at any moment, and a merge must then go on.
-            true => self.agenda.retry(cx.now, &cx.view.settings, id, self.books.is_merging()),
+            true => self.agenda.retry(cx.now, &cx.view.settings, id, is_urgent),
             false => self.agenda.done(&id),
         }
     }
