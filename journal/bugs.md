@@ -8,7 +8,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
-| Unmarked restores | Eight restores in a row from unmarked copies lost 11 later `SET`s in one of four runs, with no liar. The promises except such copies, but nobody has shown that the missing mark is the cause | No test. The test of repeated restores did before `b77decc8` | Nothing: [loosened-tests](loosened-tests.md) |
+| Era ahead of its restore | If the servers' clocks were fast at a rotation or revocation that a restore erases, its era can outrank the restore's. Unless the owner goes first, a liar can then put an erased write over a later one that an honest member lacks | [known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-is-ahead-of-its-restore](bugs/erased-era-is-ahead-of-its-restore.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased revocation can come back. If two credentials that it shuts out then each have an unfinished write of one key, that key is stuck until `share` lets one in, or for good if both are revoked | [known_issue_rival_writes_of_two_signers_from_before_a_charter_returned_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | K19 | Until `revoke` or `rotate` has voided a credential that has expired, or whose sessions alone were ended, a liar can plant its writes within a minute of the expiry, while a server merges, under an override, or during that command | [known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar](../crates/quorate-client/tests/library/rotation.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md) |
@@ -92,9 +92,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - One recorded run stalled for about 25 s beside a mixed liar.
 - The simulator's crowds of puts still lack their slower commits. The check of draining that they failed [seems wrong](loosened-tests.md), as does [that of ballots](stalled-seeds.md).
 - The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
-- The manual's salvage has no step that repeats lost revocations. At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
-- A restore's era may be below an erased one, if eras are ahead of the clocks.
+- At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - By reading, after a recovery a merging member can copy from a liar a record that a rotation of 0.3.0 had voided. `cluster restore` has no offline form.
-- Gets once failed for some seconds after the restore of a group with unfinished writes. A replica once exited when a commit found no space on a full Btrfs disk.
+- A replica once exited when a commit found no space on a full Btrfs disk.
 - A new client's 600 reads of a list of 100 kB, at a round trip of 500 ms, took over 20 s.
-- After a salvage, `cluster restore` often takes a minute longer than usual in one test, and then succeeds.

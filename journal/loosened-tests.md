@@ -5,7 +5,7 @@
 [Earlier readings](second-reading-of-fault-tests.md) left some fault tests looser than they had been, mostly on an argument and with no run. A reader, a model that wrote none of them, put each strict form back and ran it on commit 86d4a52f.
 A strict form that fails is a bug, unless it demands more than [the promises](../docs/promises.md) do.
 
-One showed a small new bug, which is fixed: [the log could settle above its stated size](bugs/log-settles-above-half-again.md). Two show a known issue: if a voter is lost before its vote is known, a saved write spreads only once a writer connects. The promises do cover that, and `hostile/passes.rs` has its `known_issue` test.
+One showed lost writes after a restore, and another a smaller bug. Both are fixed. In the second, [the log could settle above its stated size](bugs/log-settles-above-half-again.md). Two show a known issue: if a voter is lost before its vote is known, a saved write spreads only once a writer connects. The promises do cover that, and `hostile/passes.rs` has its `known_issue` test.
 
 ## The verdicts
 
@@ -26,7 +26,7 @@ One showed a small new bug, which is fixed: [the log could settle above its stat
 | Mending within 3 s, and the schedules of damage with 4 s | The first fails. Of nine schedules, `vote-outlives-its-record` fails | They demand too much. No promise sets a time, and a write may be given up only once it can never be chosen |
 | Blame for a false listing | Nobody is blamed, and the merge ends in time | It demands too much. A top can fall, so an honest member could have sent that listing |
 | A watch across a restore | It passes with `INCRBY` and `DECRBY` | **Strict again** |
-| Updates in flight at a restore | It had eight rounds of 24 keys, on unmarked copies taken under load. In one of four runs, 11 keys lost their saved `SET` in the fourth round | It demands too much, since the promises let a group lose new writes if `mark-restored` is forgotten. A guess, not traced: restarts had put the paused gateway's ballots ahead of the other's. **The eight rounds are back** with the manual's procedure, and the one round on unmarked copies stays |
+| Updates in flight at a restore | It had eight rounds of 24 keys, on unmarked copies taken under load. In one of four runs, 11 keys lost their saved `SET` in the fourth round | **A real bug,** which was first excused by the missing mark: [a paused write outlived the restore](bugs/paused-write-outlives-a-restore.md). **Strict again,** and the eight rounds also run on marked copies |
 | Open proposals across an upgrade | None of 50 is kept, where half had to be | It demands too much. No caller was told that they were saved, so the seventh promise lets them never take effect |
 | A salvage while the old owners are down | The test itself shows that the command exits with 3 | It demands too much. A whole group is down, and the manual says that the command needs a quorum of each |
 | The store's two tests of space | Old records over old records fail both. So do 7,312 records under writes with equally long values, in 4 of 20 runs: a write takes 510 B for a record's 478, so the data grow to 89% of the disk, and a commit is refused | A replica's new writes are never records. **Both have twins** that load old records, 7,312 of them on the small disk, and overwrite them. There each write is as long as its record |

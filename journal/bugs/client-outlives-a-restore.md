@@ -32,4 +32,5 @@ No code changed.
 ## The fix by eras
 
 A ballot follows its writer's clock, so a later write outranks an erased one, and a version never recurs. That holds even before the restore's [era](../eras.md) begins.
+A ballot that was [ahead of the clock](paused-write-outlives-a-restore.md) still broke that, until clients withheld such writes.
 Both scripts are now passing tests, in `commands/gateway/restores.rs`.

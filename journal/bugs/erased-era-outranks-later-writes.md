@@ -66,7 +66,7 @@ Rule 2 needs one stored flag. It is the last byte of a namespace's ledger, and a
 
 ### Why the untouched key has no fix if a member lacks a copy
 
-A second reader, a model, accepted this argument only for that case. With every copy there, a write that was saved before them has f+1 honest holders. So a fix is left to try, and the bug stays open.
+A second reader, a model, accepted this argument only for that case. With every copy there, a write that was saved before them has f+1 honest holders. [That case](#two-attempts-with-every-copy-there) is below.
 
 A later attempt looked for a rule that refuses the erased write. Here are two histories of members A, B, C and D, in which B has no copy. A key has the old value V and a later write W.
 
@@ -86,6 +86,18 @@ Only the time of the copies differs, and W's ballot and votes prove no time, sin
 | The operator gives the time of the copies | A fast clock then loses a write that was saved before them |
 
 What returns is a write that a writer signed, before any client has seen the key, and whatever a client sees first stays.
+
+### Two attempts with every copy there
+
+A write that was saved before all the copies has f+1 honest tops at or above it, so a rule can refuse one that has fewer.
+A fix needs two parts, since a liar can show its write during the merge or after it. Each was built as a one-line change with no test for the mark, and run against `hostile/restores.rs`.
+
+| Attempt | What it fixed | What it broke |
+|---|---|---|
+| A client builds on an undecided write of an earlier era only if f+1 members hold it (`Known::is_signed`) | The known issue's test: the update finds the copies' value | The liar shows the write to the last member that merges, and falls silent. The key is then blocked while it stays silent: `a_write_that_one_restored_member_has_copied_from_a_liar_blocks_no_key` |
+| Also, a merge from everyone takes a write with which 2f+1 agree (`rules::pass::find`) | A write that only one disk shows to that merge is refused | The same disks come from an honest member whose copy was made last, and its saved write is destroyed: `a_restore_keeps_a_saved_write_that_only_the_latest_of_all_copies_shows` |
+
+The second failure is inherent, since a liar that merely keeps its disk is such a member in every byte. The choice is between destroying the last copy of a saved write, and keeping a saved write that the operator expected to lose. Both attempts were taken out.
 
 ## Copies that nobody marked
 

@@ -52,6 +52,10 @@ Only other evidence could help, and it would have to be made before the disks ar
 |---|---|
 | D keeps each signed delete | That is never dropping a key |
 | Endorsements sign a digest of the keys that were live at the horizon | Members keep only a key's last write, so they can't tell which keys existed at an earlier ballot. It needs a new field for every key in the store |
+| Each member signs a Bloom filter of its live ids, with its watermark, and its peers keep that | It would work with no new field, since D could show f+1 members' word that the key was gone. But each member would store and renew a filter of all keys for each peer |
+
+No evidence helps if no honest member has a disk from after the delete, since a liar can start on an old copy too. `a_salvage_with_no_honest_disk_from_after_a_delete_cannot_know_of_it` builds both histories, whose disks are the same.
+So only the case of one to f such members has a fix left to try.
 
 ## Leftovers
 

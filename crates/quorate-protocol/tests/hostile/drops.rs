@@ -9,8 +9,9 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::horizon::Certificates;
+use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::placement::{proceed, revise};
-use quorate_protocol::replica::{Machine, Tuning};
+use quorate_protocol::replica::{Machine, Origin, Tuning};
 use quorate_protocol::status::Cause;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
@@ -19,6 +20,7 @@ use quorate_protocol::wire::{Reply, Request};
 use crate::eras::{self, second_era};
 use crate::group::{Group, LONG_AGO, NEVER, id, server};
 use crate::passes::{held, write};
+use crate::restores::end_wait;
 use crate::wired::Wired;
 use crate::{gains, writes};
 
@@ -252,4 +254,27 @@ fn a_horizons_certificate_is_still_on_disk_after_a_change_of_the_map() {
     group.restart(0);
     // One set has the slots that stay, and another those that leave.
     assert!(stored(&group) == vec![certificate; 2], "{} are left", stored(&group).len());
+}
+
+/// Member 0 has an old copy, and the liar starts on one too. No disk has a byte from after those, so no evidence of
+/// any kind could tell the two histories apart.
+#[test]
+fn a_salvage_with_no_honest_disk_from_after_a_delete_cannot_know_of_it() {
+    for is_deleted in [false, true] {
+        let mut wired = join(Group::tuned(tuning()));
+        wired.perform(1, Operation::put("saved".into()));
+        wired.run(SECOND);
+        let [old, liars] = [0, 3].map(|member| wired.group.disks[member].copy());
+        if is_deleted {
+            wired.perform(1, dying(0));
+            run_until_dropped(&mut wired);
+        }
+        let mut group = wired.group;
+        group.restore(vec![old, Default::default(), Default::default(), liars], Origin::Own);
+        group.run(LONG_AGO);
+        assert!(!group.is_voting(1));
+        (0..4).for_each(|member| end_wait(&mut group, member, Remedy::Salvage));
+        group.run(LONG_AGO);
+        assert_eq!(join(group).perform(1, Operation::Get), Some("saved".into()));
+    }
 }

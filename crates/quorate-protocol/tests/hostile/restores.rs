@@ -87,7 +87,7 @@ pub fn order(group: &mut Group, request: &Request) {
 }
 
 /// Gives a member an override, if it waits.
-fn end_wait(group: &mut Group, member: usize, remedy: incarnation::Remedy) {
+pub fn end_wait(group: &mut Group, member: usize, remedy: incarnation::Remedy) {
     let Some(wait) = group.replicas[member].status().wait else { return };
     let body = incarnation::Override { node: group.node(member), ticket: wait.ticket, remedy };
     let signed = Signed::new(&group.map.cluster, &key(OPERATOR), body);
