@@ -143,7 +143,8 @@ impl Client {
             Ok(plan) => match &plan.keys[..] {
                 [Declared { name, may_write: false, .. }] => {
                     let (pager, name) = (Pager::new(self), name.clone());
-                    pager.read(&name, move |cell| plan.run_on(cell)).map_ok(|it| it.0).boxed()
+                    let read = pager.read(&name, move |cell| plan.run_on(cell)).map_ok(|it| it.0);
+                    self.spawner().spawn(read).map_err(Error::into_not_applied).boxed()
                 }
                 [_] => self.execute_update(plan).boxed(),
                 keys => {

@@ -262,6 +262,7 @@ impl Pager {
     }
 
     /// Gets a key, and runs `function` on it until that lacks no page. Gives the last result, and what it found.
+    /// Only the first get begins before it is polled.
     pub fn read<T: Send + 'static>(
         self,
         name: &[u8],

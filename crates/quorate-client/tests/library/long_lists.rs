@@ -303,6 +303,16 @@ fn one_transaction_makes_more_lists_long_than_there_are_slots() {
 }
 
 #[test]
+fn a_read_of_a_long_list_does_not_wait_to_be_polled() {
+    let cluster = TestCluster::start(1);
+    let (client, list, timeout) = (cluster.client(), List::new("k"), Duration::from_secs(15));
+    run(&client, list.push_back(lines(0..200)));
+    let read = client.with_timeout(timeout).execute(list.range(0, -1));
+    thread::sleep(timeout);
+    assert_eq!(read.wait().unwrap(), lines(0..200));
+}
+
+#[test]
 #[should_panic(expected = "the scan holds the whole list")]
 fn known_issue_a_scan_holds_all_of_a_long_list() {
     let cluster = TestCluster::start(1);
