@@ -26,7 +26,9 @@ A replica takes one only if its writer could bring it itself. The stream picks a
 
 **The cost** is one small commit every five seconds on each idle server, while a stream runs and another group is written.
 
-**What is left.** The idle group's cursor follows about fifteen seconds later. A first run of `--until-now` that ends sooner saves the old one, and a move before its next run can still refuse that.
+**Short streams.** The idle group's cursor follows about fifteen seconds later. A run of `--until-now` that ended sooner saved the old one, and a move before its next run refused that.
+A stream now says that it has caught up only once no group's cursor is an hour behind, or half of the grace that the horizons imply. It gives changes meanwhile, and waits at most 30 s, since servers may refuse the ceiling of a writer that has expired.
+Waiting for any lag lost: each run on a small namespace would take fifteen seconds. This way at most one run for each hour of writes does.
 
-**The tests** are `a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones`, which was an expected failure, and `a_relayed_ceiling_counts_only_if_its_writer_could_bring_it`.
-`known_issue_a_short_streams_cursor_is_refused_once_an_idle_groups_slots_move` shows what is left.
+**The tests** are `a_relayed_ceiling_counts_only_if_its_writer_could_bring_it`, and `a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones`, which was an expected failure.
+So was `a_short_streams_cursor_holds_once_an_idle_groups_slots_move`.

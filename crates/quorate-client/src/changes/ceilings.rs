@@ -14,12 +14,19 @@ use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::record::Namespace;
+use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::verifier::Verifier;
 use quorate_protocol::wire::{Reply, Request};
 
+use super::group::Group;
+
 /// How far a server's ceiling may lag.
 const LAG: Micros = 5 * SECOND;
+/// How far a group's cursor may lag when the stream has caught up, unless half of the grace is less.
+const CURSOR_LAG: Micros = 3600 * SECOND;
+/// How long the stream waits for that. A watermark follows a ceiling in about half of this.
+const PATIENCE: Micros = 30 * SECOND;
 
 pub(super) struct Ceilings {
     map: Map,
@@ -31,13 +38,23 @@ pub(super) struct Ceilings {
     open: BTreeSet<NodeId>,
     forgers: BTreeSet<NodeId>,
     next_round: Micros,
+    awaited_since: Option<Micros>,
 }
 
 impl Ceilings {
     pub(super) fn new(map: &Map, namespace: Namespace) -> Self {
         let verifier = Verifier::new(map.cluster, rand::random());
-        let (shown, open, forgers, next_round) = Default::default();
-        Self { map: map.clone(), namespace, verifier, shown, open, forgers, next_round }
+        let (shown, open, forgers, next_round, awaited_since) = Default::default();
+        Self {
+            map: map.clone(),
+            namespace,
+            verifier,
+            shown,
+            open,
+            forgers,
+            next_round,
+            awaited_since,
+        }
     }
 
     pub(super) fn hear(&mut self, event: &Event) {
@@ -62,6 +79,18 @@ impl Ceilings {
             (namespace == self.namespace && clock <= wall && signed.is_by(&self.map.cluster, &key))
                 .then(|| (credential.clone(), signed.clone()))
         })
+    }
+
+    /// Whether a stream that may end once it has caught up should first let an idle group's cursor follow.
+    pub(super) fn are_awaited(&mut self, now: Now, groups: &[Group]) -> bool {
+        let Some((_, highest)) = self.highest(now.wall) else { return false };
+        let cursors = || groups.iter().map(|it| it.tracker.cursor().counter);
+        let lead = cursors().fold(0, Micros::max).min(highest.body.counter);
+        let horizons = groups.iter().filter_map(|it| it.ripe_horizon(Faults(self.map.faults())));
+        let grace = lead.saturating_sub(horizons.fold(0, Micros::max));
+        let least = lead.saturating_sub((grace / 2).clamp(2 * LAG, CURSOR_LAG));
+        cursors().any(|it| it < least)
+            && now.steady < *self.awaited_since.get_or_insert(now.steady) + PATIENCE
     }
 
     pub(super) fn pass_on(&mut self, now: Now, endpoint: &mut Endpoint) {

@@ -184,7 +184,7 @@ impl Follower<'_> {
             let now = Now::read().steady;
             if next_review <= now {
                 next_review = now + REVIEW_INTERVAL;
-                self.review(now, &mut groups)?;
+                self.review(now, &mut groups, &mut ceilings)?;
                 ceilings.pass_on(Now::read(), &mut endpoint);
                 if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
                     return Ok(None);
@@ -233,7 +233,12 @@ impl Follower<'_> {
         Err(stopped())
     }
 
-    fn review(&mut self, now: Micros, groups: &mut [Group]) -> Result<(), ChangesError> {
+    fn review(
+        &mut self,
+        now: Micros,
+        groups: &mut [Group],
+        ceilings: &mut Ceilings,
+    ) -> Result<(), ChangesError> {
         groups.iter_mut().for_each(|group| group.review(now));
         let recovered = groups.iter().filter_map(Group::last_recovery).max();
         if self.goal == Goal::Cursor {
@@ -245,7 +250,9 @@ impl Follower<'_> {
             return Err(ChangesError::TooOld);
         }
         self.cursor.ballots = groups.iter().flat_map(Group::ballots).collect();
-        let catches_up = !self.has_caught_up && groups.iter().all(|it| it.tracker.has_caught_up());
+        let catches_up = !self.has_caught_up
+            && groups.iter().all(|it| it.tracker.has_caught_up())
+            && !ceilings.are_awaited(Now::read(), groups);
         if (catches_up || self.unsent.len() < BATCH)
             && self.given_cursor.as_ref() != Some(&self.cursor)
         {

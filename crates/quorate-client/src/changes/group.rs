@@ -1,6 +1,6 @@
 //! Keeps one group's lists coming, and gives them to its tracker.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_net::Endpoint;
 use quorate_protocol::changes::Tracker;
@@ -30,6 +30,8 @@ pub(super) struct Group {
     quorum: usize,
     /// The places of the members that have sent a page.
     heard: BTreeSet<usize>,
+    /// The counter of each member's highest ripe horizon, by its place.
+    horizons: BTreeMap<usize, Micros>,
     next_round: Micros,
 }
 
@@ -62,6 +64,7 @@ impl Group {
             members: map.layout.members(group).iter().map(|node| (*node, None)).collect(),
             quorum: map.quorum(),
             heard: BTreeSet::new(),
+            horizons: BTreeMap::new(),
             next_round: now + ROUND_INTERVAL,
         })
     }
@@ -82,6 +85,11 @@ impl Group {
     /// Whether members have vouched for its cursor, and a quorum has shown its last recovery.
     pub(super) fn has_a_cursor(&self) -> bool {
         self.tracker.is_vouched_for() && self.heard.len() >= self.quorum
+    }
+
+    /// The counter below which an honest member may have dropped keys.
+    pub(super) fn ripe_horizon(&self, faults: Faults) -> Option<Micros> {
+        faults.reached_by_honest(self.horizons.clone())
     }
 
     pub(super) fn hear(&mut self, now: Micros, event: Event) {
@@ -121,6 +129,8 @@ impl Group {
                 let dropped = horizons.filter(|it| !is_past(it)).map(|it| it.1);
                 let dropped = dropped.fold(Horizon::default(), Horizon::join);
                 self.tracker.reached(place, watermark, dropped);
+                let highest = sets().map(|it| it.1.ripe_horizon().ballot.counter).max();
+                self.horizons.extend(highest.map(|it| (place, it)));
             }
         }
         let mut requests = Vec::new();

@@ -167,8 +167,7 @@ fn a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones() {
 }
 
 #[test]
-#[should_panic(expected = "TooOld")]
-fn known_issue_a_short_streams_cursor_is_refused_once_an_idle_groups_slots_move() {
+fn a_short_streams_cursor_holds_once_an_idle_groups_slots_move() {
     resume_after_idle_slots_move(false);
 }
 
