@@ -43,7 +43,7 @@ It keeps 0.3.0's scheduler, its merging of a hot key's transactions, and its way
 
 | Question | Choice | Why |
 |---|---|---|
-| A prepare holds a turn, and a client has a window of operations | An attempt leaves its turns if the window is three quarters full, or if it reads in waves. It then prepares again, and compares | Holding 200 turns in a window of four would deadlock. The comparison is the one that a preempted intent needs anyway |
+| A prepare holds a turn, and a client has a window of operations | An attempt leaves its turns if the window is three quarters full, or if it reads in waves. It then prepares again, and compares. That [starved it](bugs/plain-writes-starve-a-large-transaction.md) until it took turns back before its functions | Holding 200 turns in a window of four would deadlock. The comparison is the one that a preempted intent needs anyway |
 | How long others wait | The entry names its owner's patience | The design had each waiter judge by its own attempts. A near client would then abort a far one on every try |
 | Sharing status writes | One task for each record makes all waiting edits in one write. Attempts that begin together choose one record, and removals ride along | The client's own merging would decode and encode the record once for each edit |
 | A status write that is preempted | It is housekeeping, and its next try removes the entries that the last may have added | As an effect it could end as unknown, and fail every attempt in it |

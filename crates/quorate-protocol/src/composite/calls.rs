@@ -13,7 +13,7 @@ use crate::record::Id;
 use crate::time::Micros;
 
 /// The calls in flight aim at this many bytes, judging by the values that recent ones found.
-const BYTES: usize = 16 << 20;
+pub(super) const BYTES: usize = 16 << 20;
 /// What a value counts as until one has been found.
 const FIRST_GUESS: usize = 64 << 10;
 
@@ -83,11 +83,12 @@ impl Calls {
         self.layout.as_ref().map_or(1, |layout| layout.groups.len())
     }
 
-    /// Whether the key's group has so few places left that no call should keep one while it waits for another.
-    pub(super) fn is_congested(&self, id: &Id) -> bool {
+    /// Whether the key's group, with so many `more` calls, has so few places left that none should keep one
+    /// while it waits for another.
+    pub(super) fn is_congested(&self, id: &Id, more: usize) -> bool {
         let wanted = |lane: &Lane| lane.running + lane.urgent.len() + lane.held.len();
         let wanted = self.lanes.get(&self.group_of(id)).map_or(0, wanted);
-        wanted >= self.share() - self.share() / 4 || self.room() == 0
+        wanted + more >= self.share() - self.share() / 4 || self.room() == 0
     }
 
     /// How many calls each group may have in flight.

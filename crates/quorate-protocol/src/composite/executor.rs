@@ -558,8 +558,8 @@ impl Handle {
         self.shared.calls.borrow().groups()
     }
 
-    pub(super) fn is_congested(&self, id: &Id) -> bool {
-        self.shared.calls.borrow().is_congested(id)
+    pub(super) fn is_congested(&self, id: &Id, more: usize) -> bool {
+        self.shared.calls.borrow().is_congested(id, more)
     }
 
     /// Where an update that meets an intent says so.

@@ -14,7 +14,7 @@ use crate::transactions::version::Version;
 pub(super) const FEW_KEYS: usize = 16;
 /// Of more keys, so many are read before any size is known. Each later wave aims at so many bytes.
 const FIRST_WAVE: usize = 8;
-const WAVE_BYTES: usize = 4 << 20;
+pub(super) const WAVE_BYTES: usize = 4 << 20;
 /// Once large values have been dropped, a wave has at most so many times the keys of the last.
 const GROWTH: usize = 8;
 
@@ -75,6 +75,11 @@ impl Held {
             bytes.fetch_add(content.bytes.len(), Relaxed);
         }
         self.check()
+    }
+
+    /// Forgets all that it has counted.
+    pub(super) fn clear(&mut self) {
+        *self = Self::new(self.limit, &self.count.total);
     }
 
     /// Runs steps that each add a key's value. If there is a limit, they go in waves that fit the sizes

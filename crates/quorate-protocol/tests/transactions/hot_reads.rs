@@ -200,3 +200,49 @@ fn another_clients_puts_do_not_starve_a_function_that_outlasts_a_turn() {
         });
     assert!(under_puts(&mut world, call).is_ok(), "the puts have starved it");
 }
+
+/// Sets `busy` keys, which another client puts in every round, and `idle` ones. Gives the function's runs.
+fn set_beside_puts(world: &mut World, client: &Spawner, (busy, idle): (usize, usize)) -> usize {
+    let keys = Vec::from_iter((0..busy + idle).map(|key| format!("k{key}")));
+    let mut runs = 0;
+    let write = move |all: &mut [Option<Content>]| {
+        all.fill(Some(Content::string(vec![1])));
+        runs += 1;
+        runs
+    };
+    let mut call = client.transact_declared(world.deadline(), declare(&keys.join(" ")), write);
+    loop {
+        keys[..busy].iter().for_each(|key| world.put(key, world.time.to_le_bytes().into()));
+        if let Some(result) = (&mut call).now_or_never() {
+            return result.expect("the puts have starved it").unwrap().value;
+        }
+        world.pass(MILLISECOND);
+    }
+}
+
+#[test]
+fn puts_fail_no_attempt_that_reads_its_keys_in_waves() {
+    for keys in [(1, 16), (1, 1000), (100, 100)] {
+        let mut world = World::new();
+        let client = world.client(true, PATIENCE).holding_at_most(32 << 20);
+        assert_eq!(set_beside_puts(&mut world, &client, keys), 1);
+    }
+}
+
+#[test]
+fn puts_do_not_starve_a_transaction_that_is_larger_than_its_clients_window() {
+    for (keys, max_held) in [((1, 60), usize::MAX), ((30, 30), usize::MAX), ((30, 30), 32 << 20)] {
+        let mut world = World::new();
+        world.max_in_flight = 16;
+        let client = world.client(true, PATIENCE).holding_at_most(max_held);
+        assert!(set_beside_puts(&mut world, &client, keys) <= 2);
+    }
+}
+
+#[test]
+fn puts_do_not_starve_a_transaction_whose_idle_keys_are_large() {
+    let mut world = World::new();
+    (1..30).for_each(|key| world.put(&format!("k{key}"), vec![0; 1 << 20]));
+    let client = world.client(true, PATIENCE).holding_at_most(32 << 20);
+    assert!(set_beside_puts(&mut world, &client, (1, 29)) <= 2);
+}

@@ -4,6 +4,7 @@ mod commit;
 mod functions;
 mod gather;
 mod members;
+mod regain;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;

@@ -25,10 +25,10 @@ use crate::record::{self, Id};
 use crate::table::{Table, table};
 use crate::time::{Micros, SECOND};
 use crate::transactions::seen::Seen;
-use crate::transactions::version::{Change, MAX_UNLOCKED, Version};
+use crate::transactions::version::{Change, MAX_UNLOCKED, Stamp, Version};
 
 /// An attempt takes no further member that would give it more keys than this.
-const MAX_MERGED_KEYS: usize = 1024;
+pub(super) const MAX_MERGED_KEYS: usize = 1024;
 /// For how long attempts lock a key that they only read, after it has failed a validation.
 const CONTENDED: Micros = SECOND;
 
@@ -59,11 +59,19 @@ pub(super) struct Claim {
     /// A key that the member may write is locked, and one that it only reads may be.
     pub(super) locks: bool,
     pub(super) required: Option<record::Version>,
+    /// What the member's first attempt found. A key that has changed since is *busy*.
+    pub(super) first_found: Option<Stamp>,
 }
 
 impl Claim {
     pub(super) fn new(handle: &Handle, Declared { name, may_write, required }: Declared) -> Self {
-        Self { id: handle.id(Space::User, &name), name, locks: may_write, required }
+        Self {
+            id: handle.id(Space::User, &name),
+            name,
+            locks: may_write,
+            required,
+            first_found: None,
+        }
     }
 
     pub(super) fn need(&self, handle: &Handle) -> (GroupId, Need) {

@@ -7,7 +7,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures_util::future::{Either, join_all, select};
 
-use super::gather::{Prepare, body_of};
+use super::gather::{Keeping, Prepare, body_of};
 use super::{Halt, Key, Owner, Part};
 use crate::certificate::Certificate;
 use crate::client::{Cause, Decision};
@@ -169,7 +169,8 @@ impl Owner {
         Prepare { body: first, turn, .. }: Prepare,
     ) -> Result<Option<Box<Certificate>>, Error> {
         let (handle, name) = (&self.handle, &self.keys[&key].claim.name);
-        let (mut is_offered, mut turn) = (turn.is_some(), turn.unwrap_or_else(|| self.turn(key)));
+        let new_turn = || self.turn(key, Keeping::Never);
+        let (mut is_offered, mut turn) = (turn.is_some(), turn.unwrap_or_else(new_turn));
         loop {
             if std::mem::take(&mut is_offered) {
                 let Some((ballot, intent)) = attempt.borrow().intent(key) else { return Ok(None) };
@@ -182,7 +183,7 @@ impl Owner {
             }
             match groups::expect(handle, (key, Need::Writes), turn.next()).await? {
                 Event::Saved(certificate) => return Ok(Some(certificate)),
-                Event::Lapsed => turn = self.turn(key),
+                Event::Lapsed => turn = new_turn(),
                 Event::Offered(offer) => {
                     let mut body = body_of(name, &offer)?;
                     if body == first {

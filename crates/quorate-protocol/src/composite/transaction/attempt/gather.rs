@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures_util::future::try_join;
 
-use super::{Halt, Owner};
+use super::{Halt, Key, Owner};
 use crate::client::{self, Growth, Operation, Write};
 use crate::composite::executor::all;
 use crate::composite::held::FEW_KEYS;
@@ -44,6 +44,27 @@ pub(super) struct Prepare {
     pub(super) is_full: bool,
     /// Absent if the attempt has left its turn, and must prepare the key again to lock it.
     pub(super) turn: Option<Turn>,
+}
+
+/// Whether a prepare keeps its turn until the key is locked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Keeping {
+    Never,
+    /// Other keys may be waiting for the place that the turn has in the executor's window.
+    UnlessCongested,
+    /// The same, for keys that are known to fit there, and which the client does not hold back.
+    Together,
+    /// It takes no place.
+    Always,
+}
+
+impl Key {
+    pub(super) fn take_in(&mut self, found: Result<Found, Error>) {
+        match found {
+            Ok(found) => self.found = Some(found),
+            Err(error) => self.fault = Some(error.into()),
+        }
+    }
 }
 
 impl Found {
@@ -92,67 +113,75 @@ impl Owner {
         };
         self.cleanup = id.get().map(|id| Cleanup::by_owner(id, &[], false));
         let (opened, found) = gathered?;
-        for (key, found) in self.keys.values_mut().zip(found) {
-            match found {
-                Ok(found) => key.found = Some(found),
-                Err(error) => key.fault = Some(error.into()),
-            }
-        }
+        self.keys.values_mut().zip(found).for_each(|(key, found)| key.take_in(found));
+        Box::pin(self.regain_turns()).await?;
         Ok(opened)
     }
 
-    /// If one key is to blame for its failure, the attempt goes on.
+    /// Whether it must learn its values' sizes from a few. Many small members go at once, as they would by
+    /// themselves.
+    pub(super) fn has_waves(&self) -> bool {
+        self.held.has_limit() && self.members.iter().any(|(it, _)| it.claims.len() > FEW_KEYS)
+    }
+
     async fn find_all(&self) -> Result<Vec<Result<Found, Error>>, Halt> {
-        // Many small members go at once, as they would by themselves.
-        let has_waves = self.held.has_limit()
-            && self.members.iter().any(|(member, _)| member.claims.len() > FEW_KEYS);
-        let find = async |claim: &Claim| {
-            let found = match claim.locks {
-                true => self.prepare(claim, !has_waves).await,
-                false => Box::pin(reading::get(&self.handle, &claim.name)).await.map(|seen| {
-                    let (version, is_live, watermark) =
-                        (seen.version, seen.is_live, seen.watermark);
-                    Found { version, is_live, watermark, prepare: None }
-                }),
-            };
-            match &found {
-                Ok(found) => {
-                    self.held
-                        .add(&found.version, self.handle.now().wall)
-                        .map_err(Halt::TooLarge)?;
-                }
-                Err(error) if self.is_merged && error.kind() == ErrorKind::BadRecord => {}
-                Err(error) if self.is_merged && error.kind() == ErrorKind::Clock => {}
-                Err(error) if self.is_merged && error.kind() == ErrorKind::Unavailable => {}
-                Err(error) => return Err(error.clone().into()),
-            }
-            Ok(found)
-        };
-        let steps = self.keys.values().map(|key| find(&key.claim));
+        let has_waves = self.has_waves();
+        let keeping = if has_waves { Keeping::Never } else { Keeping::UnlessCongested };
+        let steps = self.keys.values().map(|key| self.find(&key.claim, keeping));
         if has_waves { self.held.in_waves(steps).await } else { all(steps).await }
     }
 
+    /// If this key alone is to blame for a failure, the attempt goes on.
+    pub(super) async fn find(
+        &self,
+        claim: &Claim,
+        keeping: Keeping,
+    ) -> Result<Result<Found, Error>, Halt> {
+        let found = match claim.locks {
+            true => self.prepare(claim, keeping).await,
+            false => Box::pin(reading::get(&self.handle, &claim.name)).await.map(|seen| {
+                let (version, is_live, watermark) = (seen.version, seen.is_live, seen.watermark);
+                Found { version, is_live, watermark, prepare: None }
+            }),
+        };
+        match &found {
+            Ok(found) => {
+                self.held.add(&found.version, self.handle.now().wall).map_err(Halt::TooLarge)?;
+            }
+            Err(error) if self.is_merged && error.kind() == ErrorKind::BadRecord => {}
+            Err(error) if self.is_merged && error.kind() == ErrorKind::Clock => {}
+            Err(error) if self.is_merged && error.kind() == ErrorKind::Unavailable => {}
+            Err(error) => return Err(error.clone().into()),
+        }
+        Ok(found)
+    }
+
     /// Starts the write of a key's intent. Whether the key may grow has been checked before it is sent.
-    pub(super) fn turn(&self, key: Id) -> Turn {
+    pub(super) fn turn(&self, key: Id, keeping: Keeping) -> Turn {
         let turn = self.is_slow.then_some(self.patience);
-        // Its first keys keep their places in the client's window until the last is prepared. So a merged attempt
+        // Its first keys keep their places in the client's window until the last is prepared. So an attempt
         // that is larger than that window would be refused for ever.
-        Turn::start(&self.handle.admitting(self.is_merged), key, |write| {
+        let is_admitted = self.is_merged || keeping == Keeping::Together;
+        Turn::start(&self.handle.admitting(is_admitted), key, |write| {
             let write =
                 Write { keeps_promise: true, longest_hold: 2 * self.patience, turn, ..write };
-            Operation::Overdraw(Growth::Create, Box::new(write.into()))
+            let write = Operation::Overdraw(Growth::Create, Box::new(write.into()));
+            if keeping == Keeping::Always { Operation::Admitted(write.into()) } else { write }
         })
     }
 
     /// Prepares a key, and waits for the decision of any attempt that has locked it.
-    async fn prepare(&self, claim: &Claim, may_keep_turn: bool) -> Result<Found, Error> {
+    async fn prepare(&self, claim: &Claim, keeping: Keeping) -> Result<Found, Error> {
         let (handle, mut kept) = (&self.handle, None);
         loop {
-            let mut turn = kept.take().unwrap_or_else(|| self.turn(claim.id));
+            let mut turn = kept.take().unwrap_or_else(|| self.turn(claim.id, keeping));
             let event = groups::expect(handle, (claim.id, Need::Turns), turn.next()).await?;
             let Event::Offered(offer) = event else { continue };
-            // Its other keys may be waiting for the place that this turn has in the client's window.
-            kept = Some(turn).filter(|_| may_keep_turn && !handle.is_congested(&claim.id));
+            kept = Some(turn).filter(|_| match keeping {
+                Keeping::Never => false,
+                Keeping::UnlessCongested | Keeping::Together => !handle.is_congested(&claim.id, 0),
+                Keeping::Always => true,
+            });
             let body = body_of(&claim.name, &offer)?;
             let version = match &body {
                 Body::Plain(version) => version.clone(),
