@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::quorum::Faults;
 use crate::crypto::{PublicKey, Verified};
 use crate::formats::ballot::{Ballot, Era, Form};
-use crate::formats::bounds::Bounds;
+use crate::formats::bounds::{Bounds, Horizon};
 use crate::formats::era::{Charter, EraCertificate, EraSummary, Recovery, Remedy};
 use crate::map::GroupId;
 use crate::record::Namespace;
@@ -89,6 +89,14 @@ impl Eras {
     /// before it may have been erased.
     pub fn last_recovery(&self) -> Option<Era> {
         self.recoveries.values().map(|(recovery, _)| recovery.era).max()
+    }
+
+    /// The highest ripe horizon that a restored disk may have kept. A restore's era counts the seconds until then.
+    pub fn horizon_of_copies(&self) -> Horizon {
+        let restores = self.recoveries.keys().filter_map(|(group, _)| self.last_restore(*group));
+        let each = restores
+            .map(|(era, ballot)| Horizon { ballot, clock: (Micros::from(era.0) + 1) * SECOND });
+        each.fold(Horizon::default(), Horizon::join)
     }
 
     /// The era and the floor of this group's last restore.

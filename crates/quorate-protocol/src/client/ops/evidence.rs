@@ -124,9 +124,12 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
     }
 
     fn is_backed(&mut self, key: &Key, horizon: Horizon) -> bool {
-        let backs =
-            |(_, it): &(usize, Bounds)| it.ripe_horizon().join(horizon) == it.ripe_horizon();
-        let faults = self.faults();
+        // A restore voids the certificates by which one copy's horizon would spread. No later watch fails under it.
+        let (faults, of_copies) = (self.faults(), self.cx.eras.horizon_of_copies());
+        let backs = |(_, it): &(usize, Bounds)| {
+            let shown = it.ripe_horizon().join(of_copies);
+            shown.join(horizon) == shown
+        };
         let mut backers = || self.cx.shown_bounds(&key.id).into_iter().filter(backs).map(|it| it.0);
         horizon == Horizon::default() || faults.include_honest(backers())
     }

@@ -1,0 +1,22 @@
+# After a restore, no absent key could be read or created
+
+**Found by** the simulator, in seeds 10006044, 10041702 and 10051307 with `--eras`, at f9761dba. A group had been restored, and one member was dead or silent. Every get and update of an absent key ran into its deadline.
+
+**Cause.** A client takes a key for absent only under a horizon that f+1 members show, so that no liar can fail every watch. A true horizon spreads by its certificate. But a restore voids the certificates, and each disk keeps the ripe ballot and the clock of its own copy.
+If the newest copy heard of the restore before it reached its peers, it stayed alone with them. A later ripe ballot takes all members and a whole grace, which is a day.
+
+**Fix.** A client counts every member as showing at least the restore's floor and its time. No copy can have kept a higher ballot, nor a later clock unless clocks were wrong.
+A higher horizon only makes a client say less: a watch fails, or an outcome is unknown. So this gives a liar no wrong answer. It can fail only a watch from before the floor, and hide only the outcome of a transaction that had expired before the restore.
+
+| Option that lost | Why |
+|---|---|
+| Set every member's ripe ballot to the floor | Keys would be dropped without their grace |
+| Take one peer's word up to the floor | The same, at a liar's wish |
+| Allow only the ballot | The first fix. In 10051307 the clock was the part that one member had alone |
+
+**What stays.** Peers don't count that member either, once a later ballot is ripe and until their own horizon has its clock. That takes a server whose clock is behind the time of the copy, and f others that are faulty. Its watermark then waits for its clock, so 10051307 still fails, later.
+Counting such a peer would let a replica show a key as absent under too early a clock, and a resolve could then miss a commit. It was not tried.
+
+**Tests.** The schedule `one-copy-has-a-ripe-horizon` fails without the fix, which the mutant `horizon-of-a-copy-needs-backers` undoes. `known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back` shows the rest.
+
+**Cost.** A look at the namespace's restores for each absent key, or for each run of them in a lookup.
