@@ -161,14 +161,19 @@ fn a_merge_gives_up_its_own_orphan_so_that_another_member_may_die() {
     assert_eq!(held(&group, 0, 0), Some(1));
 }
 
+/// A lower write gets a vote only if it is stored, and only if no quorum can have promised the orphan's ballot.
 #[test]
 fn no_vote_rests_on_an_orphan() {
-    let (mut group, writer) = without_repair();
-    orphan(&mut group);
-    assert!(!write(&mut group, &writer, 0, put(0, 1)));
-    let counter = group.now;
-    assert!(write(&mut group, &writer, 0, put(0, counter)));
-    assert_eq!(held(&group, 0, 0), Some(counter));
+    for (with_ceiling, votes) in [(1..3, false), (1..1, true)] {
+        let (mut group, writer) = without_repair();
+        with_ceiling.for_each(|member| assert!(write(&mut group, &writer, member, put(1, 9))));
+        orphan(&mut group);
+        assert_eq!(write(&mut group, &writer, 0, put(0, 1)), votes);
+        assert_eq!(held(&group, 0, 0), votes.then_some(1));
+        let counter = group.now;
+        assert!(write(&mut group, &writer, 0, put(0, counter)));
+        assert_eq!(held(&group, 0, 0), Some(counter));
+    }
 }
 
 #[test]

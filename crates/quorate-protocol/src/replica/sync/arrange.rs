@@ -11,11 +11,12 @@ use super::duties::{Duty, Role, duties};
 use super::ledgers::{StoredSet, derive};
 use super::sets::Set;
 use crate::formats::ballot::{Ballot, Era};
+use crate::formats::bounds::Ceiling;
 use crate::formats::ledger::Ledger;
 use crate::record::{Id, Namespace};
 use crate::replica::Replica;
 use crate::replica::acceptor::Top;
-use crate::replica::pass::{Passes, Start, Stored};
+use crate::replica::pass::{Host, Passes, Start, Stored};
 use crate::replica::state::Name;
 use crate::storage::{Damaged, Storage};
 use crate::wire::Refusal;
@@ -142,6 +143,7 @@ impl<S: Storage> Replica<S> {
     ) -> Stored {
         let condition = self.next.identity.condition;
         let (mut ledger, certificates) = derive(old, duty.slots(), &namespace)
+            .filter(|(it, _)| !are_tops_unproven || self.can_prove_ceiling(&namespace, it))
             .unwrap_or((Ledger::new(condition), Default::default()));
         ledger.condition = duty.role.condition(ledger.condition.max(condition));
         if are_tops_unproven && !self.store.is_empty(&namespace) {
@@ -160,6 +162,16 @@ impl<S: Storage> Replica<S> {
         };
         let open = open.get(&namespace).into_iter().flatten().filter(is_listed).copied().collect();
         Stored { ledger, certificates, open }
+    }
+
+    /// Damage may take the only copy of the charter or credential behind a ceiling. No peer's merge could count the
+    /// replica then, and no writer would pass its minimum ballot. So it goes on as if the ledger were lost too.
+    fn can_prove_ceiling(&self, namespace: &Namespace, ledger: &Ledger) -> bool {
+        let proves = |it: &Ceiling| {
+            ledger.ceiling <= it.ballot() && self.could_sign(namespace, &it.signer, it.era)
+        };
+        ledger.ceiling <= Ballot::first_of(self.verifier.latest_era(namespace))
+            || ledger.signed_ceiling.as_ref().is_some_and(|it| proves(&it.body))
     }
 
     fn open_in(&self, set: &mut Set, namespace: Namespace, stored: Stored) {
