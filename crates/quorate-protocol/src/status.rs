@@ -148,8 +148,9 @@ pub enum Cause {
     Suspended,
     /// It needs these members, and can't verify the horizon, the ceiling or the restore that they show.
     Unverified(#[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
-    /// Too few members vote, and they don't all agree with any write of this key, or with its absence.
-    Disputed(Id),
+    /// Too few members vote, and they don't all agree with any write of this key, or with its absence. The
+    /// others could agree without some of these.
+    Disputed(Id, #[borsh(deserialize_with = "bounded::list::<MAX_GROUP, _>")] Vec<NodeId>),
 }
 
 /// How far a replica has followed one peer.

@@ -6,6 +6,8 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_protocol::crypto::encode;
+use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::{Id, Key};
@@ -182,8 +184,18 @@ impl World {
         total
     }
 
+    /// The most that the liars' new incarnations keep staged on a replica: one of each liar in the commit in flight,
+    /// and one in the next.
+    fn churned_bytes(&self) -> usize {
+        let own = |it: &Server| it.standing.as_ref()?.incarnations.first().cloned();
+        let each = self.servers.values().filter(|it| it.liar).filter_map(own);
+        each.map(|it| 2 * encode(&Fact::Incarnation(it)).len()).sum()
+    }
+
     /// Runs until no honest replica holds any of `name`. If that moment never comes, returns those
     /// that held some throughout. Once none has, it waits only until `enough` has passed.
+    ///
+    /// Staged bytes count as gone once all that were there at first have landed, and the liars account for the rest.
     fn drain(&mut self, name: &str, enough: Micros) -> Result<(), BTreeSet<NodeId>> {
         let holders = |world: &Self| -> BTreeSet<NodeId> {
             let held = world.backlogs().filter(|&(_, other, size)| other == name && size > 0);
@@ -191,9 +203,19 @@ impl World {
         };
         let throughout = RefCell::new(holders(self));
         let end = self.env.now + enough;
+        let commits = |world: &Self, node: NodeId| world.servers[&(node.0 as usize)].commits;
+        let first =
+            BTreeMap::from_iter(holders(self).into_iter().map(|it| (it, commits(self, it))));
+        let churned = self.churned_bytes();
+        let is_churning = |world: &Self, node: NodeId| {
+            let mut own = world.backlogs().filter(|it| (it.0, it.1) == (node, STAGED));
+            name == STAGED
+                && commits(world, node) >= first[&node] + 2
+                && own.all(|it| it.2 <= churned)
+        };
         self.run_until(LONGEST_DRAIN, |world| {
             let (holders, mut throughout) = (holders(world), throughout.borrow_mut());
-            throughout.retain(|node| holders.contains(node));
+            throughout.retain(|node| holders.contains(node) && !is_churning(world, *node));
             holders.is_empty() || throughout.is_empty() && world.env.now > end
         });
         if holders(self).is_empty() { Ok(()) } else { Err(throughout.into_inner()) }
@@ -265,7 +287,7 @@ impl World {
             self.demand("a rebuild from an empty disk ends", Self::is_settled);
             self.env.count("calm: rebuilt from an empty disk");
             self.let_liars_help(false);
-            self.run_for(self.plan.weather.worst * 4 + self.env.now / 8);
+            self.run_for(self.time_for_news() + self.env.now / 8);
         }
         if was_strained && self.thief.is_some() {
             self.ask_owner(Deed::Rotate);

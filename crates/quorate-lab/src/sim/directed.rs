@@ -132,6 +132,22 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("feed-begins-again", feed_begins_again),
     on_four("feed-moves-undone", feed_moves_undone),
     on_four("old-group-misses-the-switch", old_group_misses_the_switch),
+    on_four("update-outlives-its-rivals", unknown::update_outlives_its_rivals),
+    on_four("ceiling-outlives-its-charter", |world| {
+        stalls::ceiling_outlives_its_proof(world, true)
+    }),
+    on_four("ceiling-outlives-its-signer", |world| {
+        stalls::ceiling_outlives_its_proof(world, false)
+    }),
+    on_four("one-copy-has-a-ripe-horizon", restores::one_copy_has_a_ripe_horizon),
+    on_four("fast-servers-carry-a-lead", stalls::fast_servers_carry_a_lead),
+    on_four("rollback-just-after-the-upgrade", slips::rollback_just_after_the_upgrade),
+    on_four(
+        "merge-waits-beside-an-unclaimed-watermark",
+        stalls::merge_waits_beside_an_unclaimed_watermark,
+    ),
+    on_four("liar-churns-under-slow-commits", stalls::liar_churns_under_slow_commits),
+    on_four("put-outlives-two-restores", restores::put_outlives_two_restores),
     on_four("pursuit-across-a-move", |world| pursuit_across_a_move(world, None)),
     on_four("move-past-false-gaps", |world| pursuit_across_a_move(world, Some("false-forgotten"))),
     on_four("move-after-forgetting", move_after_forgetting),
@@ -477,10 +493,12 @@ fn old_group_misses_the_switch(world: &mut World) {
     world.perform(0, Put, 0, ALL);
 }
 
-/// A proposer loses, its key is written again and again, and then all its owners change.
-fn lose_then_move(world: &mut World) {
+/// A proposer loses, its key is written again and again, and then all its owners change. The `laggards` among
+/// the new ones hear of none of those writes.
+fn lose_then_move(world: &mut World, laggards: &[usize]) {
     world.perform(1, Update, 0, ALL);
     world.begin_change(ALL);
+    laggards.iter().for_each(|&new| world.part(new, ALL));
     world.begin(0, Update, 0);
     world.exchange(0, ALL);
     (0..3).for_each(|_| world.perform(1, Update, 0, ALL));
@@ -488,19 +506,30 @@ fn lose_then_move(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "the outcome is unknown")]
-fn known_issue_an_update_that_lost_before_a_move_does_not_learn_so() {
+fn an_update_that_lost_before_a_move_learns_so() {
     passes(|world| {
         pursuit_across_a_move(world, None);
-        let is_known = !world.env.coverage.contains_key("operation: outcome unknown");
-        world.expect(is_known, "the outcome is unknown");
+        world.expect_known_outcomes();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the outcome is unknown")]
+fn known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost() {
+    passes(|world| {
+        lose_then_move(world, NEWCOMERS);
+        NEWCOMERS.iter().for_each(|&new| world.join(new, ALL));
+        world.pause();
+        world.talk(0, &[ALL, NEWCOMERS].concat());
+        world.expect_idle(0, "the update waits");
+        world.expect_known_outcomes();
     });
 }
 
 /// The proposer does not wait, even if a liar answers the new owners before C does.
 fn pursuit_across_a_move(world: &mut World, attack: Option<&str>) {
     attack.inspect(|attack| world.turn_liar(L, attack));
-    lose_then_move(world);
+    lose_then_move(world, &[]);
     world.part(C, NEWCOMERS);
     world.run_for(50 * MILLISECOND);
     world.join(C, NEWCOMERS);
@@ -514,7 +543,7 @@ fn move_after_forgetting(world: &mut World) {
     world.plan.replica.passes.acceptor.memory = 100 * MILLISECOND;
     world.kill(ALL);
     world.turn_liar(L, "amnesiac");
-    lose_then_move(world);
+    lose_then_move(world, &[]);
     world.pause();
     world.talk(0, &[ALL, NEWCOMERS].concat());
 }

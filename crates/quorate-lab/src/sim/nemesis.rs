@@ -120,6 +120,8 @@ pub struct Nemesis {
     pub storming: bool,
     /// Whether the storm has been and gone.
     pub over: bool,
+    /// When the calm began.
+    pub ended_at: Micros,
     /// Whether liars are honest with their peers, since a merge in the calm can't end without them.
     pub liars_help: bool,
     /// When an honest replica last stopped or entered an epoch, on the history's clock and in time.
@@ -268,7 +270,12 @@ impl World {
     /// Whether every saved write of `group` is still on an honest disk, so that salvaging is safe.
     pub fn has_honest_copies(&self, group: GroupId) -> bool {
         let faulty = self.members(group).filter(|server| server.is_faulty()).count();
-        let is_harmed = |server: &&Server| !server.is_faulty() && server.amnesia != Amnesia::None;
+        let is_harmed = |server: &&Server| match server.amnesia {
+            _ if server.is_faulty() => false,
+            Amnesia::None => false,
+            Amnesia::Evident => server.serves().is_none() || !self.can_mend(server),
+            Amnesia::Hidden => true,
+        };
         self.nemesis.restored.contains(&group)
             || faulty + self.listed(group).filter(is_harmed).count()
                 <= 2 * usize::from(self.plan.faults)

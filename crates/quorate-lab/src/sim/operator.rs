@@ -13,6 +13,7 @@ use quorate_protocol::incarnation::{Emergency, Override, Remedy};
 use quorate_protocol::map::{GroupId, Map, MapBody, Node, NodeId, Phase};
 use quorate_protocol::placement::{self, Reports};
 use quorate_protocol::record::Namespace;
+use quorate_protocol::status::{Cause, Stuck};
 use quorate_protocol::wire::{Reply, Request};
 use rand::RngExt;
 
@@ -282,8 +283,11 @@ impl World {
             listed.filter(|id| *id != node && picked(&self.servers[&(id.0 as usize)])).collect()
         };
         let (faulty, dead) = (those(Server::is_faulty), those(|s| s.fate == Fate::Dead));
-        let is_outnumbered =
-            wait.lost.iter().any(|id| self.servers.get(&(id.0 as usize)).is_some_and(|it| it.liar));
+        let lies = |id: &NodeId| self.servers.get(&(id.0 as usize)).is_some_and(|it| it.liar);
+        let disputes =
+            |it: &Stuck| matches!(&it.cause, Cause::Disputed(_, sides) if sides.iter().any(lies));
+        let names_a_liar =
+            wait.lost.iter().any(lies) || self.operator.reports[&node].stuck.iter().any(disputes);
         let is_switching = matches!(self.operator.map().phase, Phase::Switching { .. });
         let impatient = self.nemesis.storming
             && self.plan.impatient
@@ -303,10 +307,8 @@ impl World {
                 let Some(order) = self.env.pick(&self.operator.orders) else { return };
                 return self.instruct(node, Request::Override { request: 0, order });
             }
-            // A liar that says its disk is lost can stop a merge from every member.
-            _ if self.nemesis.over && is_outnumbered && !faulty.is_empty() => {
-                Remedy::Declare(faulty)
-            }
+            // A liar that says its disk is lost, or disputes a key, can stop a merge from every member.
+            _ if self.nemesis.over && names_a_liar && !faulty.is_empty() => Remedy::Declare(faulty),
             _ if self.nemesis.over && !dead.is_empty() => Remedy::Declare(dead),
             _ => return,
         };

@@ -211,10 +211,14 @@ impl World {
     /// Sees what an honest replica answers.
     pub fn observe_reply(&mut self, index: usize, wire: Wire, reply: &Reply) {
         let host = Host::Server(index);
+        let (ahead, true_time) = (self.process(host).most_ahead, EPOCH + self.env.now);
+        if let Reply::Tell { tell: Tell::Verdict { tail, .. }, .. } = reply {
+            self.oracle.leads.note_tail(*tail, ahead, true_time);
+        }
         self.env.count(match reply {
             Reply::Bounds(all) => {
                 return all.iter().for_each(|(_, bounds)| {
-                    self.oracle.leads.note_bounds(bounds, EPOCH + self.env.now)
+                    self.oracle.leads.note_bounds(bounds, ahead, true_time)
                 });
             }
             Reply::Tell { tell: Tell::Verdict { verdict, .. }, .. } => match verdict {

@@ -294,7 +294,7 @@ impl Plan {
             mix: [2, 6, 1],
             hasty: 0.5,
             weather: Weather { latency, stragglers: env.one_of([0.05, 0.2]), worst: 16 * latency },
-            fsync: 3 * latency,
+            fsync: latency * env.one_of([3, 12]),
             strikes: 1,
             map_changes: 0,
             client: client::Tuning { batch_items: 64, ..self.client },

@@ -127,7 +127,7 @@ impl World {
     pub fn calm(&mut self) {
         self.env.trace(Host::Operator, format_args!("the calm begins"));
         self.nemesis.storming = false;
-        self.nemesis.over = true;
+        (self.nemesis.over, self.nemesis.ended_at) = (true, self.env.now);
         self.abandoners.spare_all();
         self.owner.unreachable.clear();
         self.wake_owner();
@@ -149,6 +149,12 @@ impl World {
                 self.restart_server(index, 0);
             }
         }
+    }
+
+    /// How long four packets in a row can take in the calm. Only one that was sent in the storm has its delays.
+    pub fn time_for_news(&self) -> Micros {
+        let last_straggler = self.nemesis.ended_at + self.plan.weather.worst;
+        last_straggler.saturating_sub(self.env.now) + 4 * self.network.weather.worst
     }
 
     pub fn honest_members(&self) -> impl Iterator<Item = &Server> {
@@ -204,7 +210,7 @@ impl World {
         for _ in 0..STOPS {
             self.demand_convergence();
             (0..self.users.len()).for_each(|user| self.stop_user(user));
-            self.run_for(4 * self.plan.weather.worst + 8 * self.plan.fsync);
+            self.run_for(self.time_for_news() + 8 * self.plan.fsync);
             if self.keys.iter().all(|key| self.has_converged(key)) {
                 break;
             }
@@ -249,7 +255,7 @@ impl World {
         }
         // Word of the last recoveries must reach the clients. Sometimes promises age out too.
         let lull = if self.env.chance(0.05) { 12 * SECOND } else { 0 };
-        self.run_for(lull + self.plan.weather.worst * 4 + self.env.now / 8);
+        self.run_for(lull + self.time_for_news() + self.env.now / 8);
         for index in 0..self.users.len() {
             self.renew_client(index);
             if let Some((key, kind)) = self.draw_operation() {

@@ -100,7 +100,8 @@ pub struct Server {
     /// Whether it then had yet to merge the users' namespace, though it may vote in others.
     pub is_unmerged: bool,
     pub in_flight: Option<InFlight>,
-    commits: u64,
+    /// How many commits it has begun.
+    pub commits: u64,
     checks: Vec<replica::Check>,
 }
 
@@ -360,7 +361,7 @@ impl World {
     }
 
     /// Whether an honest peer can read each of the server's damaged tops, or a later one.
-    fn can_mend(&self, server: &Server) -> bool {
+    pub fn can_mend(&self, server: &Server) -> bool {
         let image = server.store.image.borrow();
         let is_elsewhere = |key: &Key| {
             self.honest_members().filter(|peer| peer.group == server.group).any(|peer| {

@@ -207,6 +207,12 @@ impl World {
         self.expect(is_idle, complaint);
     }
 
+    /// Fails the schedule if a call has ended as unknown.
+    pub fn expect_known_outcomes(&mut self) {
+        let are_known = !self.env.coverage.contains_key("operation: outcome unknown");
+        self.expect(are_known, "the outcome is unknown");
+    }
+
     /// Gives proposers the turns that they have in production.
     pub fn lengthen_turns(&mut self) {
         self.plan.short_turns = false;

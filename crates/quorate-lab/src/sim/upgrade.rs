@@ -69,6 +69,9 @@ impl World {
         for index in Vec::from_iter(self.servers.keys().copied()) {
             let server = self.server(index);
             let image = server.store.image.borrow().clone();
+            // The records came with no commit, so the marker would take a disk without them for current.
+            let last = server.marker.map(|it| it.commit);
+            server.snapshots.retain(|(_, it)| it.is_none_or(|it| Some(it.commit) != last));
             server.snapshots.push((image, server.marker));
             self.start_server(index);
         }

@@ -166,7 +166,7 @@ impl<S: Storage> Replica<S> {
                 | Cause::Lost(_)
                 | Cause::Unclaimed(_)
                 | Cause::Unverified(_)
-                | Cause::Disputed(_) => Holdup::Peers,
+                | Cause::Disputed(..) => Holdup::Peers,
             })
         };
         let is_merging =

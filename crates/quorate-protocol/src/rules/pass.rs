@@ -4,6 +4,8 @@
 //! can ever be chosen below it. A group with too few voters may have up to f old disks beside its f liars,
 //! and then it takes all 3f+1 members.
 
+use std::collections::BTreeSet;
+
 use super::quorum::Faults;
 use super::tally::{Answer, Tally, agrees};
 use crate::formats::ballot::{Ballot, Rank};
@@ -99,6 +101,14 @@ pub fn find(tally: &Tally, basis: Basis, declared: &[usize], candidate: Rank) ->
         }
     };
     Some(Finding { is_decided, through })
+}
+
+/// The members that keep some top which has been shown from being current in a merge from everyone.
+pub fn disputants(tally: &Tally) -> BTreeSet<usize> {
+    let dissents = |it: &Answer| {
+        tally.answers().iter().any(|shown| tally.agreeing(shown.top).all(|at| at != it.member))
+    };
+    tally.members(dissents).collect()
 }
 
 /// A member's top of one key, on a disk of any age.

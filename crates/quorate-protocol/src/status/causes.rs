@@ -39,13 +39,13 @@ impl Cause {
             Self::Unclaimed(_) => unclaimed,
             Self::Suspended => suspended,
             Self::Unverified(_) => unverified,
-            Self::Disputed(_) => disputed,
+            Self::Disputed(..) => disputed,
         }
     }
 
     /// Whether it names this member.
     pub fn names(&self, node: NodeId) -> bool {
-        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) | Self::Unverified(all) if all.contains(&node))
+        matches!(self, Self::Following(all) | Self::Lost(all) | Self::Unclaimed(all) | Self::Unverified(all) | Self::Disputed(_, all) if all.contains(&node))
     }
 
     /// What `map` calls the members that it names.
@@ -69,8 +69,8 @@ impl Cause {
             Self::Following(_) => format!("repair waits for {servers}"),
             Self::Lost(_) => format!("too many disks are lost: {servers}"),
             Self::Unclaimed(_) => format!("it has not been reached by {servers}"),
-            Self::Unverified(_) => format!("nothing proves the horizon, ceiling or restore shown by {servers}"),
-            Self::Disputed(id) => format!("too few members vote, and they disagree about key {id}"),
+            Self::Unverified(_) => format!("nothing proves the horizon, ceiling or restore shown by {servers}. Finish any restore, and start every server. If a merge still waits, name them to `quorate declare`"),
+            Self::Disputed(id, _) => format!("too few members vote, and they disagree about key {id}. Find out which of {servers} lie or have gone back to an old disk, and name those to `quorate declare`"),
             Self::Suspended => "a change of servers has not ended, or a server that was declared faulty has not been replaced. If it is back, run `quorate undeclare`. If the group has just been restored, run `quorate cluster restore` again".into(),
         }
     }

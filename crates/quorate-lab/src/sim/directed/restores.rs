@@ -1,6 +1,6 @@
 //! Directed schedules in which disks go back to before a rotation or a write.
 
-use quorate_protocol::time::SECOND;
+use quorate_protocol::time::{MILLISECOND, SECOND};
 
 use super::{A, ALL, B, C, L};
 use crate::sim::env::{Host, Task};
@@ -199,4 +199,71 @@ pub fn restored_in_turn(world: &mut World) {
         world.replace_disk(server, Some(snapshot));
         world.demand("the merge ends", |world| world.servers[&server].serves().is_some());
     }
+}
+
+/// Only A's copy is from after the grace, and A hears of the restore before it reaches its peers. Two slow clocks
+/// keep later horizons from passing that of A's copy.
+fn restore_one_ripe_copy(world: &mut World) {
+    world.shorten_grace(8 * SECOND);
+    world.perform(1, Put, 0, ALL);
+    world.run_for(SECOND);
+    world.copy_disks();
+    world.run_for(9 * SECOND);
+    world.copy_disk(A);
+    [B, L].into_iter().for_each(|it| world.process(Host::Server(it)).skew = -20 * SECOND as i64);
+    world.part(A, &[B, C, L]);
+    world.restore_copies();
+    world.restorer.left = 1;
+    world.env.after(0, Task::Restore);
+    world.run_for(SECOND);
+    world.join(A, &[B, C, L]);
+    world.demand("the restore ends", |world| world.restorer.left == 0);
+    world.run_for(SECOND);
+}
+
+/// L then goes down, so every call needs A.
+pub fn one_copy_has_a_ripe_horizon(world: &mut World) {
+    let ripe = |world: &World, server: usize| {
+        Some(world.servers[&server].machine.as_ref()?.answer(&world.keys[1])?.1.ripe)
+    };
+    restore_one_ripe_copy(world);
+    world.stop_server(L);
+    world.run_for(500 * MILLISECOND);
+    world.expect(ripe(world, A) > ripe(world, B).max(ripe(world, C)), "A is not alone");
+    for kind in [Get, Update] {
+        world.perform(1, kind, 1, ALL);
+        world.expect_idle(1, "a call on an absent key waits");
+    }
+}
+
+#[test]
+#[should_panic(expected = "B's watermark waits for its clock")]
+fn known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back() {
+    super::passes(|world| {
+        restore_one_ripe_copy(world);
+        world.perform(1, Put, 0, ALL);
+        world.run_for(10 * SECOND);
+        world.stop_server(L);
+        world.kill(&[B]);
+        world.perform(1, Put, 0, ALL);
+        world.run_for(2 * SECOND);
+        let answer = world.servers[&B].machine.as_ref().and_then(|it| it.answer(&world.keys[0]));
+        let has_passed = answer.is_some_and(|it| it.1.watermark > world.top(B, 0).ballot);
+        world.expect(has_passed, "B's watermark waits for its clock");
+    });
+}
+
+/// A put's first write dies between two restores, and its second is saved after them.
+pub fn put_outlives_two_restores(world: &mut World) {
+    world.perform(1, Put, 0, ALL);
+    world.sign_put(0, 0);
+    world.copy_disks();
+    world.restore();
+    world.insist(1, Update, 0);
+    world.pause();
+    world.copy_disks();
+    world.restore();
+    world.talk(0, ALL);
+    world.expect_idle(0, "the put waits");
+    world.expect_known_outcomes();
 }

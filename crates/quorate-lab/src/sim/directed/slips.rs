@@ -3,6 +3,7 @@
 use quorate_protocol::map::NodeId;
 
 use super::{A, ALL, B, C, L, save_on_a_and_b};
+use crate::sim::server::Amnesia;
 use crate::sim::user::Kind::Put;
 use crate::sim::world::World;
 
@@ -47,4 +48,14 @@ pub fn volume_mounted_too_late(world: &mut World) {
     world.replace_disk(A, Some(real));
     world.pause();
     world.vouch(A, world.ticket(A));
+}
+
+/// A goes back to its last disk from before the old records, and keeps its marker.
+pub fn rollback_just_after_the_upgrade(world: &mut World) {
+    world.begin_upgrade();
+    world.save_old(0, &[A, B, C]);
+    world.end_upgrade();
+    world.restart_server(A, 0);
+    world.may_forget(A, Amnesia::Hidden);
+    world.roll_back(A, world.snapshot(A) - 1);
 }

@@ -1,5 +1,6 @@
 //! Directed schedules for stalls that only one seed in many thousands reaches.
 
+use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::era::Charter;
 use quorate_protocol::map::GroupId;
@@ -10,6 +11,7 @@ use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Request;
 
 use super::{A, ALL, B, C, D};
+use crate::sim::env::Host;
 use crate::sim::server::Amnesia;
 use crate::sim::user::Kind::{Delete, Put};
 use crate::sim::world::World;
@@ -129,4 +131,77 @@ pub fn staying_member_is_lost_in_a_switch(world: &mut World) {
     new.iter().chain([&B]).for_each(|&it| world.join(it, ALL));
     world.expect_to_serve(C);
     (0..world.users.len()).for_each(|user| world.start_user(user));
+}
+
+/// A writer's clock is an hour ahead and is then set right. Two servers' clocks are still ahead when an era begins.
+pub fn fast_servers_carry_a_lead(world: &mut World) {
+    for host in [Host::User(0), Host::Server(A), Host::Server(B)] {
+        world.process(host).skew = 3600 * SECOND as i64;
+    }
+    world.perform(0, Put, 0, ALL);
+    world.process(Host::User(0)).skew = 0;
+    world.perform(0, Put, 0, ALL);
+    let charter = Charter { era: Era(2), ..Charter::first(world.keys[0].namespace) };
+    let certificate = world.operator.charter(charter);
+    ALL.iter().for_each(|&it| world.visit_as_operator(it, Request::Era(certificate.clone())));
+    world.pause();
+    world.perform(1, Put, 0, ALL);
+    world.expect_idle(1, "the put waits");
+}
+
+/// Only A hears of a charter, or of a new writer's ceiling. Damage then takes its facts, and leaves its ledger.
+/// B reboots meanwhile, so each needs the other.
+pub fn ceiling_outlives_its_proof(world: &mut World, is_of_charter: bool) {
+    world.perform(0, Put, 0, ALL);
+    (0..world.users.len()).for_each(|user| world.stop_user(user));
+    world.deafen(&[B, C, D], A);
+    world.run_for(3 * SECOND);
+    if is_of_charter {
+        let charter = Charter { era: Era(2), ..Charter::first(world.keys[0].namespace) };
+        world.visit_as_operator(A, Request::Era(world.operator.charter(charter)));
+        world.pause();
+    } else {
+        world.add_user();
+        let user = world.users.len() - 1;
+        world.perform(user, Put, 1, &[A]);
+        world.stop_user(user);
+    }
+    world.may_forget(A, Amnesia::Hidden);
+    world.stop_server(A);
+    let mut image = world.servers[&A].store.image.borrow_mut();
+    let is_proof =
+        |note: &[u8]| matches!(borsh::from_slice(note), Ok(Fact::Charter(_) | Fact::Writer(_)));
+    image.contents.notes.retain(|_, note| !is_proof(note));
+    image.rotten = Some(world.keys[1]);
+    drop(image);
+    world.reboot(B, 0);
+    world.kill(&[A, C, D]);
+    [A, B].into_iter().for_each(|server| world.expect_to_serve(server));
+    (0..world.users.len()).for_each(|user| world.start_user(user));
+    world.perform(0, Put, 0, &[A, B, C]);
+    world.expect_idle(0, "A takes no write");
+}
+
+/// A takes slots from a group that it can't reach, while D is down. Its status must name that group.
+pub fn merge_waits_beside_an_unclaimed_watermark(world: &mut World) {
+    world.shorten_grace(3600 * SECOND);
+    world.begin_growing();
+    let key = world.add_key_of(0);
+    (0..2).for_each(|_| world.proceed());
+    world.stop_server(D);
+    world.perform(0, Put, key, ALL);
+    world.part(A, NEW);
+    let leaving = Vec::from_iter(NEW.iter().map(|it| world.servers[it].node));
+    world.revise(&leaving, 0, "change: drain");
+    world.run_for(3 * SECOND);
+    let stuck = world.servers[&A].machine.iter().flat_map(|it| it.status().stuck);
+    let causes = Vec::from_iter(stuck.map(|it| it.cause));
+    let is_named = |node| causes.iter().any(|it| it.names(node));
+    world.expect(leaving.into_iter().all(is_named), &format!("the status gives {causes:?}"));
+}
+
+/// A liar takes new incarnations faster than the disks commit, so something is staged at every moment.
+pub fn liar_churns_under_slow_commits(world: &mut World) {
+    world.turn_liar(D, "incarnation-churn");
+    world.plan.fsync = 120 * MILLISECOND;
 }

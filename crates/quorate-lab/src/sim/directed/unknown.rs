@@ -72,3 +72,18 @@ pub fn put_is_finished(world: &mut World) {
     world.with_passes(|world| world.run_for(10 * SECOND));
     world.expect(world.has_converged(&world.keys[0]), "the put is still in doubt");
 }
+
+/// An update is preempted. The minimum ballot passed each rival's write before the next replaced it.
+pub fn update_outlives_its_rivals(world: &mut World) {
+    world.shorten_grace(3600 * SECOND);
+    world.perform(0, Update, 0, ALL);
+    world.begin(0, Update, 0);
+    world.exchange_until_signed(0, 2, ALL);
+    for _ in 0..3 {
+        world.perform(1, Update, 0, ALL);
+        world.pause();
+    }
+    world.talk(0, ALL);
+    world.expect_idle(0, "the update waits");
+    world.expect_known_outcomes();
+}

@@ -53,7 +53,8 @@ impl Oracle {
         running.into_iter().for_each(|entry| self.record(entry));
         self.restores.values = signed;
         self.judge_history();
-        self.restores.values.extend(self.writes.all_decided().flat_map(|signed| &signed.values));
+        // A write that an earlier restore left open may have died since, and its call may sign the value again.
+        self.restores.values = self.writes.all_decided().flat_map(|it| it.values.clone()).collect();
         (self.history, self.unknowns) = Default::default();
         self.restores.ended = u64::MAX;
     }

@@ -1,4 +1,4 @@
-//! The headers of the tops that were replaced lately. A preempted call follows their trails.
+//! The headers of the tops that were lately replaced, or left the table. A preempted call follows their trails.
 //!
 //! Nearly every write adds one, and few are ever asked for. So they lie in a queue with no index.
 

@@ -780,15 +780,21 @@ impl Acceptor {
         self.tops.set_state(id, state);
         self.changes.keys.push((id, Change::State(fingerprint, state)));
         if ballot < self.minimum {
-            self.tops.review(id, self.minimum, self.staged_tops(&id) == 0);
+            self.review_top(id, self.staged_tops(&id) == 0);
         }
     }
 
     fn review(&mut self, id: Id) {
         match self.active.get(&id).is_some() {
             true => self.change(id, |_, _, _| ()),
-            false => self.tops.review(id, self.minimum, true),
+            false => self.review_top(id, true),
         }
+    }
+
+    /// The write that replaces a top can't find its header once that has left the table, so it is kept then.
+    fn review_top(&mut self, id: Id, is_durable: bool) {
+        let left = self.tops.review(id, self.minimum, is_durable);
+        self.recent.keep_headers(self.now, left.as_slice());
     }
 
     /// Edits a key, serves its queue, and forgets what the minimum or its top now stands in for.
@@ -813,15 +819,15 @@ impl Acceptor {
             active.queue.serve(&scene, &mut self.last_recall, &mut said);
         }
         self.lapses.extend(active.queue.lapses_at().map(|at| (at, id)));
-        if top < minimum {
-            self.tops.review(id, minimum, scene.is_durable);
-        }
         let is_watched = active.watches.is_some() && scene.top >= scene.minimum;
         if scene.is_durable && active.queue.is_idle(&scene) && !is_watched {
             self.load.exchange(before, Load::default());
             self.active.remove(&id);
         } else {
             self.load.exchange(before, Load::of(active));
+        }
+        if top < minimum {
+            self.review_top(id, scene.is_durable);
         }
         self.say(id, said);
         if let Some(Deferred { session, batch, index }) = freed {

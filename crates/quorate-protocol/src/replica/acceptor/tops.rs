@@ -142,13 +142,15 @@ impl Tops {
     }
 
     /// Once a top is below the minimum, it is overdue if it is open. Otherwise it leaves the table as
-    /// soon as the store shows it.
-    pub(super) fn review(&mut self, id: Id, minimum: Ballot, is_durable: bool) {
-        let Some(top) = self.get(&id).filter(|top| top.rank.ballot < minimum) else { return };
+    /// soon as the store shows it. Returns where a top is that has left.
+    pub(super) fn review(&mut self, id: Id, minimum: Ballot, is_durable: bool) -> Option<Place> {
+        let (top, place) = *self.entries.get(&id).filter(|it| it.0.rank.ballot < minimum)?;
         if top.state != State::Final {
             self.overdue.insert((top.rank.ballot, id));
         } else if is_durable {
             self.entries.remove(&id);
+            return place;
         }
+        None
     }
 }

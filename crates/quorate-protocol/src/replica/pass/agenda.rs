@@ -20,8 +20,8 @@ pub(super) struct Agenda {
     offered: BTreeSet<Id>,
     /// One that more than f members have lost, and those members.
     lost: Option<(Id, Vec<usize>)>,
-    /// One that had no current candidate in its last lookup, which needed every member.
-    disputed: Option<Id>,
+    /// One that had no current candidate in its last lookup, which needed every member, and those that disagreed.
+    disputed: Option<(Id, BTreeSet<usize>)>,
     /// Whether the last lookup was of fresh keys.
     was_fresh: bool,
 }
@@ -96,7 +96,7 @@ impl Agenda {
         self.tries.remove(id);
         self.offered.remove(id);
         self.note_losers(*id, None);
-        self.note_dispute(*id, false);
+        self.note_dispute(*id, None);
     }
 
     /// Notes the members that have lost a key, if they are more than f.
@@ -105,12 +105,13 @@ impl Agenda {
         self.lost = members.map(|members| (id, members)).or(other);
     }
 
-    pub(super) fn note_dispute(&mut self, id: Id, is_disputed: bool) {
-        self.disputed = is_disputed.then_some(id).or(self.disputed.filter(|it| *it != id));
+    pub(super) fn note_dispute(&mut self, id: Id, members: Option<BTreeSet<usize>>) {
+        let other = self.disputed.take().filter(|it| it.0 != id);
+        self.disputed = members.map(|members| (id, members)).or(other);
     }
 
-    pub(super) fn disputed(&self) -> Option<Id> {
-        self.disputed
+    pub(super) fn disputed(&self) -> Option<&(Id, BTreeSet<usize>)> {
+        self.disputed.as_ref()
     }
 
     pub(super) fn losers(&self) -> Option<&[usize]> {

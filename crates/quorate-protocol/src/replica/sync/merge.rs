@@ -261,7 +261,9 @@ impl<S: Storage> Replica<S> {
         let others = || duty.members().filter(|member| *member != duty.node);
         let spare = others().count() - self.state.map.quorum();
         let (missing, lost) = match cause {
-            Cause::Following(missing) | Cause::Unverified(missing) => (missing, Vec::new()),
+            Cause::Following(missing)
+            | Cause::Unverified(missing)
+            | Cause::Disputed(_, missing) => (missing, Vec::new()),
             Cause::Lost(lost) => (others().filter(|it| lost.contains(it)).collect(), lost),
             _ => (others().collect(), Vec::new()),
         };

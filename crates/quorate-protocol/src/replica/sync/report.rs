@@ -36,6 +36,8 @@ struct Holdup {
     goal: Ballot,
     since: Micros,
     cause: Cause,
+    /// Whether it holds up a merge.
+    is_merging: bool,
 }
 
 #[derive(Default)]
@@ -126,7 +128,7 @@ impl<S: Storage> Replica<S> {
                 let goal = if is_claim { watermark } else { ballot.next().unwrap_or(Ballot::MAX) };
                 let earlier = earlier.filter(|it| ballot < it.goal);
                 let (goal, since) = earlier.map_or((goal, now), |it| (it.goal, it.since));
-                holdups.insert(name, Holdup { goal, since, cause });
+                holdups.insert(name, Holdup { goal, since, cause, is_merging });
             }
         }
         self.peers.report.holdups = holdups;
@@ -134,24 +136,23 @@ impl<S: Storage> Replica<S> {
 
     fn stuck(&self, caller: Option<Namespace>) -> Vec<Stuck> {
         let least = STUCK_LAGS * self.tuning.passes.acceptor.minimum_lag;
-        let holdups = self
-            .peers
-            .report
-            .holdups
-            .iter()
-            .map(|(&(namespace, ..), it)| (namespace, self.now.steady - it.since, &it.cause));
-        let is_shown = |it: &(_, Micros, _)| it.1 >= least && caller.is_none_or(|own| own == it.0);
-        let mut stuck = Vec::from_iter(holdups.filter(is_shown));
-        // A register has one key, which is never dropped.
-        stuck.retain(|it| self.is_listed(it.0));
-        stuck.dedup_by_key(|(namespace, ..)| *namespace);
-        stuck.sort_by_key(|(_, age, _)| Reverse(*age));
-        let named = |(namespace, age, cause): (_, _, &Cause)| Stuck {
-            namespace,
-            age,
-            cause: cause.clone(),
+        let shown = |(&(namespace, ..), holdup): (&(Namespace, _, _), &Holdup)| {
+            let Holdup { since, cause, is_merging, .. } = holdup;
+            // A register has one key, which is never dropped. Its merge is part of its namespace's.
+            let is_part = *is_merging && self.is_register(namespace);
+            let namespace = if is_part { namespace.register() } else { namespace };
+            let age = self.now.steady - since;
+            let is_shown = age >= least
+                && caller.is_none_or(|own| own == namespace)
+                && self.is_listed(namespace);
+            is_shown.then(|| (*is_merging, Stuck { namespace, age, cause: cause.clone() }))
         };
-        stuck.into_iter().take(MAX_STUCK).map(named).collect()
+        let mut stuck = Vec::from_iter(self.peers.report.holdups.iter().filter_map(shown));
+        // Other holdups follow from a merge that waits, so its cause comes first.
+        stuck.sort_by_key(|(is_merging, it)| (it.namespace, !is_merging));
+        stuck.dedup_by_key(|(_, it)| it.namespace);
+        stuck.sort_by_key(|(is_merging, it)| Reverse((*is_merging, it.age)));
+        stuck.into_iter().take(MAX_STUCK).map(|(_, it)| it).collect()
     }
 
     fn seconds_left(&self) -> Option<u64> {

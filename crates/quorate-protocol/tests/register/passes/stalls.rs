@@ -160,6 +160,21 @@ fn a_full_table_looks_up_the_writes_whose_receipts_it_has_missed() {
 }
 
 #[test]
+fn a_table_that_has_long_been_full_soon_learns_that_a_write_was_chosen() {
+    let mut settings = Settings::default();
+    (settings.acceptor.open_writes, settings.acceptor.minimum_lag) = (1, 100_000 * MILLISECOND);
+    for wait in [30_000, 35_000, 40_000, 45_000] {
+        let mut bench = Bench::with(0, settings);
+        bench.run();
+        bench.send(&put(10));
+        bench.run_for(wait * MILLISECOND);
+        bench.each(PEERS, |peer| peer.hold(&put(10), Accepted));
+        bench.run_for(3500 * MILLISECOND);
+        assert_eq!(bench.top(), (rank(&put(10)), Final));
+    }
+}
+
+#[test]
 fn the_horizon_that_a_lost_disk_has_learned_hides_no_write_from_it() {
     let mut bench = merging(Lost, [Voting, Unproven, Voting]);
     bench.show_horizon([3], ballot(15), 0);
@@ -198,6 +213,26 @@ fn a_newcomer_waits_for_no_writer_while_too_few_of_the_old_group_vote() {
     enter(&mut bench, 2, Phase::Switched { staying: vec![NodeId(1), NodeId(2)] });
     assert!(bench.member.passes.has_merged());
     assert_eq!((bench.top(), bench.watermark()), ((rank(&put(10)), Copied), ballot(10)));
+}
+
+/// Members 0 and 1 have left, and have since learned the new group's horizon. Member 3 needs the newcomer to merge.
+#[test]
+fn a_newcomer_asks_everyone_if_the_old_groups_voters_cannot_agree() {
+    let mut bench = Bench::with(4, quick());
+    bench.peers.insert(0, Bench::new().peers.remove(&1).unwrap());
+    bench.reconnect(0);
+    bench.seal([0, 1, 2, 3], 50);
+    bench.show_horizon([0, 1, 2, 3], ballot(30), 0);
+    bench.each([0, 1], |peer| peer.stance.bounds.watermark = ballot(8));
+    bench.each([2, 3], |peer| peer.stance.bounds.watermark = ballot(30));
+    bench.each([0, 2, 3], |peer| peer.hold(&put(10), Final));
+    bench.peer(1).hold(&put(5), Final);
+    bench.peer(3).stance.condition = Unproven;
+    bench.peer(0).epoch = 2;
+    enter(&mut bench, 2, Phase::Switched { staying: vec![NodeId(2), NodeId(3)] });
+    bench.run_for(10_000 * MILLISECOND);
+    assert!(bench.member.passes.has_merged(), "the merge never ends");
+    assert_eq!(bench.top(), (rank(&put(10)), Final));
 }
 
 /// Restored members show their final tops as accepted, and the accepts of those that stay don't count.
@@ -437,13 +472,20 @@ fn known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write() {
     assert!(votes_in_the_end(&mut disputed()), "the merge waits for the operator");
 }
 
+/// If peer 1 lies, the key was deleted and dropped. If peer 2 does, peer 1 has a saved write's last copy.
 #[test]
 fn a_merge_names_a_key_on_which_members_cannot_agree() {
-    let mut bench = disputed();
-    assert_eq!(bench.cause(), Some(Cause::Disputed(key(1).id)));
-    assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(1)])));
-    assert!(votes_in_the_end(&mut bench));
-    assert_ne!(bench.cause(), Some(Cause::Disputed(key(1).id)));
+    let cause = Some(Cause::Disputed(key(1).id, vec![NodeId(1), NodeId(2)]));
+    for (liar, top) in [(1, Rank::ABSENT), (2, rank(&put(10)))] {
+        let mut bench = disputed();
+        bench.peer(1).stance.bounds.watermark = ballot(15);
+        assert!(!votes_in_the_end(&mut bench));
+        assert_eq!(bench.cause(), cause);
+        assert!(bench.member.passes.apply_override(&Remedy::Declare(vec![NodeId(liar)])));
+        assert!(votes_in_the_end(&mut bench));
+        assert_ne!(bench.cause(), cause);
+        assert_eq!(bench.top().0, top);
+    }
 }
 
 /// A merge that needs every member, of which one shows a ceiling that nobody has signed.

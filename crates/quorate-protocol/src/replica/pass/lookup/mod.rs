@@ -22,7 +22,7 @@ use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
 use crate::rules::pass::{
-    Allowances, Basis, Finding, Holding, find, is_salvaged, may_replace, once_chosen,
+    Allowances, Basis, Finding, Holding, disputants, find, is_salvaged, may_replace, once_chosen,
 };
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
@@ -553,8 +553,10 @@ impl Lookup {
         let Some(mut evidence) = self.gather(cx, pass, (index, key, own), Basis::Voters) else {
             return Ok(waiting);
         };
-        // One voter's orphan leaves the others no quorum.
-        if !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key) {
+        // One voter's orphan leaves the others no quorum. So does a horizon that their watermarks will never back.
+        let is_split = is_awaited && evidence.candidates(cx, pass, key) == Default::default();
+        if is_split || !evidence.orphans(cx, key).is_empty() && !evidence.has_decided(cx, pass, key)
+        {
             evidence =
                 self.gather(cx, pass, (index, key, own), Basis::Everyone).unwrap_or(evidence);
         }
@@ -572,7 +574,8 @@ impl Lookup {
         }
         let (known, rumoured) = evidence.candidates(cx, pass, key);
         let has_none = is_exact && known.is_empty() && rumoured.is_empty();
-        pass.note_dispute(key.id, has_none && evidence.basis == Basis::Everyone);
+        let is_disputed = has_none && evidence.basis == Basis::Everyone;
+        pass.note_dispute(key.id, is_disputed.then(|| disputants(&evidence.tally)));
         if let Some(&(rank, finding)) = known.iter().find(|(_, it)| it.is_decided) {
             evidence.own.adopt(cx, pass, key, rank, finding);
             return Ok(Stage::Ended);

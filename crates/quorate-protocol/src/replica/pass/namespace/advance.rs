@@ -511,8 +511,12 @@ impl Pass {
             Cause::Lost(nodes(&mut (0..view.size()).filter(|at| losers.contains(at))))
         } else if !has_voters && estranged().next().is_some() {
             Cause::Unverified(nodes(&mut estranged()))
-        } else if let Some(id) = self.agenda.disputed().filter(|_| self.books.is_merging()) {
-            Cause::Disputed(id)
+        } else if let Some((id, sides)) = self.agenda.disputed().filter(|_| self.books.is_merging())
+        {
+            Cause::Disputed(
+                *id,
+                nodes(&mut sides.iter().copied().filter(|it| view.me() != Some(*it))),
+            )
         } else if let Some(id) = self.agenda.offered() {
             Cause::Undecided(id)
         } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {

@@ -1,5 +1,7 @@
 //! Which of a namespace's keys need a lookup, and what one settles.
 
+use std::collections::BTreeSet;
+
 use super::Pass;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::State;
@@ -162,8 +164,12 @@ impl Pass {
         self.agenda.losers().is_some()
     }
 
-    pub(in crate::replica::pass) fn note_dispute(&mut self, id: Id, is_disputed: bool) {
-        self.agenda.note_dispute(id, is_disputed);
+    pub(in crate::replica::pass) fn note_dispute(
+        &mut self,
+        id: Id,
+        members: Option<BTreeSet<usize>>,
+    ) {
+        self.agenda.note_dispute(id, members);
     }
 
     /// The key's lookup is over.
@@ -171,6 +177,8 @@ impl Pass {
         self.books.note_replaced(&id);
         // Room or a writer may come at any moment, and a merge or a restore must then go on.
         let is_urgent = self.books.is_merging() || self.books.latest().is_restoring;
+        // So must the writers that wait for a full table.
+        let is_urgent = is_urgent || self.books.acceptor.is_full();
         match self.is_unsettled(cx, id) {
             true => self.agenda.retry(cx.now, &cx.view.settings, id, is_urgent),
             false => self.agenda.done(&id),
