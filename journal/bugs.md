@@ -18,7 +18,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Ended writers | An unfinished write of a credential that has been expired for a minute, or whose sessions alone were ended, blocks its key while another member is down. Two can block it with no fault. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs), [known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_no_fault](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
-| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md), which also has the other kinds of seed that still fail |
+| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
@@ -30,7 +30,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
-| Lost before a move | An update that loses a race just before its key moves to another group ends as unknown. | [known_issue_an_update_that_lost_before_a_move_does_not_learn_so](../crates/quorate-lab/src/sim/directed.rs) | Nothing. New owners do not take over the kept headers that a trail needs |
+| Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
+| Clock behind a copy | After a restore, a server whose clock is behind the time of one copy can hold its watermark back until that time, if f others are faulty. A revocation or rotation then waits | [known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back](../crates/quorate-lab/src/sim/directed/restores.rs) | [one-copys-horizon-hides-absent-keys](bugs/one-copys-horizon-hides-absent-keys.md) |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Refused pipelines | In a full namespace, refused writes of one key that differ take a round each, and their connection's later replies wait | [known_issue_refused_writes_that_differ_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
@@ -89,7 +90,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The mutant `bitmap-covers-later-erasures` [escaped twice](whole-run-of-mutants.md) on a busy machine.
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- The simulator's crowds of puts still lack their slower commits. The check of draining that they failed [seems wrong](loosened-tests.md), as does [that of ballots](stalled-seeds.md).
+- After many failed ballots, a call's [pause before a retry](stalled-seeds.md#slow-calls-under-tiny-tables) can pass its deadline, and hold up its client's next call of that key.
 - The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
 - At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - By reading, after a recovery a merging member can copy from a liar a record that a rotation of 0.3.0 had voided. `cluster restore` has no offline form.

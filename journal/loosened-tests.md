@@ -48,3 +48,4 @@ Commit 096b70d8 shortened these plans' commits after a seed failed `Drained`. Wi
 
 Its trace shows a liar that fences a new incarnation every 40 ms, while a commit takes 120 ms. Staged bytes include the commit in flight, so an honest replica always has some, although each commit lands.
 So the check is wrong, and nothing leaks. It should let a replica pass whose commits go on and stay small, and then demand that all is drained once the liars stop.
+It [now does](stalled-seeds.md#the-other-changes-to-the-simulator), and the slow commits are back.

@@ -32,7 +32,9 @@ Seeds from 6000000 on ran with `--eras`, as did 200896.
 | 6000207, 6000521, 6001799, 6001827, 6008198, 409120 | Runs at f = 3 used up their steps. The first five pass with more | **None** | None. Nothing was seen to stall |
 | 302028, 200896 | They pass on ee12be62, so they were not traced again | | |
 
-## What stays
+## What stayed
+
+[A larger sweep](#a-larger-sweep) came back to these.
 
 **A liar can hold up a merge that needs it.** In 6005654 and 6003326 fewer than 2f+1 honest members voted in the namespace. One member's ceiling may be the only trace of a promise, and one member's write the last copy of a saved one, so the merge may ignore neither.
 `declare` ends both waits. The simulated operator does not use it there, so such seeds still fail.
@@ -87,3 +89,43 @@ That is far too few to show a rate, and large sweeps will still have failures.
 | 9230152 | The check `Ballots` failed. Two honest servers' clocks were ahead when an era began, so their minimum ballots were too, and a client rightly passed them. The check accounts only for clients' clocks | None. The check is unchanged |
 
 Eleven of the 13 mutants in `mutants/successors.toml` were applied to the source in two batches, and each one's own test failed. The other two undo fixes whose schedules had failed before them.
+
+## A larger sweep
+
+Of the first 59,000 seeds from 10000000 on f9761dba, two failed, and six of 14,000 with `--eras`. The two that failed a check of safety were the simulator's own faults.
+
+| Seeds | Cause | Fix | Directed test |
+|---|---|---|---|
+| 10006044, 10041702, 10051307 | One restored copy had a horizon that nothing backed | [Fixed](bugs/one-copys-horizon-hides-absent-keys.md), but 10051307 then waits for a slow clock | `one-copy-has-a-ripe-horizon` |
+| 10016316 | Damage took the proof of a ceiling | [Fixed](bugs/ceiling-outlives-its-proof.md) | `ceiling-outlives-its-charter` |
+| 10041902 | The old group's voters gave a newcomer no candidate | [Fixed](bugs/leavers-horizon-stalls-a-newcomer.md) | `a_newcomer_asks_everyone_if_the_old_groups_voters_cannot_agree` |
+| 10038550, `Durable` | The simulator plants an earlier release's records with no commit. It then rolled a disk back to before them, and the marker rightly matched | It forgets the disks that have the same last commit. No real disk changes without one | `rollback-just-after-the-upgrade` |
+| 10061912, `Linearizable` | A put ran through two restores. The checker left it out of the last history, because a dead write of its value had been in the one before | Each restore starts only from the decided values, as the first always did | `put-outlives-two-restores` |
+| 10057149 | A lost disk and an unreadable top, beside a liar. `status` advised a salvage, which the simulated operator withheld | It salvages if an honest peer has each unreadable top, or a later one. That also makes "safety only" rarer | None. The seed passes by that salvage |
+
+### The other changes to the simulator
+
+| Part | Was wrong because | Now |
+|---|---|---|
+| `Ballots` | It forgot every lead in a new era, though an honest server carries one as far as its own clock | A lead counts if an honest server has shown it, and both that server's clock and an earlier era's ceilings had reached it. `fast-servers-carry-a-lead` fails the old check |
+| `Drained` | A liar's incarnations can come faster than commits end | Beside liars, a replica passes the first half once it has begun two more commits and holds at most two incarnations for each liar. All must still be gone once the liars stop. `liar-churns-under-slow-commits` fails the old check, and crowds of puts have their slow commits back |
+| The calm's three pauses | Each lasted four of the *storm's* longest delays, up to 20 s, although no packet of the calm has those. The idle members' steps counted toward the limit, and four of the six runs above ran out in the last pause | Each lasts until the storm's last packet can have come, and four of the calm's delays. The system gets less time, and the limit and the count are the same. The four longest of about 100 runs at f = 3 took 7 to 41% fewer steps, and at most 2.3 million |
+| The operator | It never followed `status` on a disputed key | It declares the liars if `status` names one of them there. It still ignores `unverified`, so that an honest member in that state fails a seed |
+
+### No rule can end a dispute
+
+Let member 3 have lost its disk, and member 0 have lagged. Member 1 holds a write, and member 2 lacks it. Both show a watermark above it, and there is a horizon that 1, 2 and 3 endorsed.
+If 1 lies, the key was deleted and dropped, and taking the write brings it back. If 2 lies, the write was saved on 1, 2 and 3, and leaving it loses it. Members 0 and 3 see the same in both cases, and each has only one liar and one lost disk.
+
+So the merge must wait. `status` now names the members on both sides, and `a_merge_names_a_key_on_which_members_cannot_agree` declares each in turn and gets each result.
+It also gives a waiting merge's cause before any other of that namespace, which `merge-waits-beside-an-unclaimed-watermark` shows. A merge of a namespace's register counts as the namespace's, which no test shows.
+
+### Slow calls under tiny tables
+
+In about 1,300 runs with room for one open write or two prepares, 15 had a wait of over 8 s, and none failed. Three were traced.
+
+| Cause | Fix |
+|---|---|
+| A full table looked up its chosen writes too seldom | [Fixed](bugs/full-table-backs-off.md) |
+| A call in doubt had failed so often that its pause before a retry passed its deadline. The same client's next call of that key waited 20 s behind it | None. The pause doubles so that a liar's refusals can't beat a slow member |
+| A transaction's keys took turns in the table, while the horizon passed each attempt within a second | None. It takes a grace of under a second |
