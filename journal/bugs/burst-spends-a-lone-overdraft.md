@@ -8,3 +8,5 @@
 
 **Tests.** The fault test is unchanged.
 `a_lone_namespace_decides_a_burst_of_over_half_the_reserve_and_can_still_delete` has the rule on a virtual clock. It was written with the fix, and not run without it.
+
+**The cost** is that a second namespace which arrives at such a disk finds less of the reserve. Nothing changes on a disk with room.

@@ -6,7 +6,7 @@ Each call had been preempted, and the headers that led to its write were gone. I
 Those seeds leave a session room for one reply, so members answered the request and declined the read. Each retry threw away the answers so far, and sent the same pair again. A real session whose replies are backed up can do the same.
 
 A retry now keeps the answers, and repeats only the read. Once that has its quorum, the next retry asks for the headers alone, in case those were declined. The call ends at the retry after that.
-So a call whose first read went unanswered takes one more retry to end as unknown.
+The cost is that a call whose first read went unanswered takes one more retry to end as unknown.
 
 The test is `a_call_whose_trail_is_gone_ends_though_members_decline_a_read_beside_another_request`, which failed before.
 The earlier guess for 403061 was its minimum ballot, which lagged by only 30 ms. That merely made the call prepare again between its tries.

@@ -7,3 +7,5 @@ The 2f+1 members that endorse an era each hold every older saved write or a late
 
 `a_write_from_before_an_era_that_a_member_has_missed_outlives_a_liar_and_a_lost_disk` passes with no change of the product. The simulator already allows f liars beside f lost or old disks during revocations and rotations.
 It harms no disk after a restore, and no model covers that, so the promise's wording was left as it is.
+
+No code changed, so there is no cost.

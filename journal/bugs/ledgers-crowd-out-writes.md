@@ -9,3 +9,5 @@ Ledgers no longer count against that bound. They still count as space on the dis
 Admitting one write whenever no other waits was the other option, but peers' fences were refused too.
 
 The test is `a_ledger_on_its_way_to_the_disk_takes_no_room_from_a_write`, which failed before. A first test in the simulator failed with and without the fix, since its commits took longer than the minimum ballot's lag.
+
+The cost is memory: the bytes that wait can pass their bound by the size of those ledgers.

@@ -15,3 +15,5 @@ So no answer rested on the wait, and the model passed its checks of safety witho
 A plain timeout lost, because it would give that up in every namespace whose writer is away for a while.
 
 The test is `a_lost_disk_stops_waiting_for_a_writer_that_tries_in_vain`, which failed before. The mutant is `lost-disk-gives-writers-no-time`.
+
+The cost is that a horizon can then have fewer than f+1 honest watermarks behind it, so a key may need a liar's help.
