@@ -92,7 +92,7 @@ Eleven of the 13 mutants in `mutants/successors.toml` were applied to the source
 
 ## A larger sweep
 
-Of the first 59,000 seeds from 10000000 on f9761dba, two failed, and six of 14,000 with `--eras`. The two that failed a check of safety were the simulator's own faults.
+Of the first 75,000 seeds from 10000000 on f9761dba, four failed, and seven of 18,000 with `--eras`. The two that failed a check of safety were the simulator's own faults.
 
 | Seeds | Cause | Fix | Directed test |
 |---|---|---|---|
@@ -102,6 +102,9 @@ Of the first 59,000 seeds from 10000000 on f9761dba, two failed, and six of 14,0
 | 10038550, `Durable` | The simulator plants an earlier release's records with no commit. It then rolled a disk back to before them, and the marker rightly matched | It forgets the disks that have the same last commit. No real disk changes without one | `rollback-just-after-the-upgrade` |
 | 10061912, `Linearizable` | A put ran through two restores. The checker left it out of the last history, because a dead write of its value had been in the one before | Each restore starts only from the decided values, as the first always did | `put-outlives-two-restores` |
 | 10057149 | A lost disk and an unreadable top, beside a liar. `status` advised a salvage, which the simulated operator withheld | It salvages if an honest peer has each unreadable top, or a later one. That also makes "safety only" rarer | None. The seed passes by that salvage |
+| 10086823 | No member had the header of a rival's write that was 3 s old | [Probably fixed](bugs/header-leaves-with-its-top.md). The seed passes, but its schedule may have changed | `update-outlives-its-rivals` |
+| 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | **None.** `status` asks for a writer, which can't help | None |
+| 10092835 | When a drain settled, one member and a liar came to show a horizon that the two others never took. Their watermarks stayed stuck, as `unverified`. A guess, not traced: it was the old group's, taken on the word of f+1 members and so with no certificate | **None** | None |
 
 ### The other changes to the simulator
 
