@@ -27,7 +27,7 @@ Calling a write forged never makes another one current, so members that disagree
 
 ## One list
 
-Revocations and a rotation's members are one map in the charter: a key is a member, left out from some era, or revoked from some era. An unlisted key may sign until the first rotation. Finishing a rotation forgets whom it left out, since
+Revocations and a rotation's members are one map in the charter: a key is a member, left out from some era, or revoked from some era. An unlisted key may sign until the first rotation. Finishing a rotation forgets whom earlier ones left out, since
 nothing undecided is left below its era. It forgets revocations only if the list is over half full, so that `share` can go on refusing a revoked credential. Asking replicas about one signer at a time would keep the charter small, but it puts
 a round inside the choice of a parent. A full list is about 600 kB, which each session gets once.
 
@@ -92,7 +92,7 @@ The model has one new era in each history, and no restore of running members.
 
 ## What is left
 
-- An expired credential's signatures count until it is revoked.
+- An expired credential's signatures count [at some times](bugs/expired-writer-plants-through-a-liar.md#what-is-left) until it is revoked.
 - An honest laggard may hold a void record that the others have dropped. It is no candidate, so beside f silent members that key waits for an overwrite.
 - The operator can't write, so a restore's era waits for a writer if a copy holds an undecided write.
 

@@ -21,8 +21,25 @@ Counting only the holders of one write lost too. Two rival writes of one gateway
 
 **The cost.** After a recovery that the operator did not bring it, a member refuses the namespace's writes for a round trip to its peers, and for as long as it reaches fewer than 2f of them.
 
-**What is left.** If somebody other than the owner's command brings the charter back, and two different void signers each have a write of one key on f members or fewer, that key is stuck.
-`share` frees it unless both are revoked. Believing them together would let a liar put any earlier thief's write in the place of one.
-`known_issue_rival_writes_of_two_signers_from_before_a_charter_returned_block_their_key` shows it.
-
 **The tests** are `no_command_voids_what_was_signed_since_the_restore`, `a_write_that_two_members_took_before_its_signers_charter_returned_is_finished`, and the two that begin with `a_member_that_hears_of_a_recovery`. All four failed before the fix.
+
+## Two signers
+
+That fix left a key stuck if two different void signers each had a write of it on f members or fewer. Believing any f+1 void tops together would let a liar put an earlier thief's write in the place of one.
+
+But charters only add to each other. An honest member that took a void write lacked the charter that voids its signer, and so every later one. So a void top now also counts for each signer that was voided no earlier (`Charter::has_outlasted`).
+Of f+1 void tops of one era, the one whose signer was voided last is always believed.
+
+A rotation used to forget whom it had left out, after which every unlisted key seemed void from that rotation, an earlier thief's too. Such a signer gains nothing from the rule. A charter now remembers whom its last rotation left out, at 37 B each.
+
+The two tests that begin with `rival_writes_of_two_signers`, and `of_two_void_signers_only_the_one_that_was_revoked_later_is_believed`, failed before.
+
+## What is left
+
+| Case | Why |
+|---|---|
+| One such write on one member, while another is down | The members that answer show what they would if a liar showed a revoked thief's write, which must never be believed. It may also hide a saved write |
+| Two signers that the charter has forgotten. That takes a restore across two rotations, or a charter of 0.4.0 or with over 8,192 entries | The charter has the same bytes if one of them was left out before the copies were made, and its holder lies. Remembering every rotation would narrow it, and was not built, since it fills the room that revocations need |
+| Two writes from the eras of two different recoveries | A charter may have been in force in one era and not in the other. No test shows it |
+
+The first two have tests that begin with `known_issue` in `hostile/erased_charters.rs`.

@@ -1,6 +1,6 @@
 # Any recovery let a liar plant a record that an old rotation had voided
 
-**Found by** an independent tester, a model, by reading. It is partly fixed, and was not shown on real processes.
+**Found by** an independent tester, a model, by reading. It was not shown on real processes.
 
 **How it showed.** A release before 0.4.0 had rotated a thief out. After the upgrade another group was restored. A liar in the intact group then showed a record that the thief had signed in the old generation, and an update found it.
 
@@ -11,6 +11,10 @@ Counting them again only in the restored group lost, since its slots can move to
 
 **The cost.** A key with such a record on f members or fewer can wait for a silent member.
 
-**What is left,** by reading. A member that merges before the recovery's era is complete can still copy the liar's record, and is then a second holder. It can't tell that record from the last copy of a saved one.
-
 **The test** is `a_recovery_lets_no_liar_plant_a_record_that_an_old_rotation_has_voided`, which failed before the fix.
+
+**Merges had it too.** A member with an empty disk copied the liar's record before the recovery's era was complete, and was then a second holder. `a_recovery_lets_no_merge_copy_a_record_that_an_old_rotation_has_voided` reproduced that.
+A merge now counts such a signature only if its own slots have been restored, or under an override. We had thought that moves rule this out, but a ledger follows the restore of the group that it merges from.
+This costs nothing, since an intact group now treats the record as it does with no recovery.
+
+In the restored group itself, one copy may be the only one that has a saved record, so the merge must take it. That is the stated limit that a liar's disk counts as a later copy.

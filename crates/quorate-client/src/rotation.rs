@@ -66,7 +66,7 @@ pub enum RotationError {
     OwnKey,
     #[error("another copy of the owner's file has changed the data key or its holders meanwhile")]
     Overtaken,
-    #[error("the servers' clocks or the last era are past the year 2105")]
+    #[error("the servers' clocks are past the year 2099, or the last era has the highest number")]
     NoEraLeft,
     #[error("too few servers of group {group} have followed the change: {}", describe(.holdups))]
     Incomplete { group: GroupId, holdups: Vec<(String, Holdup)> },

@@ -7,7 +7,7 @@ use crate::map::NodeId;
 use crate::record::Namespace;
 use crate::time::{Micros, SECOND};
 
-/// For so long after an expiry, repair and other writers can finish the writes that it cut short.
+/// For so long after an expiry, repair can finish the writes that it cut short.
 const TIME_TO_FINISH: Micros = 60 * SECOND;
 
 /// The operator's statement that a namespace exists.
@@ -58,7 +58,7 @@ impl Grant {
         self.expires.is_some_and(|expires| expires <= wall)
     }
 
-    /// Whether it expired so long ago that its signature alone should make no write take effect.
+    /// Whether it expired so long ago that no replica should vote for its writes.
     pub fn has_ended(&self, wall: Micros) -> bool {
         self.has_expired(wall.saturating_sub(TIME_TO_FINISH))
     }

@@ -163,8 +163,7 @@ fn appears(cluster: &mut TestCluster, client: &Client, name: &str) -> bool {
     cluster.servers[1].stop();
     let mut found = client.with_timeout(Duration::from_secs(3)).get(name).wait();
     if found.as_ref().is_err_and(|it| !it.reason().is_unreadable_record()) {
-        // Only a charter lets three members show that the write was never saved. That stall is a known issue,
-        // with a test of its own below.
+        // A liar and a silent member are two faults. Only a charter lets the others do without both.
         if open(cluster).latest().unwrap().era == Era::FIRST {
             cluster.servers[1].start(|replica| replica);
         }
@@ -242,9 +241,52 @@ fn assert_the_get_ends(cluster: &TestCluster) {
     assert!(!waits, "the key is blocked: {found:?}");
 }
 
+/// Reports each vote. Unless `takes_writes`, it gets none, from a client or a peer.
+struct Voter {
+    takes_writes: bool,
+    votes: std::sync::mpsc::Sender<()>,
+}
+
+impl Meddler for Voter {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match event {
+            Event::Request(_, Request::Write { .. }) | Event::PeerReply(_, Reply::Pass { .. })
+                if !self.takes_writes => {}
+            event => replica.handle(now, event),
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        replica.poll(now, outputs);
+        if outputs.iter().any(|it| matches!(it, Output::Reply(_, Reply::Voted(_)))) {
+            _ = self.votes.send(());
+        }
+    }
+}
+
+#[test]
+fn a_put_that_its_credentials_end_cut_short_blocks_no_key_while_a_member_is_down() {
+    let (mut cluster, (votes, voted)) = (TestCluster::start(1), channel());
+    for (index, server) in cluster.servers.iter_mut().enumerate() {
+        let (takes_writes, votes) = (index == 0, votes.clone());
+        server.start(move |it| Meddled(it, Voter { takes_writes, votes: votes.clone() }));
+    }
+    cluster.wait_until_voting();
+    let ending = cluster.owner.issue(Role::Writer, None);
+    let client = cluster.client_with(&ending);
+    let _put = client.put("k", "v");
+    voted.recv_timeout(PATIENCE).unwrap();
+    cluster.servers[0].stop();
+    end_sessions(&cluster, ending.key.public());
+    cluster.servers[1].stop();
+    [0, 2, 3].into_iter().for_each(|index| cluster.servers[index].start(|replica| replica));
+    assert_eq!(cluster.client().get("k").wait().unwrap(), Some("v".into()));
+}
+
+/// No member promised its ballot. The others can't tell its holder from a liar.
 #[test]
 #[should_panic(expected = "the key is blocked")]
-fn known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member_is_down() {
+fn known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down() {
     let (mut cluster, _) = plant_expired(600, 1);
     cluster.servers[1].stop();
     cluster.servers[0].start(|replica| replica);
@@ -252,8 +294,7 @@ fn known_issue_an_expired_writers_unfinished_write_blocks_its_key_while_a_member
 }
 
 #[test]
-#[should_panic(expected = "the key is blocked")]
-fn known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_no_fault() {
+fn two_unfinished_writes_of_an_expired_writer_block_no_key() {
     let (mut cluster, expired) = plant_expired(600, 1);
     cluster.servers[0].stop();
     cluster.servers.swap(0, 1);
@@ -267,8 +308,7 @@ fn known_issue_two_unfinished_writes_of_an_expired_writer_block_their_key_with_n
 }
 
 #[test]
-#[should_panic(expected = "the write was planted")]
-fn known_issue_a_writer_that_has_just_expired_plants_a_write_through_a_liar() {
+fn a_writer_that_has_just_expired_in_an_idle_namespace_plants_nothing() {
     assert!(!is_planted_after_expiry(1, 1), "the write was planted");
 }
 

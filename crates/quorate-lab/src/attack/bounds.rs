@@ -4,6 +4,7 @@ use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::{Bounds, Horizon};
 use quorate_protocol::formats::horizon::{Endorsement, HorizonCertificate, Scope};
+use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::wire::Reply;
 
 use super::catalog::{Attack, Lie};
@@ -94,7 +95,8 @@ impl Attack for FalseBounds {
             let [ceiling, minimum, watermark, endorsed, ballot] =
                 [(); 5].map(|()| scene.pick(&options));
             let horizon = Horizon { ballot, clock: scene.pick(&[0, u64::MAX]) };
-            Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe: ballot }
+            let unsettled = Unsettled { since: horizon.clock, revoked_under: endorsed };
+            Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe: ballot, unsettled }
         })
     }
 }

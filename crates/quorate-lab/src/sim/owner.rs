@@ -85,7 +85,7 @@ impl World {
     }
 
     pub fn next_era(&self) -> Era {
-        self.owner.eras.next(EPOCH + self.env.now).expect("eras last until 2106")
+        self.owner.eras.next(EPOCH + self.env.now).expect("eras last until 2100")
     }
 
     /// Notes a certificate of the users' namespace that has been signed.

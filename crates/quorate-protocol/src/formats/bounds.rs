@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::{Ballot, Era};
+use super::unsettled::Unsettled;
 use crate::crypto::{PublicKey, Statement};
 use crate::record::Namespace;
 use crate::time::Micros;
@@ -50,6 +51,8 @@ pub struct Bounds {
     pub horizon: Horizon,
     /// As much of the horizon as has waited out the grace. A new era raises the rest at once, and drops nothing.
     pub ripe: Ballot,
+    /// From when its unsettled ballots date. This alone is shown before it is on the disk.
+    pub unsettled: Unsettled,
 }
 
 impl Bounds {

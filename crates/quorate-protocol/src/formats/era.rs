@@ -157,6 +157,20 @@ impl Charter {
             .map_or(Some(self.era), |void| Some(self.era.min(Era(void.0.checked_sub(1)?))))
     }
 
+    /// Whether it shows that it has voided `signer` no earlier than `other`.
+    pub fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
+        let Some((own, others)) = self.void_from(signer).zip(self.void_from(other)) else {
+            return false;
+        };
+        // A rotation forgets whom earlier ones left out, and they then seem void from its own era.
+        let rotations = self.retired.keys().chain([&self.keyring.previous, &self.keyring.current]);
+        let may_be_forgotten =
+            rotations.filter(|it| **it > Era::FIRST).skip(1).any(|it| *it == own)
+                || own <= self.records_from;
+        let is_left_out = matches!(self.listed.get(signer), Some(Listing::LeftOut(_)));
+        others <= own && (is_left_out || !may_be_forgotten)
+    }
+
     fn void_from(&self, signer: &PublicKey) -> Option<Era> {
         match self.listed.get(signer) {
             Some(Listing::Member(_)) => None,
@@ -200,6 +214,8 @@ impl Charter {
         if self.keyring.is_rotating {
             return Err(CharterError::Rotating);
         }
+        let unlisted = self.members_only_from.map(Listing::LeftOut);
+        self.listed.retain(|_, listing| Some(&*listing) != unlisted.as_ref());
         let members = self.listed.values_mut().filter(|it| matches!(it, Listing::Member(_)));
         members.for_each(|listing| *listing = Listing::LeftOut(era));
         shares.into_iter().try_for_each(|(member, share)| self.admit(member, share))?;
@@ -237,15 +253,16 @@ impl Charter {
 
     /// Ends the rotation, once its era is complete and every key has been encrypted again.
     ///
-    /// Nothing undecided is left below that era, so it forgets whom it left out. If room is short, it
-    /// forgets earlier revocations too. Such a key stays shut out unless the owner makes it a member.
+    /// Nothing undecided is left below that era, so it forgets who was left out before. If room is short, it
+    /// forgets whom it left out itself, and earlier revocations too.
+    /// Such a key stays shut out unless the owner makes it a member.
     #[must_use]
     pub fn finish_rotation(mut self) -> Self {
         let complete = self.keyring.current;
         let is_crowded = self.listed.len() > MAX_LISTED / 2;
         self.listed.retain(|_, listing| match listing {
             Listing::Member(_) => true,
-            Listing::LeftOut(_) => false,
+            Listing::LeftOut(void) => *void == complete && !is_crowded,
             Listing::Revoked(void) => *void > complete || !is_crowded,
         });
         (self.members_only_from, self.keyring.is_rotating) = (Some(complete), false);

@@ -1,12 +1,14 @@
 //! What a replica stores about a whole namespace, for one set of slots.
 
 use std::cmp::Reverse;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::ballot::{Ballot, Era};
 use super::bounds::{Ceiling, Horizon};
 use super::head_start::{HeadStart, HeadStarts, MAX_HEAD_STARTS};
+use super::unsettled::Unsettled;
 use crate::crypto::Signed;
 use crate::incarnation::Condition;
 use crate::map::{NodeId, SlotSet};
@@ -47,12 +49,26 @@ pub struct Ledger {
     /// Whether it has yet to see the last restore's era complete. An erased write can be built on until then.
     #[borsh(deserialize_with = "trailing_flag")]
     pub is_restoring: bool,
+    /// See [`Bounds`](super::bounds::Bounds).
+    #[borsh(deserialize_with = "trailing_unsettled")]
+    pub unsettled: Unsettled,
 }
 
-/// A ledger is a whole note, and those of release 0.4.0 end before this flag.
-fn trailing_flag(reader: &mut impl std::io::Read) -> std::io::Result<bool> {
-    let mut byte = [0];
-    if reader.read(&mut byte)? == 0 { Ok(false) } else { borsh::from_slice(&byte) }
+/// A ledger is a whole note, and those of release 0.4.0 end before its last fields.
+fn trailing<T: BorshDeserialize>(reader: &mut impl Read, absent: T) -> io::Result<T> {
+    let mut first = [0];
+    match reader.read(&mut first)? {
+        0 => Ok(absent),
+        _ => T::deserialize_reader(&mut first.chain(reader)),
+    }
+}
+
+fn trailing_flag(reader: &mut impl Read) -> io::Result<bool> {
+    trailing(reader, false)
+}
+
+fn trailing_unsettled(reader: &mut impl Read) -> io::Result<Unsettled> {
+    trailing(reader, Unsettled::UNKNOWN)
 }
 
 impl Ledger {
@@ -74,6 +90,7 @@ impl Ledger {
             suspect_below: Ballot::ZERO,
             accepted_in: Vec::new(),
             is_restoring: false,
+            unsettled: Unsettled::default(),
         }
     }
 
@@ -194,6 +211,7 @@ impl Ledger {
             claimed: Vec::new(),
             restored: self.restored.max(other.restored),
             is_restoring: self.is_restoring || other.is_restoring,
+            unsettled: self.unsettled.join(other.unsettled),
             suspect_below: suspect.max().unwrap_or(Ballot::ZERO),
             accepted_in: if is_alike { other.accepted_in.clone() } else { Vec::new() },
         }

@@ -8,6 +8,7 @@
 //! | [`votes`] | What replicas sign for the writes that they accept |
 //! | [`certificate`] | The evidence that a call is saved |
 //! | [`bounds`] | The ballots that a replica keeps for a whole namespace |
+//! | [`unsettled`] | Whether a credential that has ended may have left a write unfinished |
 //! | [`messages`] | What a client and a replica say about one key |
 //! | [`era`] | The statements that begin eras |
 //! | [`horizon`] | Endorsements, and the certificate of a horizon |
@@ -24,5 +25,6 @@ pub mod horizon;
 pub mod ledger;
 pub mod messages;
 pub mod pass;
+pub mod unsettled;
 pub mod votes;
 pub mod write;

@@ -30,6 +30,7 @@ use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::Horizon;
 use crate::formats::certificate::Certificate;
 use crate::formats::messages::Round;
+use crate::formats::unsettled::Ending;
 use crate::formats::write::Mask;
 use crate::record::{Key, Proof};
 use crate::rules::quorum::Faults;
@@ -51,8 +52,15 @@ pub trait Context: Mask {
         false
     }
 
-    /// Whether a writer's credential has expired or been revoked, although no era bounds its signatures.
-    fn has_ended(&self, signer: &PublicKey) -> bool;
+    /// Whether every charter that let `other` sign let `signer` do so too, if the latest voids both.
+    fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
+        signer == other
+    }
+
+    /// How a writer's credential has ended, unless it has not or a charter voids it.
+    fn ending(&self, _: &PublicKey) -> Option<Ending> {
+        None
+    }
 
     /// Whether a certificate that `member` showed verifies, and no restore or salvage can have erased its votes.
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool;

@@ -125,7 +125,7 @@ impl<S: Storage> Replica<S> {
         let most = self.tuning.limits.revocations + MAX_MEMBERS;
         let keys = self.upkeep.revoked.entry(holder.namespace).or_default();
         keys.extend((keys.len() < most).then_some(holder.key));
-        self.sessions.revoke(holder);
+        self.end_sessions_of(holder);
     }
 
     /// Keeps a verified fact that is news.
@@ -142,7 +142,7 @@ impl<S: Storage> Replica<S> {
         match topic {
             Topic::Revoked(holder) => {
                 self.staging.hurry();
-                self.sessions.revoke(holder);
+                self.end_sessions_of(holder);
                 self.upkeep.untold.entry(holder.namespace).or_default().push(holder.key);
                 self.trim_revocations(holder.namespace, Some(holder));
             }

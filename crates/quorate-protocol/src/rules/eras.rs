@@ -15,6 +15,9 @@ use crate::map::GroupId;
 use crate::record::Namespace;
 use crate::time::{Micros, SECOND};
 
+/// The year 2100 begins then. No later clock numbers an era, so a wrong one leaves over 190 million numbers.
+const LAST_DATED: u32 = 4_102_444_800;
+
 /// The latest certificates that are known of one namespace. The order in which they come does not matter.
 #[derive(Clone, Debug)]
 pub struct Eras {
@@ -113,6 +116,14 @@ impl Eras {
         self.admit(ballot) && self.charter.allows(signer, ballot.era)
     }
 
+    /// Whether the signature of a writer with this key counts in the latest era.
+    ///
+    /// Once it does not, its earlier signatures count even if its credential has ended. The era that voids it can't
+    /// be completed until each of its writes is decided.
+    pub(crate) fn still_allow(&self, signer: &PublicKey) -> bool {
+        self.charter.allows(signer, self.latest())
+    }
+
     /// Whether honest members may have taken writes at `ballot` under an older charter, since a restore or a
     /// salvage had erased this one.
     pub(crate) fn may_have_lacked_charter(&self, ballot: Ballot) -> bool {
@@ -150,7 +161,7 @@ impl Eras {
 
 /// The second that `clock` shows, or else the number after `last`.
 pub fn era_after(last: Era, clock: Micros) -> Option<Era> {
-    let dated = u32::try_from(clock / SECOND).ok()?;
+    let dated = u32::try_from(clock / SECOND).ok().filter(|it| *it < LAST_DATED)?;
     Some(Era(last.0.checked_add(1)?.max(dated)))
 }
 

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use super::quorum::Faults;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, Horizon, State};
+use crate::formats::unsettled::Ending;
 use crate::record::Fingerprint;
 
 /// What one member says of one key.
@@ -29,6 +30,13 @@ impl Answer {
     /// No chosen write that this member had accepted, if it is honest, has a higher ballot.
     pub fn bound(&self) -> Ballot {
         self.top.ballot.max(self.bounds.horizon.ballot)
+    }
+
+    /// Whether this member holds a write, or may have promised its ballot before its writer's credential ended.
+    pub fn backs(&self, write: Rank, ending: Ending) -> bool {
+        self.holds(write.fingerprint)
+            || write.ballot < self.bounds.ceiling
+                && self.bounds.unsettled.may_precede(ending, write.ballot)
     }
 
     fn holds(&self, fingerprint: Fingerprint) -> bool {

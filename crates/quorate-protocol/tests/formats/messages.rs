@@ -15,6 +15,7 @@ use quorate_protocol::formats::messages::{
     Ask, Body, Certified, Prepare, Recall, Round, Shown, Tell, Verdict,
 };
 use quorate_protocol::formats::pass::{self, Entries, Evidence, Page, Receipt, Report, Stance};
+use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
 use quorate_protocol::incarnation::{Condition, Remedy, Standing};
 use quorate_protocol::map::{NodeId, SlotSet};
@@ -54,6 +55,7 @@ fn bounds() -> Bounds {
         endorsed,
         horizon: Horizon { ballot, clock: 6 },
         ripe: ballot,
+        unsettled: Unsettled::UNKNOWN,
     }
 }
 

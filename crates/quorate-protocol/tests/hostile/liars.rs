@@ -9,6 +9,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::messages::{Shown, Tell, Verdict};
 use quorate_protocol::formats::pass::Receipt;
+use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::formats::votes::Bitmap;
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Fingerprint;
@@ -34,6 +35,7 @@ const HIGH_BOUNDS: Bounds = Bounds {
     endorsed: HIGH,
     horizon: Horizon { ballot: HIGH, clock: Micros::MAX },
     ripe: HIGH,
+    unsettled: Unsettled::UNKNOWN,
 };
 
 /// A write of key 1, whose value is its counter.

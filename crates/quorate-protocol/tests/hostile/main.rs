@@ -15,6 +15,7 @@ mod crowds;
 mod damage;
 mod disk;
 mod drops;
+mod ended_signers;
 mod eras;
 mod erased_charters;
 mod fences;

@@ -269,3 +269,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn no_clock_uses_up_the_eras() {
+    let seconds = (0..=u64::from(u32::MAX)).rev().step_by(100_000);
+    let highest = seconds.filter_map(|second| eras([]).next(second * SECOND)).max().unwrap();
+    assert!(u32::MAX - highest.0 > 100_000_000, "{highest:?}");
+}

@@ -53,10 +53,6 @@ impl Context for Doubter {
         0
     }
 
-    fn has_ended(&self, _: &quorate_protocol::crypto::PublicKey) -> bool {
-        false
-    }
-
     fn is_overridden(&self) -> bool {
         self.is_overridden
     }

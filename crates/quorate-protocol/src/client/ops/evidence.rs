@@ -11,6 +11,7 @@ use crate::crypto::{Digest, PublicKey};
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::bounds::{Bounds, Horizon};
 use crate::formats::messages::Round;
+use crate::formats::unsettled::Ending;
 use crate::formats::write::Mask;
 use crate::map::GroupId;
 use crate::offence::Offence;
@@ -103,8 +104,12 @@ impl<C: Cipher> register::Context for OfGroup<'_, C> {
         !self.cx.eras.may_sign(signer, ballot) || self.cx.eras.is_left_behind(ballot)
     }
 
-    fn has_ended(&self, signer: &PublicKey) -> bool {
-        self.cx.has_ended(signer)
+    fn has_outlasted(&self, signer: &PublicKey, other: &PublicKey) -> bool {
+        self.cx.eras.charter().has_outlasted(signer, other)
+    }
+
+    fn ending(&self, signer: &PublicKey) -> Option<Ending> {
+        self.cx.ending(signer)
     }
 
     fn is_valid(&mut self, member: usize, certificate: &Certificate) -> bool {

@@ -1,12 +1,13 @@
 //! The writers whose credentials have expired or been revoked, and whose signatures no charter voids.
 //!
 //! Only the owner can sign a charter. Until it has, a client believes such a writer's undecided write only if f+1
-//! members show it. That passes over no saved write, but a key may have to wait for a silent member.
+//! members [say that it may be from before the end](crate::formats::unsettled).
 
 use crate::client::Cipher;
 use crate::client::context::Context;
 use crate::credential::{Holder, Revocation};
 use crate::crypto::{PublicKey, Signed};
+use crate::formats::unsettled::Ending;
 
 impl<C: Cipher> Context<C> {
     /// Returns false at the first that its namespace's owner has not signed.
@@ -21,16 +22,11 @@ impl<C: Cipher> Context<C> {
         })
     }
 
-    /// See [`register::Context::has_ended`](crate::register::Context::has_ended).
-    ///
-    /// Once a charter voids the signer, its earlier signatures count again. That era can't be completed until each of
-    /// its writes is decided.
-    pub(super) fn has_ended(&self, signer: &PublicKey) -> bool {
+    /// See [`register::Context::ending`](crate::register::Context::ending).
+    pub(super) fn ending(&self, signer: &PublicKey) -> Option<Ending> {
         let own = self.credential.holder();
-        let has_expired = (self.verifier.writer(&Holder { key: *signer, ..own }))
-            .is_some_and(|it| it.grant.body.has_ended(self.now.wall));
-        (has_expired || self.revoked.contains(signer))
-            && *signer != own.key
-            && self.eras.charter().allows(signer, self.eras.latest())
+        let grant = &self.verifier.writer(&Holder { key: *signer, ..own })?.grant.body;
+        Ending::of(grant, self.revoked.contains(signer), self.now.wall)
+            .filter(|_| *signer != own.key && self.eras.still_allow(signer))
     }
 }

@@ -7,6 +7,7 @@ use crate::formats::ballot::{Ballot, Era};
 use crate::formats::horizon::{Certificates, Scope};
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{Reply, Request};
+use crate::formats::unsettled::Ending;
 use crate::formats::write::HashedWrite;
 use crate::map::{Epoch, NodeId};
 use crate::offence::Offence;
@@ -46,8 +47,18 @@ pub trait Host {
         self.may_sign(namespace, signer, era)
     }
 
-    /// Whether a writer's credential has expired or may have been revoked, so that its batches get no vote.
+    /// How a writer's credential has ended, unless it has not or a charter voids it.
+    fn ending(&self, _: &Holder) -> Option<Ending> {
+        None
+    }
+
+    /// Whether a writer's credential has long expired or may have been revoked, so that its batches get no vote.
     fn has_ended(&self, _: &Holder) -> bool {
+        false
+    }
+
+    /// Whether a rotation before 0.4.0 has voided the namespace's records at `ballot`.
+    fn is_left_behind(&self, _: &Namespace, _: Ballot) -> bool {
         false
     }
 

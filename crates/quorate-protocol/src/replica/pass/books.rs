@@ -5,6 +5,7 @@ use std::mem::take;
 use std::task::Poll;
 
 use super::api::{Host, Part, Stored};
+use super::settling::Settling;
 use super::view::View;
 use crate::crypto::Signed;
 use crate::formats::ballot::{Ballot, Era, Rank};
@@ -13,6 +14,7 @@ use crate::formats::bounds::{Bounds, Ceiling, Horizon, State};
 use crate::formats::head_start::{HeadStart, MAX_HEAD_STARTS};
 use crate::formats::horizon::{Certificates, HorizonCertificate};
 use crate::formats::ledger::Ledger;
+use crate::formats::unsettled::Unsettled;
 use crate::incarnation::Condition;
 use crate::map::NodeId;
 use crate::record::{Fingerprint, Id, Key, Namespace};
@@ -23,6 +25,7 @@ use crate::time::{Micros, Now};
 pub(super) struct Books {
     namespace: Namespace,
     pub(super) acceptor: Acceptor,
+    settling: Settling,
     latest: Ledger,
     in_flight: Option<Ledger>,
     durable: Ledger,
@@ -63,6 +66,7 @@ impl Books {
             // They may come from a set whose notes are being deleted.
             has_new_certificates: !certificates.0.is_empty(),
             certificates,
+            settling: Settling::new(&ledger),
             latest: ledger.clone(),
             in_flight: None,
             durable: ledger,
@@ -115,7 +119,41 @@ impl Books {
     pub(super) fn bounds(&self) -> Bounds {
         let Ledger { watermark, endorsed, horizon, ripe, .. } = self.durable;
         let (ceiling, minimum) = (self.acceptor.ceiling(), self.acceptor.minimum());
-        Bounds { ceiling, minimum, watermark, endorsed, horizon, ripe }
+        Bounds {
+            ceiling,
+            minimum,
+            watermark,
+            endorsed,
+            horizon,
+            ripe,
+            unsettled: self.latest.unsettled,
+        }
+    }
+
+    /// Takes in a ballot that 2f+1 watermarks have reached.
+    pub(super) fn settle_below(&mut self, reached: Ballot, deadline: Micros) {
+        self.settling.settle(reached);
+        self.review_unsettled(deadline);
+    }
+
+    fn review_unsettled(&mut self, deadline: Micros) {
+        let (old, ceiling) = (self.latest.unsettled, self.acceptor.staged_ceiling());
+        let new = self.settling.review(old, ceiling, self.wall);
+        self.set_unsettled(new, deadline);
+    }
+
+    /// Has its account of unsettled ballots cover `more` too.
+    pub(super) fn add_unsettled(&mut self, more: Unsettled) {
+        if !self.settling.has_passed(self.acceptor.staged_ceiling()) {
+            let joined = self.settling.join(self.latest.unsettled, more);
+            self.set_unsettled(joined, 0);
+        }
+    }
+
+    fn set_unsettled(&mut self, unsettled: Unsettled, deadline: Micros) {
+        if unsettled != self.latest.unsettled {
+            self.edit(deadline).unsettled = unsettled;
+        }
     }
 
     /// The tops that it may drop.
@@ -250,6 +288,7 @@ impl Books {
     pub(super) fn read_clock(&mut self, now: Now) {
         let signed = self.latest.signed_clock.max(take(&mut self.heard_clock)).min(now.wall);
         self.wall = now.wall;
+        self.review_unsettled(now.steady);
         if signed != self.latest.signed_clock {
             self.edit(now.steady).signed_clock = signed;
         }

@@ -13,7 +13,7 @@
 //! | `follower`, `lookup`, `check` | The sessions to peers, and the questions on them |
 //! | `feeder` | Followers' sessions |
 //! | `namespaces`, `namespace` | Each namespace's pass, which is made of the parts below |
-//! | `books` | Its acceptor and its ledger |
+//! | `books`, `settling` | Its acceptor and its ledger |
 //! | `receipts` | Who has accepted its recent batches |
 //! | `source`, `hints` | What one peer has shown of it |
 //! | `comparison`, `agenda` | Which of its keys to look up, and when |
@@ -34,6 +34,7 @@ mod namespace;
 mod namespaces;
 mod pace;
 mod receipts;
+mod settling;
 mod source;
 mod view;
 
@@ -60,6 +61,7 @@ use crate::formats::head_start::HeadStarts;
 use crate::formats::horizon::{Certificates, Scope};
 use crate::formats::ledger::Ledger;
 use crate::formats::pass::{MAX_ASKED, Receipt, Reply, Request};
+use crate::formats::unsettled::Unsettled;
 use crate::formats::votes::{AcceptedTree, BatchVotes, Bitmap};
 use crate::incarnation::{Condition, Remedy};
 use crate::map::NodeId;
@@ -254,6 +256,14 @@ impl Passes {
             if is_hurried {
                 pass.hurry(now, &self.view, Ballot::first_of(era));
             }
+        }
+    }
+
+    /// A credential of the namespace gets no more promises.
+    pub fn note_revocation(&mut self, namespace: &Namespace) {
+        if let Some(books) = self.namespaces.get_mut(namespace).map(Pass::books_mut) {
+            let revoked_under = books.acceptor.staged_ceiling();
+            books.add_unsettled(Unsettled { revoked_under, ..Unsettled::NONE });
         }
     }
 

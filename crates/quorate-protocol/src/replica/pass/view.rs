@@ -139,6 +139,11 @@ impl View {
         self.allowances.admit(self.faults(), &self.lost(members))
     }
 
+    /// Whether no override is in force.
+    pub(super) fn is_usual(&self) -> bool {
+        !self.is_overridden && self.allowances == Allowances::default()
+    }
+
     pub(super) fn keeps(&self, id: &Id) -> bool {
         self.group.scope.slots.contains(slot(id))
     }

@@ -10,9 +10,11 @@ use rand::RngExt;
 use super::duties::{Duty, Role, duties};
 use super::ledgers::{StoredSet, derive};
 use super::sets::Set;
+use crate::credential::Holder;
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::Ceiling;
 use crate::formats::ledger::Ledger;
+use crate::formats::unsettled::Unsettled;
 use crate::record::{Id, Namespace};
 use crate::replica::Replica;
 use crate::replica::acceptor::Top;
@@ -147,6 +149,9 @@ impl<S: Storage> Replica<S> {
             .unwrap_or((Ledger::new(condition), Default::default()));
         ledger.condition = duty.role.condition(ledger.condition.max(condition));
         if are_tops_unproven && !self.store.is_empty(&namespace) {
+            if ledger.is_unused() {
+                ledger.unsettled = Unsettled::UNKNOWN;
+            }
             let era = self.verifier.eras(&namespace).map_or(Era::FIRST, |eras| eras.latest());
             ledger.ceiling = ledger.ceiling.max(Ballot::first_of(era));
             ledger.suspect_below = ledger.suspect_below.max(Ballot::first_of(era));
@@ -207,6 +212,12 @@ impl<S: Storage> Replica<S> {
         self.open_namespace(namespace);
         self.for_each_set(|replica, set| replica.enter_eras_in(set, &namespace));
         self.sets.drops.review_all();
+    }
+
+    /// Ends a credential's sessions, and notes which ballots they can have used.
+    pub(crate) fn end_sessions_of(&mut self, holder: Holder) {
+        self.sessions.revoke(holder);
+        self.for_each_set(|_, set| set.passes.note_revocation(&holder.namespace));
     }
 
     /// Forgets a namespace that has been evicted.

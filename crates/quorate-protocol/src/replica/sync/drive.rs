@@ -4,8 +4,9 @@ use super::check::{Check, Checked};
 use super::sets::{Set, SetId};
 use crate::credential::Holder;
 use crate::crypto::PublicKey;
-use crate::formats::ballot::Era;
+use crate::formats::ballot::{Ballot, Era};
 use crate::formats::bounds::State;
+use crate::formats::unsettled::Ending;
 use crate::formats::write::HashedWrite;
 use crate::map::{NodeId, Phase};
 use crate::record::{Fingerprint, Key, Namespace};
@@ -57,10 +58,21 @@ impl<S: Storage> Host for Replica<S> {
             || self.may_sign(namespace, signer, era)
     }
 
+    fn ending(&self, writer: &Holder) -> Option<Ending> {
+        let (grant, eras) =
+            (&self.verifier.writer(writer)?.grant, self.verifier.eras(&writer.namespace));
+        Ending::of(&grant.body, self.is_revoked(writer), self.now.wall)
+            .filter(|_| eras.is_none_or(|it| it.still_allow(&writer.key)))
+    }
+
     fn has_ended(&self, writer: &Holder) -> bool {
         self.is_revoked(writer)
             || self.may_lack_charter(&writer.namespace)
             || self.verifier.writer(writer).is_some_and(|it| it.grant.body.has_ended(self.now.wall))
+    }
+
+    fn is_left_behind(&self, namespace: &Namespace, ballot: Ballot) -> bool {
+        self.verifier.eras(namespace).is_some_and(|eras| eras.is_left_behind(ballot))
     }
 
     fn is_voting(&self, peer: NodeId) -> bool {

@@ -81,10 +81,6 @@ impl Context for Knowledge {
         0
     }
 
-    fn has_ended(&self, _: &quorate_protocol::crypto::PublicKey) -> bool {
-        false
-    }
-
     fn is_overridden(&self) -> bool {
         self.orders.is_overridden
     }

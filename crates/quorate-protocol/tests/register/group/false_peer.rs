@@ -8,6 +8,7 @@ use quorate_protocol::formats::batch::Held;
 use quorate_protocol::formats::bounds::{Bounds, Horizon, State};
 use quorate_protocol::formats::horizon::Endorsement;
 use quorate_protocol::formats::pass::*;
+use quorate_protocol::formats::unsettled::Unsettled;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::record::{Fingerprint, Id, Key, Namespace};
 use quorate_protocol::time::{Micros, SECOND};
@@ -73,6 +74,7 @@ impl FalsePeer {
                 endorsed: draw(),
                 horizon,
                 ripe: horizon.ballot,
+                unsettled: Unsettled::UNKNOWN,
             };
         }
         let condition = if self.invents(0.05) { Condition::Unproven } else { Condition::Voting };

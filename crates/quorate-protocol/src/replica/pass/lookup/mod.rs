@@ -12,6 +12,7 @@ use super::api::Output;
 use super::namespace::Pass;
 use super::pace::{self, DISK_WAIT};
 use super::view::Context;
+use crate::credential::Holder;
 use crate::formats::ballot::{Ballot, Rank};
 use crate::formats::batch::{Held, SignedWrite};
 use crate::formats::bounds::{Bounds, Horizon, State};
@@ -22,7 +23,7 @@ use crate::incarnation::Condition;
 use crate::record::{Fingerprint, Id, Namespace};
 use crate::replica::acceptor::Top;
 use crate::rules::pass::{
-    Allowances, Basis, Finding, Holding, disputants, find, is_salvaged, may_replace, once_chosen,
+    Basis, Finding, Holding, disputants, find, is_salvaged, may_replace, once_chosen,
 };
 use crate::rules::tally::{Answer, Tally};
 use crate::storage::Damaged;
@@ -190,6 +191,8 @@ struct Evidence {
     chosen: Option<Fingerprint>,
     /// The highest ceiling of the replica and the members that count.
     ceiling: Ballot,
+    /// Whether the slots have ever been restored.
+    is_restored: bool,
     own: Own,
 }
 
@@ -485,6 +488,7 @@ impl Lookup {
         Some(Evidence {
             ceiling: ceilings.fold(pass.books().acceptor.staged_ceiling(), Ballot::max),
             namespace: pass.books().namespace(),
+            is_restored: pass.books().latest().restored > Ballot::ZERO,
             tally,
             basis,
             lost,
@@ -608,8 +612,9 @@ impl Lookup {
                         .iter()
                         .any(|it| it.rank() == *rank && evidence.is_authentic(cx, it))
             };
+            let is_backed = |(rank, _): &&(Rank, Finding)| evidence.is_backed(cx, key, *rank);
             if let Some(&(rank, finding)) =
-                known.iter().filter(may_copy).filter(fits).find(is_signed)
+                known.iter().filter(may_copy).filter(fits).filter(is_backed).find(is_signed)
             {
                 evidence.own.adopt(cx, pass, key, rank, finding);
                 if is_rare(rank) && pass.books().acceptor.staged_tops(&key.id) > 0 {
@@ -655,8 +660,7 @@ impl Evidence {
     /// Whether no member's ceiling covers a ballot. Only a damaged disk or a liar has such a top, and nobody can store it
     /// until a writer signs more. Under an override a merge waits for that, since it may be a last copy.
     fn is_uncovered(&self, cx: Context, ballot: Ballot) -> bool {
-        let is_usual = !cx.view.is_overridden && cx.view.allowances == Allowances::default();
-        is_usual && self.ceiling <= ballot
+        cx.view.is_usual() && self.ceiling <= ballot
     }
 
     /// Whether a write is under a ceiling, and its signer could write or an honest member once judged so.
@@ -669,12 +673,34 @@ impl Evidence {
         let is_rival = |it: &Answer| !it.top.is_absent() && it.top.fingerprint != fingerprint;
         // An heir can't see what its own group holds.
         let is_heir = cx.view.has_switched() && cx.view.is_overridden;
-        cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
+        // Only this group's own recovery can have undone the rotation that voided an old record.
+        let is_void = cx.host.is_left_behind(&self.namespace, ballot)
+            && !self.is_restored
+            && cx.view.is_usual();
+        !is_void && cx.host.could_sign(&write.key().namespace, &write.signer(), ballot.era)
             || self.tally.faults().include_honest(self.tally.holders(fingerprint, State::Copied))
             || cx.view.allowances.is_salvage
                 && is_salvaged(&self.tally, &self.lost, write.rank())
                 && !self.tally.answers().iter().any(is_rival)
                 && !is_heir
+    }
+
+    /// Whether a write can be from before its signer's credential ended. A peer that does not vote may have lost what
+    /// would show that. A write that fails this is no orphan, since a liar may hide that it was saved.
+    fn is_backed(&self, cx: Context, key: &Wanted, rank: Rank) -> bool {
+        let signers = key.fetched.iter().filter(|it| it.rank() == rank).map(|it| it.signer());
+        let mut endings =
+            signers.map(|key| cx.host.ending(&Holder { namespace: self.namespace, key }));
+        let is_backed = |ending| {
+            let votes = |member| self.conditions.contains(&(member, Condition::Voting));
+            let backers = self.tally.members(|it| {
+                it.backs(rank, ending) || !votes(it.member) && cx.view.me() != Some(it.member)
+            });
+            self.tally.faults().include_honest(backers)
+        };
+        rank.fingerprint == self.own.top.rank.fingerprint
+            || !cx.view.is_usual()
+            || endings.any(|it| it.is_none_or(is_backed))
     }
 
     fn has_decided(&self, cx: Context, pass: &Pass, key: &Wanted) -> bool {

@@ -12,7 +12,7 @@ use crate::incarnation::Condition;
 use crate::record::Fingerprint;
 use crate::replica::pass::namespace::Pass;
 use crate::replica::pass::view::Context;
-use crate::rules::pass::{Allowances, find_final};
+use crate::rules::pass::find_final;
 use crate::rules::tally::Answer;
 
 /// The voters whose answers count, from the highest minimum ballot down.
@@ -29,8 +29,7 @@ impl Lookup {
     /// There are none if the lookup can have no usual key.
     pub(super) fn voters(&self, cx: Context, pass: &Pass, may_wait: bool) -> Option<Voters> {
         let view = cx.view;
-        let is_usual = !view.is_overridden && view.allowances == Allowances::default();
-        self.question.expected.as_ref().filter(|_| is_usual)?;
+        self.question.expected.as_ref().filter(|_| view.is_usual())?;
         let heard = self.heard.iter().enumerate();
         let peers = heard.map(|(at, it)| (Some(at), it.member, it.stance, &it.head_starts));
         let own =

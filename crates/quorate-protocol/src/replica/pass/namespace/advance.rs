@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use super::Pass;
 use crate::formats::ballot::{Ballot, Era};
 use crate::formats::pass::Stance;
+use crate::formats::unsettled::Unsettled;
 use crate::incarnation::Condition;
 use crate::map::NodeId;
 use crate::record::Id;
@@ -124,6 +125,7 @@ impl Pass {
         self.follow_restore(view);
         self.follow_minimums(view);
         self.follow_head_starts(view);
+        self.follow_unsettled(cx);
         match self.books.is_merging() {
             true => self.books.acceptor.raise_minimum(Ballot::MAX),
             // What it accepts is at or above its minimum.
@@ -220,6 +222,22 @@ impl Pass {
                 acceptor.raise_ceiling(ceiling);
             }
         }
+    }
+
+    /// A merge takes over the unsettled ballots that f+1 peers show, since it stands in for whoever promised them.
+    fn follow_unsettled(&mut self, cx: Context) {
+        let (view, faults) = (cx.view, cx.view.faults());
+        if self.books.is_merging() {
+            let shown = |at| Some((at, self.session(at).stance()?.bounds.unsettled));
+            let shown = || (0..view.size()).filter_map(shown);
+            let times = shown().map(|(at, it)| (at, Reverse(it.since)));
+            let since = faults.reached_by_honest(times).map_or(Micros::MAX, |Reverse(it)| it);
+            let ceilings = shown().map(|(at, it)| (at, it.revoked_under));
+            let revoked_under = faults.reached_by_honest(ceilings).unwrap_or_default();
+            self.books.add_unsettled(Unsettled { since, revoked_under });
+        }
+        let reached = faults.reached_by_quorum(claims(view, &self.books, &self.sources));
+        self.books.settle_below(reached.unwrap_or_default(), cx.now + view.settings.lateness);
     }
 
     /// A peer whose minimum ballot is below its ceiling admits that ballot.

@@ -101,7 +101,7 @@ impl Pass {
             && self.votes(cx.view)
             && cx.host.is_within_quota(&self.books.namespace());
         if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
-            && !cx.host.has_ended(&batch.writer())
+            && self.may_vote_for(cx, &batch)
         {
             let wanted = missed.iter().map(|(index, ..)| *index);
             let wanted =
@@ -119,6 +119,14 @@ impl Pass {
             }
         }
         true
+    }
+
+    /// Whether a batch that a peer shows can be from before its writer's credential ended.
+    fn may_vote_for(&self, cx: Context, batch: &CheckedBatch) -> bool {
+        let (writer, unsettled) = (batch.writer(), self.books.latest().unsettled);
+        let may_precede =
+            |end| batch.writes().iter().all(|it| unsettled.may_precede(end, it.rank().ballot));
+        !cx.host.has_ended(&writer) && cx.host.ending(&writer).is_none_or(may_precede)
     }
 
     /// Counts a receipt or a forwarded vote, and makes final what 2f+1 have accepted. Returns the writes that
