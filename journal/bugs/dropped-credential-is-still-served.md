@@ -13,7 +13,7 @@ Replicas checked membership only where a signature or a ballot counted. For read
 ## Fix
 
 Once a decree is complete, a replica refuses every request of a credential that lacks the data key. The session stays open, so a running client works again as soon as `share` has run. A client, a listing and `status` report the refusal as
-the missing key. While a rotation is under way, such a credential can still read, as the manual says.
+the missing key. While a rotation is under way, such a credential could still read, which [a later fix](shut-out-credential-reads-during-a-rotation.md) ended.
 
 A second tester, a model, showed that `cluster apply` with an offline key then took the refusal for a rival command's lock, and offered `--assume-newest`. It now stops, and names the credential.
 

@@ -156,9 +156,14 @@ impl Rotator {
 
     /// Gives the charter that it was opened with to restored servers that answer no client yet, so that whoever it
     /// shuts out never gets in again. It then waits until they serve. If they do already, it is too late for that.
+    ///
+    /// In any case it ends the sessions of the [recalled](Self::recall_revoked) credentials.
     pub fn offer_charter(&mut self) -> Result<(), RotationError> {
-        let Some((charter, certificate)) = self.kept.clone() else { return Ok(()) };
         let surveys = self.wait_until(self.timeout, |_, _, _| true)?;
+        let Some((charter, certificate)) = self.kept.clone() else {
+            self.end_revoked_sessions();
+            return Ok(());
+        };
         let (map, none) = (self.admin.map(), Eras::new(charter.namespace));
         let serves = |reports: &[(usize, EraReport)]| {
             let voters = reports.iter().filter(|(_, it)| it.is_voting);
@@ -173,6 +178,7 @@ impl Rotator {
         if is_in_time {
             self.learn(certificate);
         }
+        self.end_revoked_sessions();
         self.deliver().map(drop)
     }
 

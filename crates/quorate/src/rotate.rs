@@ -158,8 +158,8 @@ pub(crate) fn rotate(
     let mut session = Session::open(&owner, target, global)?;
     let recorded = session.rotator.charter().keyring.current;
     if is_restored {
-        session.run(Rotator::offer_charter)?;
         session.rotator.recall_revoked(issued::revoked(&target.owner, &owner));
+        session.run(Rotator::offer_charter)?;
     }
     let last = session.run(|rotator| rotator.latest().cloned())?;
     session.run(|rotator| rotator.check_unrevoked(&keep))?;

@@ -242,7 +242,7 @@ impl Admin {
         let (loss, clock) = self.record_loss(operator, timeout)?;
         inventory.loss = loss;
         let orders = Vec::from_iter(inventory.orders.values().cloned().map(Fact::Order));
-        orders.chunks(FACTS_AT_ONCE).try_for_each(|some| self.store_facts(some, timeout))?;
+        self.store_facts(&orders, timeout)?;
         let (cluster, group) = (self.map.cluster, inventory.group);
         for (&namespace, eras) in &mut inventory.namespaces {
             let era = eras.next(clock).ok_or(RotationError::NoEraLeft)?;
@@ -275,7 +275,15 @@ impl Admin {
     }
 
     /// Returns once 2f+1 of every group have these on disk.
-    fn store_facts(&mut self, facts: &[Fact], timeout: Duration) -> Result<(), RotationError> {
+    pub(crate) fn store_facts(
+        &mut self,
+        facts: &[Fact],
+        timeout: Duration,
+    ) -> Result<(), RotationError> {
+        facts.chunks(FACTS_AT_ONCE).try_for_each(|some| self.store_at_once(some, timeout))
+    }
+
+    fn store_at_once(&mut self, facts: &[Fact], timeout: Duration) -> Result<(), RotationError> {
         // A replica gives its status only once the offers are on its disk.
         let asked = Cell::new(0);
         let requests = |request| {

@@ -116,6 +116,16 @@ impl Rotator {
         self.seen.revoked.extend(holders.into_iter().filter(|key| *key != own));
     }
 
+    /// Ends the sessions of the revoked credentials that its charter lets in. Unlike a new charter, that needs no
+    /// group that serves.
+    pub(super) fn end_revoked_sessions(&mut self) {
+        let charter = self.eras.charter();
+        let admitted = self.seen.revoked.iter().filter(|key| charter.allows(key, charter.era));
+        let revocations = Vec::from_iter(admitted.map(|key| self.owner.revoke(*key)));
+        // The charter that follows shuts them out even where these find no room, so nothing may keep it from coming.
+        _ = self.admin.store_facts(&revocations, self.timeout);
+    }
+
     /// One charter says it all, so that no interruption leaves a later one that has only a part. After a recovery it
     /// is signed even if it adds nothing, so that no erased charter can outrank its successors.
     pub(super) fn repeat_erased(&mut self) -> Result<(), RotationError> {

@@ -69,11 +69,11 @@ impl<S: Storage> Replica<S> {
         }
     }
 
-    /// Once a rotation is complete, it serves only those who have the data key. The others keep their
+    /// Once a rotation has begun, it serves only those who have the data key. The others keep their
     /// sessions, in which they are told of a share.
     pub(crate) fn check_client(&self, holder: &Holder) -> Result<(), Refusal> {
-        let is_shut_out = (self.rotated(&holder.namespace))
-            .is_some_and(|it| !it.keyring.is_rotating && it.share(&holder.key).is_none());
+        let is_shut_out =
+            (self.rotated(&holder.namespace)).is_some_and(|it| it.share(&holder.key).is_none());
         if is_shut_out { Err(Refusal::Inapplicable) } else { Ok(()) }
     }
 

@@ -309,15 +309,21 @@ fn the_rotation_record_repeats_a_revocation_that_a_restore_erased() {
 
 #[test]
 fn an_owner_shuts_a_thief_out_before_the_restored_group_serves() {
-    the_owner_goes_first(false);
+    the_owner_goes_first(false, true);
 }
 
 #[test]
 fn an_owner_shuts_a_thief_out_between_a_salvage_and_the_end_of_a_restore() {
-    the_owner_goes_first(true);
+    the_owner_goes_first(true, true);
 }
 
-fn the_owner_goes_first(salvages: bool) {
+/// Only the list of credentials then has the revocation, as it does one by 0.3.0.
+#[test]
+fn an_owner_with_no_rotation_record_shuts_a_thief_out_before_the_restored_group_serves() {
+    the_owner_goes_first(false, false);
+}
+
+fn the_owner_goes_first(salvages: bool, has_record: bool) {
     let mut dev = Dev::start("--gateways 0");
     issue(&dev, "thief", "writer");
     dev.run("--config thief.toml put key before").ok();
@@ -338,7 +344,11 @@ fn the_owner_goes_first(salvages: bool) {
             dev.run("salvage --group 0 --accept-loss").code == 0
         });
     }
-    let repeat = format!("namespace rotate {OWNER} --disks-restored");
+    let mut repeat = format!("namespace rotate {OWNER} --disks-restored");
+    if !has_record {
+        fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
+        repeat += " --keep cluster/client/dev.credential";
+    }
     let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
     eventually("the thief is refused", || {
         dev.run("--config thief.toml get key").stderr.contains("revoked")
