@@ -19,4 +19,10 @@
 It took 144 s where the plain build took 222 s, in one run each on three busy cores. That is far from 45 s, and those bounds keep [offers from stalling a gateway](offers-after-a-restore-stall-a-gateway.md), so it was not kept.
 The replicas' bound on hints and their pauses between offers were not varied. `known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed` shows the cause.
 
+**A third attempt** did without the writer. A lookup called an old record decided if it was current and f+1 voters held it, which is one more condition in `rules/pass.rs`. The era in the test above then completed.
+But seeds 34 and 81, of the first 82, failed the check `Chosen`, since a record that one honest member had accepted became final. It was taken out.
+
+No rule that only counts holders can work. Let A and D show the record, C lack it, and B be silent. If D lies, then B, C and D can meanwhile give an update the older value as its decided parent, or show A that its record was never chosen.
+Only new promises from 2f+1 members exclude that, and those come with a write. So each such key takes one, and only their rate can improve. The tester's script was not run again.
+
 **The test** of the rule is `only_new_keys_at_more_than_f_members_are_headway`. Only the tester's script has the whole case.
