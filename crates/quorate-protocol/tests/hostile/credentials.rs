@@ -3,6 +3,7 @@
 mod limits;
 mod merges;
 mod outsiders;
+mod restored;
 
 use std::cell::Cell;
 use std::ops::Range;

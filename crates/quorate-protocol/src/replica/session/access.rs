@@ -114,11 +114,14 @@ impl<S: Storage> Replica<S> {
         self.review_sessions(namespace);
     }
 
-    /// Whether nothing that `writer` has signed can be undecided any more.
+    /// Whether nothing that `writer` has signed can be undecided any more. A restore may have undone the rotation.
     fn is_obsolete(&self, writer: &Holder) -> bool {
-        (self.rotated(&writer.namespace)).is_some_and(|it| {
-            !it.keyring.is_rotating && !it.allows(&writer.key, it.keyring.current)
-        })
+        let is_restoring = self.sets.holds_clients()
+            || self.sets.ids().any(|set| self.sets[set].is_restoring(&writer.namespace));
+        !is_restoring
+            && (self.rotated(&writer.namespace)).is_some_and(|it| {
+                !it.keyring.is_rotating && !it.allows(&writer.key, it.keyring.current)
+            })
     }
 
     /// Such a namespace keeps even obsolete credentials, which let clients check what they are shown.
