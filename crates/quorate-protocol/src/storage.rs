@@ -36,6 +36,10 @@ pub enum Damaged {
     /// nothing counts as lost, but the store must be opened again.
     #[error("the disk can't read the store: {0}")]
     Unread(String),
+    /// Bytes are wrong that the store derives from others. It must be opened again, which derives them anew.
+    /// Only that open can tell whether anything is lost.
+    #[error("a summary in the store is damaged: {0}")]
+    Derived(String),
 }
 
 impl Damaged {
@@ -92,7 +96,8 @@ pub struct Space {
     pub is_full: bool,
     /// What is free on the disk, apart from the reserve.
     pub free_bytes: u64,
-    /// About how much more would be free if compaction removed every superseded record.
+    /// About how much more compaction will free before the disk is full. It is at work on that whenever
+    /// less than a quarter of `reserve_size` is free.
     pub garbage_bytes: u64,
     /// How much of the reserve essential commits may take, when it is whole.
     pub reserve_size: u64,

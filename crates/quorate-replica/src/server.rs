@@ -77,7 +77,7 @@ pub fn serve_until<M: Machine>(
         let start = Instant::now();
         let damage = match server.run(stop, &mut met_damage, &mut wrap)? {
             // Nothing is known to be lost, so this is no more than a restart.
-            Exit::Damaged(Damaged::Unread(cause)) => {
+            Exit::Damaged(Damaged::Unread(cause) | Damaged::Derived(cause)) => {
                 error!(?cause, "the disk can't read the store; opening it again");
                 std::thread::sleep(SHORT_RUN.saturating_sub(start.elapsed()).min(REOPEN_PAUSE));
                 continue;

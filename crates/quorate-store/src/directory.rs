@@ -175,16 +175,16 @@ impl Directory {
         self.flag_file.sync_data()
     }
 
-    /// Keeps the first damage found while the store is open. Unless that is only an error of the
-    /// disk, it tells the next open to salvage.
+    /// Keeps the first damage found while the store is open. Any that is a loss tells the next open
+    /// to salvage.
     pub fn report(&self, damage: &Damaged) {
         if self.damage.set(damage.clone()).is_ok() {
             tracing::error!(%damage);
-            if !matches!(damage, Damaged::Unread(_))
-                && let Err(error) = self.raise_flag()
-            {
-                tracing::error!(%error, "can't raise the store's damage flag");
-            }
+        }
+        if matches!(damage, Damaged::Store(_))
+            && let Err(error) = self.raise_flag()
+        {
+            tracing::error!(%error, "can't raise the store's damage flag");
         }
     }
 

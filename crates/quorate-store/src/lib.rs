@@ -199,7 +199,7 @@ impl Reader {
     /// that of [single records](WriteStore::unreadable_tops). Cheap to poll.
     ///
     /// To repair it, drop the store and open it again: that salvages the rest, and sets
-    /// [`Opened::damaged`]. After [`Damaged::Unread`] it has nothing to salvage.
+    /// [`Opened::damaged`]. After [`Damaged::Unread`] or [`Damaged::Derived`] it may have nothing to salvage.
     pub fn damage(&self) -> Option<Damaged> {
         self.directory.damage()
     }
@@ -216,7 +216,9 @@ impl Reader {
     }
 
     fn watch<T>(&self, result: Result<T, Damaged>) -> Result<T, Damaged> {
-        if let Err(damage @ (Damaged::Store(_) | Damaged::Unread(_))) = &result {
+        if let Err(damage) = &result
+            && !matches!(damage, Damaged::Record(_))
+        {
             self.directory.report(damage);
         }
         result

@@ -210,7 +210,9 @@ impl Segment {
             Some(entries) => entries,
             None => {
                 let layout = self.layout();
-                let Poll::Ready(bytes) = self.try_read(layout.chunks(&range))? else {
+                let Poll::Ready(bytes) =
+                    self.try_read(layout.chunks(&range)).map_err(in_summary)?
+                else {
                     return Ok(Poll::Pending);
                 };
                 self.decode(&bytes, layout, range.clone())?
@@ -251,7 +253,8 @@ impl Segment {
 
     /// Reads `range` from a summary that has this layout.
     pub fn read_summary(&self, layout: Layout, range: Range<usize>) -> Result<Vec<Entry>, Damaged> {
-        self.decode(&self.read(layout.chunks(&range), Vec::new())?, layout, range)
+        let bytes = self.read(layout.chunks(&range), Vec::new()).map_err(in_summary)?;
+        self.decode(&bytes, layout, range)
     }
 
     /// Takes `range` from the bytes of its chunks.
@@ -263,7 +266,7 @@ impl Segment {
     ) -> Result<Vec<Entry>, Damaged> {
         let start = layout.chunks(&range).start;
         let entries = summary::decode(bytes, self.name.seed(start), layout.form);
-        let mut entries = entries.ok_or_else(|| self.bad_checksum(start))?;
+        let mut entries = entries.ok_or_else(|| in_summary(self.bad_checksum(start)))?;
         entries.drain(..range.start % CHUNK);
         entries.truncate(range.len());
         Ok(entries)
@@ -475,6 +478,14 @@ impl Segment {
 
     pub fn bad_checksum(&self, offset: u64) -> Damaged {
         Damaged::Store(format!("{} at {offset}: bad checksum", self.name))
+    }
+}
+
+/// Wrong or missing bytes of a summary are no loss, since the next open rebuilds it from the frames.
+fn in_summary(damage: Damaged) -> Damaged {
+    match damage {
+        Damaged::Store(cause) => Damaged::Derived(cause),
+        other => other,
     }
 }
 

@@ -190,6 +190,46 @@ fn two_bad_records_of_one_commit_are_not_taken_for_one() {
 }
 
 #[test]
+fn a_summary_that_goes_bad_in_service_costs_nothing() {
+    let (image, model) = filled();
+    let (name, bytes) = image.data_files().next().unwrap();
+    let at = bytes.len() as u64 - 200;
+    for is_cut in [false, true] {
+        let dir = image.restore();
+        let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
+        let store = quorate_store::open(&dir, scrubbing).unwrap();
+        let file = File::options().write(true).open(dir.path().join(name)).unwrap();
+        if is_cut { file.set_len(at) } else { file.write_all_at(b"rot", at) }.unwrap();
+        eventually(|| store.reader.damage().is_some());
+        drop(store);
+        assert_eq!(check_honest(dir.path(), &model), None);
+    }
+}
+
+#[test]
+fn a_bad_summary_hides_no_later_loss() {
+    let (image, _) = filled();
+    let dir = image.restore();
+    let mut store = open(dir.path());
+    store.writer.commit(&puts(&mut Author::default(), [200], 10), || Ok(())).unwrap();
+    let image = Image::of(dir.path());
+    let cut = |name, length| {
+        let file = File::options().write(true).open(dir.path().join(name)).unwrap();
+        file.set_len(length as u64).unwrap();
+    };
+    let (oldest, bytes) = image.data_files().next().unwrap();
+    cut(oldest, bytes.len() - 200);
+    let wanted = [(crate::author::NAMESPACE, Default::default())].into();
+    eventually(|| store.reader.try_entries(&wanted, 0, usize::MAX).is_err());
+    // The next open would take this for a torn write.
+    let (key, (newest, bytes)) = (crate::author::key(200), image.data_files().last().unwrap());
+    cut(newest, memchr::memmem::find(bytes, &key.id.0).unwrap());
+    store.reader.write(&key).unwrap_err();
+    drop(store);
+    assert_eq!(Image::of(dir.path()).0[image.format_file()][0], b'!');
+}
+
+#[test]
 fn the_scrub_finds_a_bad_summary_and_the_next_open_honours_it() {
     let (image, model) = filled();
     let dir = image.restore();
@@ -199,9 +239,9 @@ fn the_scrub_finds_a_bad_summary_and_the_next_open_honours_it() {
     let (name, bytes) = image.data_files().next().unwrap();
     let value = bytes.windows(200).position(|window| window == [3; 200]).unwrap();
     let file = File::options().write(true).open(dir.path().join(name)).unwrap();
-    for at in [bytes.len() - 200, value + 9] {
-        file.write_all_at(b"rot", at as u64).unwrap();
-    }
+    // With one bad record, the frames would still give the whole summary.
+    file.write_all_at(&[0; 500], value as u64 + 9).unwrap();
+    file.write_all_at(b"rot", bytes.len() as u64 - 200).unwrap();
     eventually(|| store.reader.damage().is_some());
     // A commit clears only the damage that was there at the open.
     store.writer.commit(&Commit::default(), || Ok(())).unwrap();
