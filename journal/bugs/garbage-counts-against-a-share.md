@@ -18,7 +18,7 @@ After a burst to the share, overwrites stopped every transaction.
 
 **The cost.** A count visits every segment. It runs at each step of upkeep, and when the free space has changed by an eighth of a segment. It is an estimate, good to about a segment.
 
-**What is left.** Garbage may fill the part that is kept for neighbours, whose writes then depend on compaction. While a namespace overwrote at its share, the tester saw 47 of about 265 new keys of its neighbour refused, most for a full disk. After this fix 20 of 280 were. Nothing was tried for that, which needs overwrites to wait for compaction. `known_issue_overwrites_that_outrun_compaction_take_a_neighbours_room` shows it.
+**What it left.** Garbage could fill the part that is kept for neighbours. [A later fix](garbage-takes-a-neighbours-room.md) ended that.
 
 **Tests.** `garbage_takes_nothing_from_a_share_or_from_its_overdraft`, and `deletes_give_a_namespace_at_its_share_room_again` on real processes. The mutant is `garbage-counts-against-a-share`.
 Both failed without the fix. The tester's four scripts then passed three times each, and their controls once. After 715 deletes, 725 new keys fitted.

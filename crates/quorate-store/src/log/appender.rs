@@ -8,7 +8,7 @@ use std::sync::Arc;
 use quorate_protocol::storage::{Commit, Storage};
 use rustix::io::Errno;
 
-use super::budget::Pressure;
+use super::budget::{self, Pressure};
 use super::dropper::Orders;
 use super::frame::{Checkpoint, Frame, Meta};
 use super::index::{MAX_OFFSET, MAX_SEGMENTS};
@@ -203,7 +203,7 @@ impl Appender {
 
     fn count_garbage(&mut self) {
         let spare = if self.room.has_spare { self.segment_bytes } else { 0 };
-        self.garbage = self.state.segments.read().garbage_bytes() + spare;
+        self.garbage = budget::garbage_bytes(&self.state) + spare;
         self.free_at_count = self.room.free;
     }
 
@@ -241,6 +241,10 @@ impl Appender {
         // A count visits every segment, which is too much for each commit.
         if self.room.free.abs_diff(self.free_at_count) > self.segment_bytes / 8 {
             self.count_garbage();
+        }
+        // Writes wait for the garbage that is reported.
+        if is_stuck && self.room.pressure() >= Pressure::Low {
+            self.garbage = 0;
         }
         let mut space = self.state.space.lock();
         space.garbage_bytes = self.garbage;

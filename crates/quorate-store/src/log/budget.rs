@@ -17,6 +17,8 @@ const DUE: f64 = 1.36;
 const OVERDUE: f64 = 1.38;
 /// How many bytes must stay free for each byte of slack.
 const FREE_PER_SLACK: u64 = 3;
+/// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
+pub const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
 
 /// How badly compaction is needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,15 @@ pub enum Pressure {
     Full,
     /// Essential commits are running out of their part of the reserve.
     Critical,
+}
+
+/// About how much compaction would free before the disk is full. Thinner garbage stays until then.
+pub fn garbage_bytes(state: &State) -> u64 {
+    let segments = state.segments.read();
+    let each = segments.order.iter().map(|it| (it.garbage_bytes(), it.disk_bytes()));
+    let thick =
+        each.filter(|(garbage, all)| garbage * 100 >= all * (100 - MAX_LIVE_PERCENT_WHEN_LOW));
+    thick.map(|(garbage, _)| garbage).sum()
 }
 
 /// The pressure from the log's budget alone, on a disk that has `free` bytes.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use quorate_protocol::storage::Storage;
 
 use super::appender::{Appender, MAX_IDLE_BUFFER};
-use super::budget::{self, Pressure};
+use super::budget::{self, MAX_LIVE_PERCENT_WHEN_LOW, Pressure};
 use super::frame::{Frame, Meta};
 use super::retention::Scope;
 use super::room::Claim;
@@ -24,9 +24,7 @@ use crate::name::SPARE;
 
 /// A fuller segment is not worth moving. A checkpoint alone can be an eighth of one.
 const MAX_LIVE_PERCENT: u64 = 80;
-/// On a disk that is nearly full, a segment is worth moving if at most this much of its records is.
-const MAX_LIVE_PERCENT_WHEN_LOW: u64 = 95;
-/// The same, once commits are being refused.
+/// Like [`MAX_LIVE_PERCENT_WHEN_LOW`], once commits are being refused.
 const MAX_LIVE_PERCENT_WHEN_FULL: u64 = 98;
 /// The same, of its whole length. The rest is then more than the headers of its frames.
 const MAX_LENGTH_PERCENT_WHEN_FULL: u64 = 90;

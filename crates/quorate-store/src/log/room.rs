@@ -264,6 +264,11 @@ impl Room {
         self.held < self.floor(Claim::Ordinary)
     }
 
+    /// Whether the disk is nearly full.
+    fn is_low(&self) -> bool {
+        self.free < self.for_compaction.max(self.for_essentials / 4)
+    }
+
     /// Whether ordinary commits have no room, as of the last [`Room::survey`].
     pub fn is_full(&self) -> bool {
         self.is_short() || (self.free < self.margin() && !self.has_spare)
@@ -280,17 +285,26 @@ impl Room {
             Pressure::Critical
         } else if self.has_refused || self.is_full() {
             Pressure::Full
-        } else if self.free < self.for_compaction {
+        } else if self.is_low() {
             Pressure::Low
         } else {
             Pressure::None
         }
     }
 
-    /// Refills the reserve if it can, and learns how much else is free.
+    /// Refills the reserve if it can, and learns how much else is free. The last free space is for commits, so
+    /// the spare then makes way, and compaction pays for what it has moved from its own part.
     pub fn survey(&mut self) {
         _ = self.refill();
         self.measure();
+        if self.is_low() {
+            self.drop_spare();
+            let kept = self.floor(Claim::Ordinary).max(self.with_headroom).next_multiple_of(PAGE);
+            if self.held > kept {
+                _ = self.shrink_to(kept);
+            }
+            self.measure();
+        }
     }
 
     fn measure(&mut self) {

@@ -87,10 +87,6 @@ impl Segments {
         self.order.iter().map(|segment| segment.disk_bytes()).sum()
     }
 
-    pub fn garbage_bytes(&self) -> u64 {
-        self.order.iter().map(|segment| segment.garbage_bytes()).sum()
-    }
-
     /// The place in the feed of a current record.
     pub fn position(&self, location: Location) -> Position {
         let segment = self.at(location);

@@ -262,6 +262,45 @@ fn overwrite_four_fifths(keys: u64, load: Load, length: usize) {
 }
 
 #[test]
+fn only_garbage_that_compaction_would_take_is_reported() {
+    let (dir, author) = (tempfile::tempdir().unwrap(), Author::default());
+    let garbage_after = |keys: Vec<u64>| {
+        let mut store = open_with_small_segments(dir.path());
+        for keys in keys.chunks(10) {
+            store.writer.commit(&writes(&author, keys.iter().copied(), 300), || Ok(())).unwrap();
+        }
+        drop(store);
+        open_with_small_segments(dir.path()).reader.space().garbage_bytes
+    };
+    assert_eq!(garbage_after((0..2000).chain((0..1800).step_by(59)).collect()), 0);
+    assert!(garbage_after((0..2000).step_by(10).collect()) > 200 * 300);
+}
+
+/// Or else a replica would refuse new keys whenever a segment is half moved.
+#[test]
+fn compaction_on_a_nearly_full_disk_leaves_the_free_space_to_commits() {
+    const SEGMENT: u64 = 2 << 20;
+    on_a_small_disk("size=32m", |disk| {
+        let (author, options) =
+            (Author::default(), Options { min_segment_bytes: SEGMENT, ..options() });
+        let mut store = quorate_store::open(disk.join("store"), options.clone()).unwrap();
+        for keys in Vec::from_iter((0..2000).chain((0..2000).step_by(10))).chunks(10) {
+            store.writer.commit(&writes(&author, keys.iter().copied(), 8000), || Ok(())).unwrap();
+        }
+        drop(store);
+        let store = quorate_store::open(disk.join("store"), options).unwrap();
+        let space = || store.reader.space();
+        let ballast = File::create(disk.join("ballast")).unwrap();
+        let before = space();
+        fallocate(ballast, FallocateFlags::empty(), 0, before.free_bytes - SEGMENT / 2).unwrap();
+        let end = store.reader.feed_end();
+        while store.reader.feed_end() < end + 600 {
+            assert!(space().free_bytes > SEGMENT / 4, "{:?}", space());
+        }
+    });
+}
+
+#[test]
 fn deletes_get_a_store_out_of_a_disk_that_it_filled() {
     on_a_small_disk("size=4m", |disk| {
         let (dir, mut author) = (disk.join("store"), Author::default());

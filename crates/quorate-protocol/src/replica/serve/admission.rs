@@ -34,6 +34,10 @@ pub(super) struct Admissions {
     turned_away: BTreeMap<Namespace, (Micros, u64)>,
 }
 
+fn size_of_batch(batch: &HashedBatch) -> u64 {
+    batch.writes().iter().map(|write| size(write.ciphertext().len())).sum()
+}
+
 impl<S: Storage> Replica<S> {
     /// The store's room once all that is staged is on the disk.
     fn room(&self) -> Room {
@@ -74,6 +78,23 @@ impl<S: Storage> Replica<S> {
         if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
     }
 
+    fn awaits_compaction(&self, namespace: &Namespace, bytes: u64, part: u64) -> bool {
+        let is_shared = self.serving.admissions.borrow().is_shared;
+        is_shared && self.room().awaits_compaction(self.used(namespace), bytes, part)
+    }
+
+    /// Deletes need not wait, since they make room. Nor need identity writes, since reads wait for them.
+    pub(super) fn outruns_compaction(&self, batch: &HashedBatch) -> bool {
+        let can_wait =
+            |it: &HashedWrite| it.header().inherited_origin.is_none() && !self.change(it).frees();
+        self.awaits_compaction(&batch.writer().namespace, size_of_batch(batch), 1)
+            && batch.writes().iter().any(can_wait)
+    }
+
+    fn change(&self, write: &HashedWrite) -> Change {
+        Change::of(self.store.size(write.key()), size(write.ciphertext().len()))
+    }
+
     /// Tells a writer whether its namespace is short of room, if that is news to its session.
     pub(super) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
         let shortage = self.occupancy(namespace).warning();
@@ -93,24 +114,23 @@ impl<S: Storage> Replica<S> {
     ) -> Result<(), Refusal> {
         let namespace = batch.writer().namespace;
         let mut occupancy = self.occupancy(namespace);
-        let bytes = batch.writes().iter().map(|write| size(write.ciphertext().len())).sum();
+        let bytes = size_of_batch(batch);
         self.check_pace(bytes, 1)?;
         if occupancy.shortage(bytes).is_none() {
             return Ok(());
         }
         let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
-        let overdrafts = &mut self.serving.admissions.get_mut().overdrafts;
+        let overdrafts = &mut self.serving.admissions.borrow_mut().overdrafts;
         overdrafts.give_back(namespace, used, occupancy.room);
         for (at, verdict) in verdicts.iter_mut().enumerate().filter(|(_, it)| it.is_ok()) {
             let write = &batch.writes()[at];
             let bytes = size(write.ciphertext().len());
-            let change = Change::of(self.store.size(write.key()), bytes);
             let source = match write.header().inherited_origin {
                 Some(_) => Source::Identity,
                 None if essential.contains(at) => Source::Essential,
                 None => Source::Caller,
             };
-            match overdrafts.draw(&occupancy, (change, source, bytes), least) {
+            match overdrafts.draw(&occupancy, (self.change(write), source, bytes), least) {
                 Ok(()) => occupancy.add(bytes),
                 Err(why) => *verdict = Err(why),
             }
@@ -125,12 +145,17 @@ impl<S: Storage> Replica<S> {
         if !self.staging.is_disk_full() && self.check_pace(bytes, 2).is_err() {
             return false;
         }
+        if source == Source::Repair
+            && self.awaits_compaction(&namespace, bytes, 2)
+            && !self.change(write).frees()
+        {
+            return false;
+        }
         let occupancy =
             Occupancy { namespace, used: 0, quota: None, must_share: false, room: self.room() };
         let mut admissions = self.serving.admissions.borrow_mut();
         let mut draw = || {
-            let change = Change::of(self.store.size(write.key()), bytes);
-            admissions.overdrafts.draw(&occupancy, (change, source, bytes), 0).is_ok()
+            admissions.overdrafts.draw(&occupancy, (self.change(write), source, bytes), 0).is_ok()
         };
         let has_room = !self.staging.is_disk_full() && (bytes <= occupancy.room.free || draw());
         if has_room {

@@ -77,7 +77,12 @@ impl Serving {
     }
 
     pub(crate) fn next_wake(&self) -> Micros {
-        let parts = [self.inbound.next_wake(), self.lists.next_wake(), self.audits.next_wake()];
+        let parts = [
+            self.inbound.next_wake(),
+            self.lists.next_wake(),
+            self.audits.next_wake(),
+            self.writes.next_wake(),
+        ];
         parts.into_iter().fold(self.cold.next_wake(), Micros::min)
     }
 }
@@ -90,6 +95,7 @@ impl<S: Storage> Replica<S> {
         self.answer_queries();
         self.poll_lists();
         self.poll_audits();
+        self.stage_deferred();
         if self.commit_due() <= self.now.steady {
             self.stage_unchecked();
         }

@@ -1,6 +1,7 @@
 //! Decides which records a namespace may still store, once it is at its quota or its share, or the disk is full.
 //! A namespace that has neighbours and no quota is at its *share* when it holds [`SHARE`] times the free space.
 //! Garbage counts as free for a share, since the store may put off compaction until the disk is nearly full.
+//! Writes that outrun compaction there wait for it, so that the last free space stays for their neighbours.
 //!
 //! Such a namespace is *full*. Its clients are told before they sign a write that grows a record, so
 //! little is left to refuse. But what was signed just before must still be stored everywhere, or reads
@@ -61,6 +62,10 @@ impl Change {
             _ => Self::Grows,
         }
     }
+
+    pub(super) fn frees(self) -> bool {
+        matches!(self, Self::Shrinks | Self::Halves)
+    }
 }
 
 /// What a write is for. A writer that lies about it uses up only its own namespace's overdraft.
@@ -95,9 +100,18 @@ impl Room {
         Self { free: if is_full { 0 } else { free_bytes }, garbage, reserve_left, reserve_size }
     }
 
-    /// What current records leave of the disk. Overwrites and compaction don't change it.
+    /// What current records leave of the disk. Overwrites and compaction hardly change it.
     fn unused(self) -> u64 {
         self.free + self.garbage
+    }
+
+    /// Whether `bytes` more, of a namespace that holds `used`, should wait for compaction. They must leave
+    /// some space free for smaller namespaces, or one in `part` of that.
+    pub(super) fn awaits_compaction(self, used: u64, bytes: u64, part: u64) -> bool {
+        let kept = (used / SHARE).min(self.unused() / 2).min(self.reserve_size / 8) / part;
+        // Compaction may rest once a quarter of the reserve's size is free.
+        let wanted = (kept + bytes).min(self.reserve_size / 4);
+        self.free < wanted && wanted <= self.unused()
     }
 
     /// Whether `bytes` more leave at least one in `part` of the reserve.

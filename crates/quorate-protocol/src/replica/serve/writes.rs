@@ -14,7 +14,20 @@ use crate::replica::log::staging::Charge;
 use crate::replica::session::budget::{Account, Budget, Level};
 use crate::replica::{Outcome, Replica, SessionId};
 use crate::storage::{Storage, size};
+use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::wire::{Denial, Refusal, Reply, RequestId, Voted};
+
+/// How often batches that wait for compaction look for room, and for how long before they are refused.
+const RECHECK: Micros = 10 * MILLISECOND;
+const MAX_DEFERRAL: Micros = 2 * SECOND;
+
+/// A batch whose signature is good.
+struct Checked {
+    charge: Charge,
+    batch: CheckedBatch,
+    essential: Bitmap,
+    since: Micros,
+}
 
 /// The batches that wait for the disk.
 #[derive(Default)]
@@ -22,10 +35,18 @@ pub(crate) struct Writes {
     /// Their signatures are checked together, just before the next commit. Each has its [`Batch::essential`].
     unchecked: Vec<(Charge, HashedBatch, Bitmap)>,
     unchecked_bytes: usize,
+    /// Those that wait for compaction, oldest first.
+    deferred: Vec<Checked>,
+    deferred_bytes: usize,
+    recheck_at: Micros,
     budget: Budget,
 }
 
 impl Writes {
+    pub(super) fn next_wake(&self) -> Micros {
+        if self.deferred.is_empty() { Micros::MAX } else { self.recheck_at }
+    }
+
     /// Gives back the room of batches that no longer wait.
     pub(crate) fn release(&mut self, charges: &[Charge]) {
         charges.iter().for_each(|charge| self.budget.release(charge.account, charge.bytes));
@@ -41,7 +62,7 @@ impl<S: Storage> Replica<S> {
     /// Those that count against its bound. Every commit can hold the ledgers of all namespaces, so they could
     /// keep clients out for good.
     fn bounded_bytes(&self) -> usize {
-        self.staged_bytes() - self.staging.ledger_bytes()
+        self.staged_bytes() + self.serving.writes.deferred_bytes - self.staging.ledger_bytes()
     }
 
     /// Whether there is room to stage anything at all. Clients alone can't use it up.
@@ -93,15 +114,45 @@ impl<S: Storage> Replica<S> {
         let claims = batches.iter().map(|(_, batch, _)| batch.claim(&self.state.map.cluster));
         let verdicts = Claim::check_all(claims.collect(), &mut self.rng);
         for ((charge, batch, essential), is_signed) in batches.into_iter().zip(verdicts) {
-            let outcome = match is_signed {
-                true => self.stage_batch(charge, Arc::new(Verified(batch)), essential),
-                false => Err(Denial::Violation.into()),
-            };
-            if outcome.is_err() {
-                self.serving.writes.release(&[charge]);
+            if is_signed {
+                let (batch, since) = (Arc::new(Verified(batch)), self.now.steady);
+                self.stage_or_defer(Checked { charge, batch, essential, since });
+            } else {
+                self.conclude_batch(charge, Err(Denial::Violation.into()));
             }
-            self.conclude(charge.account.session, charge.request, outcome);
         }
+    }
+
+    pub(super) fn stage_deferred(&mut self) {
+        if self.serving.writes.next_wake() <= self.now.steady {
+            self.serving.writes.deferred_bytes = 0;
+            for checked in std::mem::take(&mut self.serving.writes.deferred) {
+                self.stage_or_defer(checked);
+            }
+        }
+    }
+
+    fn stage_or_defer(&mut self, checked: Checked) {
+        let (now, charge) = (self.now.steady, checked.charge);
+        if !self.outruns_compaction(&checked.batch) {
+            self.staging.hurry();
+            let outcome = self.stage_batch(charge, checked.batch, checked.essential);
+            self.conclude_batch(charge, outcome);
+        } else if now >= checked.since + MAX_DEFERRAL {
+            self.conclude_batch(charge, Err(Refusal::Overloaded.into()));
+        } else {
+            let writes = &mut self.serving.writes;
+            writes.recheck_at = writes.next_wake().min(now + RECHECK);
+            writes.deferred_bytes += charge.bytes;
+            writes.deferred.push(checked);
+        }
+    }
+
+    fn conclude_batch(&mut self, charge: Charge, outcome: Outcome) {
+        if outcome.is_err() {
+            self.serving.writes.release(&[charge]);
+        }
+        self.conclude(charge.account.session, charge.request, outcome);
     }
 
     /// The map and the era may have changed since the batch arrived, so it is judged only here.

@@ -125,8 +125,7 @@ fn a_lone_namespace_decides_a_burst_of_over_half_the_reserve_and_can_still_delet
 
 /// Compaction frees nothing meanwhile, as when it has fallen behind.
 #[test]
-#[should_panic(expected = "the neighbour has no room")]
-fn known_issue_overwrites_that_outrun_compaction_take_a_neighbours_room() {
+fn overwrites_that_outrun_compaction_wait_and_leave_a_neighbour_room() {
     let mut group = group();
     let (neighbour, writer) = (group.writer(1), group.writer(2));
     store(&mut group, &neighbour, 0..4, 0..1);
@@ -134,12 +133,31 @@ fn known_issue_overwrites_that_outrun_compaction_take_a_neighbours_room() {
     group.run(2 * SECOND);
     let mut space = Space { is_full: false, free_bytes: 10 * size(VALUE), ..FULL };
     group.disks[0].set_space(space);
+    let mut waiting = Vec::new();
     for key in 0..10 {
-        if write(&mut group, &writer, 0, item(key, 2, VALUE)).is_ok() {
+        let caller = writer.call(&mut group, 0);
+        group.send(caller, writer.write(item(key, 2, VALUE)));
+        group.run(2 * MILLISECOND);
+        if group.answers(caller).is_empty() {
+            waiting.push(caller);
+        } else {
             space.free_bytes -= size(VALUE);
             space.garbage_bytes += size(VALUE);
             group.disks[0].set_space(space);
         }
     }
     assert_eq!(shortage(&mut group, 0), None, "the neighbour has no room");
+    assert_eq!(write(&mut group, &neighbour, 0, item(1, 1, VALUE)), Ok(()));
+    assert_eq!(write(&mut group, &writer, 0, item(21, 2, TOMBSTONE)), Ok(()));
+    group.run(3 * SECOND);
+    let answers = group.answers(waiting[0]);
+    assert!(matches!(answers[..], [Reply::Refused { why: Refusal::Overloaded, .. }]));
+
+    // Nothing waits for garbage that compaction has given up on.
+    group.send(waiting[0], writer.write(item(22, 2, VALUE)));
+    group.run(100 * MILLISECOND);
+    assert_eq!(group.answers(waiting[0]), []);
+    group.disks[0].set_space(Space { garbage_bytes: 0, ..space });
+    group.run(15 * MILLISECOND);
+    assert!(writes::is_vote(&group.answers(waiting[0])[0]));
 }
