@@ -95,6 +95,10 @@ def segments(cluster: Cluster) -> set[Path]:
     return {file for replica in cluster.replicas for file in replica.data_dir.glob("*.log")}
 
 
+def formats(cluster: Cluster) -> set[Path]:
+    return {file for replica in cluster.replicas for file in replica.data_dir.glob("format-*")}
+
+
 def fill(cluster: Cluster, tenant: Tenant) -> None:
     for name in ["kept", "revoked", "dropped"]:
         cluster.issue(name, OWNER)
@@ -159,10 +163,14 @@ def main() -> None:
             if args.mid_rotation:
                 interrupt_rotation(cluster)
             jam(cluster, tenant)
-        old_segments = segments(cluster)
+        old_segments, old_formats = segments(cluster), formats(cluster)
+        newest = {file for replica in cluster.replicas for file in replica.segments()[-1:]}
         with running(binaries, root, *OPTIONS) as cluster:
             took = wait_until("updates work", lambda: updates_work(cluster), RECOVERY_LIMIT)
             print(f"updates worked {took:.1f} s after the upgrade")
+            # A store whose format has not changed goes on appending to its newest segment.
+            if formats(cluster) == old_formats:
+                old_segments -= newest
             check_refused(cluster, earlier)
             tenant.check(cluster, "after the upgrade")
             restore(cluster, "again")
