@@ -31,10 +31,11 @@ def count(files: dict[Path, bytes], sample: bytes) -> int:
 
 
 def choose_samples(victims: list[Replica], draw: random.Random) -> list[bytes]:
-    """Bytes that each victim has exactly once can only be part of a record."""
+    """Bytes that each victim has exactly once are part of a record, or of a segment's summary."""
     disks = [contents(victim) for victim in victims]
     oldest = disks[0][min(disks[0])]
-    starts = draw.sample(range(0, len(oldest), VALUE_BYTES * 2), FLIPS)
+    # The summary is at the end, and takes about a hundredth.
+    starts = draw.sample(range(0, len(oldest) * 9 // 10, VALUE_BYTES * 2), FLIPS)
     samples = [oldest[at : at + SAMPLE_BYTES] for at in starts]
     return [it for it in samples if all(count(files, it) == 1 for files in disks)]
 
