@@ -156,6 +156,21 @@ mod tests {
         assert!(settle(Window::of_updates(0), 100, 25) >= 2500);
     }
 
+    /// K36. The group serves ten operations a millisecond, and other clients keep thousands in flight.
+    #[test]
+    fn known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate() {
+        for (others, most_a_second) in [(4096, 650), (16_384, 170)] {
+            let (mut window, mut now, mut keys) = (Window::of_updates(0), 0, 0);
+            window.fastest = MILLISECOND;
+            for _ in 0..200 {
+                let (began, size) = (now, window.size() as u64);
+                (now, keys) = (now + (others + size) * MILLISECOND / 10, keys + size);
+                (0..size).for_each(|_| window.ended(began, now, 0));
+            }
+            assert!(keys * 1000 * MILLISECOND / now < most_a_second, "{keys} keys in {now} us");
+        }
+    }
+
     #[test]
     fn a_queue_that_others_keep_does_not_starve_a_rotation() {
         for queued_ms in [20, 100, 1000] {
