@@ -19,6 +19,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 |---|---|---|---|
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
+| K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-protocol/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
@@ -45,7 +46,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
 - In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
-- K36: A rotation on an overloaded machine twice outlasted the check's 90 s. It was [slow, and probably not stuck](bugs/rotation-outlasts-the-check.md).
+- On busy cores, pipelined payments to one merchant failed in two of four runs with no fault, and in one of them some ended as unknown. After a salvage of disks of 0.1.0, gets failed for over a minute. [Testers' scripts](suites-after-the-fixes-of-0.4.1.md) showed both.
 
 ## Limits that stay
 
@@ -90,7 +91,7 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
 - After many failed ballots, a call's [pause before a retry](stalled-seeds.md#slow-calls-under-tiny-tables) can pass its deadline, and hold up its client's next call of that key.
-- The stage `quotas` once ended with an honest replica that did not vote. The stage `storm` has not run since [its fix](bugs/lost-disks-wait-beside-merging-liars.md).
+- The stage `quotas` once ended with an honest replica that did not vote. That [has not recurred](suites-after-the-fixes-of-0.4.1.md) in 96 runs.
 - At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - `cluster restore` has no offline form.
 - A replica once exited when a commit found no space on a full Btrfs disk.
