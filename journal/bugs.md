@@ -32,7 +32,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
-| Two stalled seeds | After a drain, one member's horizon can hold its peers' watermarks back beside a silent liar. With a member dead, a damaged record whose next write is unfinished can block its key, and `status` then wrongly asks for a writer | Seeds 10092835 and 10080736 on f9761dba, but no test | Nothing: [stalled-seeds](stalled-seeds.md#a-larger-sweep) |
+| Stalled seeds | After a drain, one member's horizon can hold its peers' watermarks back beside a silent liar. With a member dead, a damaged record whose next write is unfinished can block its key, and `status` then wrongly asks for a writer. Two stalls after a restore have not been traced | Seeds 10092835 and 10080736 on f9761dba, and 10091610 and 10096869 with `--eras`, but no test | Nothing: [stalled-seeds](stalled-seeds.md#a-larger-sweep) |
 | Clock behind a copy | After a restore, a server whose clock is behind the time of one copy can hold its watermark back until that time, if f others are faulty. A revocation or rotation then waits | [known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back](../crates/quorate-lab/src/sim/directed/restores.rs) | [one-copys-horizon-hides-absent-keys](bugs/one-copys-horizon-hides-absent-keys.md) |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Refused pipelines | In a full namespace, refused writes of one key that differ take a round each, and their connection's later replies wait | [known_issue_refused_writes_that_differ_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |

@@ -92,7 +92,7 @@ Eleven of the 13 mutants in `mutants/successors.toml` were applied to the source
 
 ## A larger sweep
 
-Of the first 75,000 seeds from 10000000 on f9761dba, four failed, and seven of 18,000 with `--eras`. The two that failed a check of safety were the simulator's own faults.
+Of the first 93,000 seeds from 10000000 on f9761dba, six failed, and ten of 23,000 with `--eras`. The two that failed a check of safety were the simulator's own faults.
 
 | Seeds | Cause | Fix | Directed test |
 |---|---|---|---|
@@ -105,6 +105,10 @@ Of the first 75,000 seeds from 10000000 on f9761dba, four failed, and seven of 1
 | 10086823 | No member had the header of a rival's write that was 3 s old | [Probably fixed](bugs/header-leaves-with-its-top.md). The seed passes, but its schedule may have changed | `update-outlives-its-rivals` |
 | 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | **None.** `status` asks for a writer, which can't help | None |
 | 10092835 | When a drain settled, one member and a liar came to show a horizon that the two others never took. Their watermarks stayed stuck, as `unverified`. A guess, not traced: it was the old group's, taken on the word of f+1 members and so with no certificate | **None** | None |
+| 10112611, 10114791, 10111231 | Not traced. The first two missed a deadline with room for one open write, and the third stalled after a restore | They pass now, perhaps only by a changed schedule | None |
+| 10091610, 10096869 | Not traced. After a restore, an era was never complete in the first, and a merge never ended in the second | **None** | None |
+
+With these fixes, 31000000..31003000 passed, and 30000000..30001000 with `--eras`. That is too few to show a lower rate.
 
 ### The other changes to the simulator
 
