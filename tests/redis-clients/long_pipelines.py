@@ -10,22 +10,53 @@ import threading
 import time
 import unittest
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import redis.asyncio
 
 MANIFEST = json.loads(Path(os.environ["MANIFEST"]).read_text())
 PORT = int(os.environ["GATEWAY_PORT"])
+PAUSE, TURN = 0.15, 0.003
+
+
+def read_threads(pid: int, name: str) -> Iterator[str]:
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            yield (task / name).read_text()
+
+
+def cpu_seconds(pid: int) -> float:
+    return sum(int(text.split()[0]) for text in read_threads(pid, "schedstat")) / 1e9
+
+
+def is_runnable(pid: int) -> bool:
+    return any(text.rpartition(") ")[2].startswith("R") for text in read_threads(pid, "stat"))
 
 
 def throttle(seconds: float) -> None:
-    """Leaves the cluster a quorum for a fiftieth of the time, in pauses that fail no command."""
-    end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        for which, duration in [(signal.SIGSTOP, 0.15), (signal.SIGCONT, 0.003)]:
-            for node in MANIFEST["nodes"][:2]:
-                os.kill(node["pid"], which)
-            time.sleep(duration)
+    """Leaves the cluster a quorum for a fiftieth of the time, in pauses that fail no command.
+
+    On a busy machine a replica can spend its whole turn waiting for a core, and ten such turns are
+    an outage. So one that has work keeps its turn until it has had a core for that long.
+    """
+    end, pids = time.monotonic() + seconds, [node["pid"] for node in MANIFEST["nodes"][:2]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    while True:
+        time.sleep(PAUSE)
+        owed = {pid: cpu_seconds(pid) + TURN for pid in pids}
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        if time.monotonic() >= end:
+            return
+        time.sleep(TURN)
+        while owed:
+            for pid in [it for it in owed if not is_runnable(it) or cpu_seconds(it) >= owed[it]]:
+                os.kill(pid, signal.SIGSTOP)
+                del owed[pid]
+            time.sleep(TURN / 10)
 
 
 class LongPipelines(unittest.IsolatedAsyncioTestCase):
