@@ -1,6 +1,6 @@
 //! The actions that one write serves, and the room for their replies.
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::{Annotated, Times};
@@ -12,6 +12,7 @@ use crate::budget::{Account, Reservation};
 use crate::effort::Effort;
 use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::reading::Reading;
+use crate::shortage::{Extent, Shortage};
 use crate::steps::Outcome;
 use crate::store::Failure;
 
@@ -40,6 +41,10 @@ pub(crate) struct Batch {
     /// Whether it writes even if it changes nothing.
     pub(crate) must_write: bool,
     pub(crate) reading: Option<Reading>,
+    /// Whether it ends with the first action that writes.
+    pub(crate) writes_once: bool,
+    /// It leaves out the actions that this refuses.
+    pub(crate) shortage: Option<Arc<Shortage>>,
     applied: Mutex<Applied>,
 }
 
@@ -48,6 +53,7 @@ struct Applied {
     room: Reservation,
     /// How many actions it still serves.
     most: usize,
+    sole_write: Option<(usize, Extent)>,
 }
 
 impl Batch {
@@ -58,8 +64,13 @@ impl Batch {
         reading: Option<Reading>,
         room: Reservation,
     ) -> Self {
-        let applied = Mutex::new(Applied { replies: Replies::new(), room, most: items.len() });
-        Self { items, judge, must_write, reading, applied }
+        let applied = Mutex::new(Applied {
+            replies: Replies::new(),
+            room,
+            most: items.len(),
+            sole_write: None,
+        });
+        Self { items, judge, must_write, reading, writes_once: false, shortage: None, applied }
     }
 
     /// The length of the largest value that an action stores.
@@ -71,6 +82,12 @@ impl Batch {
     /// Its steps then need neither the time nor the value that it found.
     pub(crate) fn can_share(&self) -> bool {
         self.items.iter().all(|item| matches!(item.action, Action::Apply(KeyAction::Invoke(_))))
+    }
+
+    /// Whether it needs no content. The actions behind a blind write do, if a shortage leaves that out.
+    pub(crate) fn is_blind(&self) -> bool {
+        let relied_on = if self.shortage.is_some() { self.items.len() } else { 1 };
+        self.items[..relied_on].iter().all(|item| item.action.is_blind())
     }
 
     /// Whether it may need the pages of a long list.
@@ -107,10 +124,11 @@ impl Batch {
 
     pub(crate) fn apply_to(&self, cell: &mut Cell, annotation: &mut Vec<u8>) -> bool {
         cell.times = self.reading.as_ref().map(Reading::now).or(cell.times);
-        let Applied { replies, room, most } = &mut *self.applied();
+        let Applied { replies, room, most, sole_write } = &mut *self.applied();
         let (mut items, before) = (&self.items[..*most], Cutoffs::decode(annotation));
         let found = items.iter().any(|item| item.action.returns_value()).then(|| cell.clone());
-        let is_blind = items[0].action.is_blind();
+        let is_blind = self.is_blind();
+        let shortage = self.shortage.as_ref().map(|it| (it, Extent::of(cell)));
         // A reply's size is known only once its action has changed the cell. So if one does not fit,
         // those before it run again.
         'run: loop {
@@ -119,6 +137,7 @@ impl Batch {
             let mut is_written = false;
             replies.clear();
             room.clear();
+            *sole_write = None;
             for Item { action, is_oldest, received, reach } in items {
                 if cell.doubted_deadline.is_some() {
                     // Another connection's batch has left it in the cell that they share.
@@ -128,7 +147,7 @@ impl Batch {
                 {
                     replies.push(Err(Failure::not_applied(SUPERSEDED)));
                     continue;
-                } else if is_blind && !is_written && !replies.is_empty() {
+                } else if is_blind && !is_written && !action.is_blind() {
                     // An overwrite is not shown the content, so the steps behind a refused one can't use it.
                     break;
                 }
@@ -141,7 +160,16 @@ impl Batch {
                     *most = replies.len();
                     break;
                 }
+                let undo = shortage.filter(|_| !action.is_read()).map(|it| (it, cell.clone()));
                 let reply = action.apply(cell);
+                if let Some(((shortage, found), before)) = undo
+                    && cell.is_written
+                    && shortage.refuses(found, Extent::of(cell))
+                {
+                    *cell = before;
+                    replies.push(Err(shortage.failure.clone()));
+                    continue;
+                }
                 if !room.grow(action.room_for(&reply), *is_oldest) {
                     items = &items[..replies.len()];
                     *cell = found.clone().expect("only a value needs room");
@@ -157,6 +185,10 @@ impl Batch {
                     let reach = reach.or(was_deleted.then_some(Reach::GivenUp));
                     reach.iter().for_each(|it| self.judge.raise(*received, *it, &mut cutoffs));
                 }
+                if is_written && self.writes_once {
+                    *sole_write = Some((replies.len() - 1, Extent::of(cell)));
+                    break;
+                }
                 // The next operation waits until a deadline is no longer in doubt.
                 if is_enough || cell.doubted_deadline.is_some() {
                     *most = replies.len();
@@ -166,6 +198,11 @@ impl Batch {
             *annotation = cutoffs.encode();
             return is_written || self.must_write && !is_blind;
         }
+    }
+
+    /// If it writes once: the place of the action that did, and what that left.
+    pub(crate) fn sole_write(&self) -> Option<(usize, Extent)> {
+        self.applied().sole_write
     }
 
     /// The replies of the actions that were last applied.
@@ -180,7 +217,7 @@ impl Batch {
 
     /// Takes the replies that it got at its key's home.
     pub(crate) fn adopt(&self, replies: Replies, room: Reservation) {
-        *self.applied() = Applied { most: replies.len(), replies, room };
+        *self.applied() = Applied { most: replies.len(), replies, room, sole_write: None };
     }
 
     /// Gives the reserved room to `account`, and returns the replies of the actions that were applied.

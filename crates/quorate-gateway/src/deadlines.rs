@@ -167,9 +167,19 @@ impl Deadlines {
         self.burst.long_since.filter(|_| self.is_timed_whole()).map_or(start, |at| at.min(start))
     }
 
-    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
+    /// Whether each reply before a step begins its timeout anew.
+    pub(crate) fn is_renewed(&self, id: StepId, step: &Step) -> bool {
         let is_held_back = self.held_back.contains(&id) && !self.is_timed_whole();
-        let is_renewed = is_held_back && !(step.may_write && self.may_be_given_up(step.arrived));
+        is_held_back && !(step.may_write && self.may_be_given_up(step.arrived))
+    }
+
+    /// Whether a long pipeline's last reply is half a timeout old, and the next would renew its timeouts.
+    pub(crate) fn has_been_silent(&self, now: Instant) -> bool {
+        self.is_long() && self.stopping_since.is_none() && self.replied + self.timeout / 2 <= now
+    }
+
+    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
+        let is_renewed = self.is_renewed(id, step);
         let replied = self.stopping_since.map_or(self.replied, |since| since.min(self.replied));
         let start = if is_renewed { step.arrived.max(replied) } else { step.arrived };
         start + self.timeout

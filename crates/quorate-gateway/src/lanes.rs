@@ -7,6 +7,7 @@ mod barriers;
 mod carries;
 mod mends;
 mod merges;
+mod quotas;
 mod waits;
 mod wide;
 
@@ -152,6 +153,7 @@ impl<S: Store> Lanes<S> {
             state,
             is_fenced,
             writes_alone: false,
+            shortage: None,
             provenance: None,
             found_bytes: 0,
             ticket,
@@ -237,6 +239,9 @@ impl<S: Store> Lanes<S> {
             let took = run.as_ref().map(|run| now - run.began);
             let is_put_off = self.is_put_off(method, took, &found);
             self.window.ended(method, took.filter(|_| !is_put_off));
+            if let (Some(took), Ok(Done::Reply(_))) = (took, &found) {
+                self.merges.sufficed(took + took / 4);
+            }
             match (run, found) {
                 (Some(_), _) if is_put_off => self.resume(Some(id)),
                 (Some(run), found) if self.merges.has(id) => self.end_merged(id, run, found, now),
@@ -288,8 +293,11 @@ impl<S: Store> Lanes<S> {
         let began = Instant::now();
         let hurried = began + self.deadlines.margin();
         let (room, mut wake) = (account.room(false), None::<Instant>);
+        let next_reply = self.next_reply(oldest_end, began);
         while let Some(mut id) = self.idle.pop_front() {
-            if matches!(self.steps[id].action, Action::Join) {
+            if id >= oldest_end && self.waits_for_renewal(id, next_reply, began) {
+                continue;
+            } else if matches!(self.steps[id].action, Action::Join) {
                 let Some(first) = self.join(id, hurried, room) else { continue };
                 id = first;
             } else if let Some(cause) = self.obstacle(id, hurried) {
@@ -318,6 +326,30 @@ impl<S: Store> Lanes<S> {
         }
         wake.into_iter().for_each(|at| self.alarm.ring_by(at + self.deadlines.margin()));
         self.window.synchronize();
+    }
+
+    /// When the oldest command is due, if it is running and has used half of its timeout.
+    fn next_reply(&self, oldest_end: StepId, now: Instant) -> Option<Instant> {
+        let is_slow = self.deadlines.has_been_silent(now);
+        (self.steps.ids().start..oldest_end).take_while(|_| is_slow).find_map(|id| {
+            match &self.steps[id].state {
+                State::Running(run) if now < run.due => Some(run.due),
+                _ => None,
+            }
+        })
+    }
+
+    /// Whether a step has little time left, and would get more from the `next_reply`. If so, it is put aside. To
+    /// hurry or refuse it would end the whole pipeline, although no command has timed out.
+    fn waits_for_renewal(&mut self, id: StepId, next_reply: Option<Instant>, now: Instant) -> bool {
+        let Some(due) = next_reply else { return false };
+        let waits = self.deadlines.is_renewed(id, &self.steps[id])
+            && self.limit(id) <= now + self.deadlines.timeout() / 2;
+        if waits {
+            self.alarm.ring_by(due);
+            self.waiting.push(id);
+        }
+        waits
     }
 
     /// Notes that a call's step is first in its lane. Returns the call's first step if it should start.
@@ -444,7 +476,7 @@ impl<S: Store> Lanes<S> {
             // Only an update serves commands on lists together with others.
             let is_alike = step.action.is_for_lists() == first.action.is_for_lists();
             if !can_ride
-                || first.writes_alone && !matches!(method, Method::Get | Method::Clock)
+                || !quotas::may_share(method, first, step)
                 || !is_alike && !matches!(method, Method::Update | Method::Clock)
                 || [first, step].iter().any(|it| it.action == Action::Join)
                 || self.obstacle(rider, hurried).is_some()
@@ -473,8 +505,9 @@ impl<S: Store> Lanes<S> {
                 received: step.received,
                 reach: self.reach(step),
             });
-            let new =
+            let mut new =
                 Batch::new(items.collect(), judge(), must_write, reading, account.reservation());
+            (new.writes_once, new.shortage) = (first.writes_alone, first.shortage.clone());
             batch.insert(Arc::new(new)).clone()
         };
         let operation = match method {
@@ -482,7 +515,10 @@ impl<S: Store> Lanes<S> {
             Method::Get => Operation::Get,
             Method::Clock => Operation::Clock,
             Method::Settle => Operation::Settle(make_batch()),
-            Method::Overwrite => Operation::Overwrite(make_batch()),
+            Method::Overwrite => match make_batch() {
+                batch if batch.is_blind() => Operation::Overwrite(batch),
+                batch => Operation::Update(batch),
+            },
             Method::Update => Operation::Update(make_batch()),
             Method::Call => {
                 let Join { call: kept, carried, .. } =
@@ -504,21 +540,23 @@ impl<S: Store> Lanes<S> {
                 Operation::Call(call, account.reservation())
             }
         };
+        let may_update =
+            matches!(&operation, Operation::Call(Call::Transact(it), _) if it.may_update());
         let counted = if self.may_renew(id) { Method::Call } else { method };
         let queue = self.queue.get_or_insert_with(|| self.store.queue());
         queue.push(id * METHODS + counted as u64, &first.key, operation, deadline);
         self.window.started(counted, size);
-        self.advance_in_line(id, last, method);
+        self.advance_in_line(id, last, method, may_update);
         self.steps[id].state =
             State::Running(Run { last, method, oldest_end, batch, began, due, deadline });
         due
     }
 
     /// Tells the gateway's line of an operation that serves a lane's steps from `first` to `last`.
-    fn advance_in_line(&mut self, first: StepId, last: StepId, method: Method) {
+    fn advance_in_line(&mut self, first: StepId, last: StepId, method: Method, may_update: bool) {
         if method == Method::Call {
             for id in first..self.joins[&first].end {
-                self.steps[id].ticket.iter_mut().for_each(|ticket| ticket.transact());
+                self.steps[id].ticket.iter_mut().for_each(|ticket| ticket.transact(may_update));
             }
         } else if !method.is_repeatable() {
             let mut next = Some(first);
@@ -595,17 +633,16 @@ impl<S: Store> Lanes<S> {
             self.deadlines.timed_out(self.steps.ids().end);
         }
         if self.steps[first].action == Action::Join {
-            self.merges.has_run_out |= is_overdue;
+            if is_overdue {
+                self.merges.ran_out(self.deadlines.margin());
+            }
             return self.end_call(first, Err(failure));
         }
         if failure.lacks_room && !failure.outcome_unknown && !is_overdue {
-            // Each step takes a round, so together they may need more than one timeout.
-            self.deadlines.hold_back(self.steps.ids().end);
-            if self.steps[first].writes_alone {
-                run.last = run.last.max(self.last_repeat(first));
-            } else if first < run.last {
-                return self.resume_singly(first, run.last);
-            }
+            let Some(last) = self.last_refused(first, &run, &failure) else {
+                return self.resume(Some(first));
+            };
+            run.last = last;
         }
         let step = &self.steps[first];
         if run.method == Method::Clock && step.action.is_read() && !is_overdue {
@@ -627,23 +664,6 @@ impl<S: Store> Lanes<S> {
             next = self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
         }
         self.resume(next);
-    }
-
-    /// Resumes a lane whose steps up to `last` were refused together, so that each fails only by itself.
-    fn resume_singly(&mut self, first: StepId, last: StepId) {
-        let mut next = Some(first);
-        while let Some(id) = next.filter(|id| *id <= last) {
-            (self.steps[id].writes_alone, next) = (true, self.steps[id].next);
-        }
-        self.resume(Some(first));
-    }
-
-    /// The last of the steps right behind `first` that were refused together with it, and do just the same.
-    /// Each would find the key as it did, and need as much room.
-    fn last_repeat(&self, first: StepId) -> StepId {
-        let Step { key, action, .. } = &self.steps[first];
-        let repeats = |it: &Step| it.writes_alone && it.key == *key && it.action.repeats(action);
-        self.steps.lane(first).take_while(|(_, it)| repeats(it)).last().map_or(first, |(id, _)| id)
     }
 
     /// Resumes a lane, and says whether the `TTL`s among the reads at its head are to read the time first.
@@ -674,10 +694,13 @@ impl<S: Store> Lanes<S> {
         let is_leaving = self.sender.leaving.is_cancelled();
         let end = |run: &Run| (if is_leaving { run.due } else { run.deadline }) + margin;
         for id in self.steps.ids() {
-            if matches!(&self.steps[id].state, State::Running(run) if run.method == Method::Call) {
-                continue;
-            }
-            if let Some(run) = self.steps.take_run(id, |run| end(run) <= now) {
+            if let State::Running(run @ Run { method: Method::Call, .. }) = &self.steps[id].state {
+                match self.may_keep_carried(id).then(|| end(run)) {
+                    Some(end) if end <= now => self.give_up_carried(id),
+                    Some(end) => self.alarm.ring_by(end),
+                    None => {}
+                }
+            } else if let Some(run) = self.steps.take_run(id, |run| end(run) <= now) {
                 let outcome_unknown = !run.method.is_repeatable();
                 self.fail(id, run, Failure { outcome_unknown, ..Failure::unknown(OVERDUE) }, now);
             } else if let State::Running(run) = &self.steps[id].state {

@@ -56,6 +56,7 @@ mod scripts;
 mod security;
 mod server;
 mod session;
+mod shortage;
 mod stall;
 mod steps;
 mod store;

@@ -15,6 +15,7 @@ use crate::batch::Batch;
 use crate::order::{Blocker, Reach, Received, Ticket};
 use crate::reading::Reading;
 use crate::resp::Reply;
+use crate::shortage::Shortage;
 use crate::store::Failure;
 
 /// Numbers a connection's steps from 0.
@@ -49,6 +50,8 @@ pub(crate) struct Step {
     pub(crate) is_fenced: bool,
     /// Whether a full namespace has refused a write that it shared. The next one is its own.
     pub(crate) writes_alone: bool,
+    /// Present if a write of its key has been refused by itself since it arrived.
+    pub(crate) shortage: Option<Arc<Shortage>>,
     /// That of the value that it read.
     pub(crate) provenance: Option<Provenance>,
     /// The length of that value.

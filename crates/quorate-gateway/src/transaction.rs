@@ -1,5 +1,6 @@
 //! The commands of a transaction, as a pure function of its keys' contents.
 
+mod carried;
 mod packed;
 
 use std::sync::{Arc, OnceLock};
@@ -12,6 +13,7 @@ use quorate_client::{
 };
 use quorate_commands::{Effect, Pages};
 
+pub(crate) use self::carried::Mark;
 pub(crate) use self::packed::Packed;
 use crate::action::{Action, Cell, convert};
 use crate::command::Gather;
@@ -159,17 +161,6 @@ impl Transaction {
         self.keys.iter().any(|key| key.watched.is_some())
     }
 
-    /// Whether it runs once, whatever its keys hold, and is answered by its timeout.
-    pub(crate) fn can_carry(&self) -> bool {
-        !self.has_watch() && !self.must_resolve && self.scripts().next().is_none()
-    }
-
-    /// Runs an action ahead of its commands, on a key that it may write. If it is applied, its reply is
-    /// then an array of those actions' replies, and last its own.
-    pub(crate) fn carry(&mut self, key: &Bytes, action: Action, reach: Option<Reach>) {
-        self.carried.push((self.places[key], action, reach));
-    }
-
     pub(crate) fn scripts(&self) -> impl Iterator<Item = &Eval> {
         self.commands.iter().filter_map(|command| match command {
             Command::Script(eval) => Some(&**eval),
@@ -195,7 +186,11 @@ impl Transaction {
 
     /// Whether an update of its one key can serve it. Only a transaction has an id to resolve.
     pub(crate) fn may_update(&self) -> bool {
-        self.keys.len() == 1 && self.queued().is_none() && !self.has_exec && !self.must_resolve
+        self.keys.len() == 1
+            && self.queued().is_none()
+            && !self.has_exec
+            && !self.must_resolve
+            && self.carried.is_empty()
     }
 
     pub(crate) fn judge(&self) -> &Judge {
@@ -300,6 +295,7 @@ impl Transaction {
     /// Whether a command other than a script needs the time.
     pub(crate) fn needs_time(&self) -> bool {
         self.commands.iter().any(|it| matches!(it, Command::Data(_, effect) if effect.needs_time()))
+            || self.carried.iter().any(|(_, action, _)| action.needs_time())
     }
 
     pub(crate) fn lacks_time(&self) -> bool {
@@ -340,15 +336,8 @@ impl Transaction {
         let mut cells = Vec::from_iter(
             values.iter().map(|value| Cell::new(value.clone(), times).with_pages(pages)),
         );
-        let (mut replies, mut effects) = (Vec::new(), Vec::new());
-        for (place, action, reach) in &self.carried {
-            replies.push(action.apply(&mut cells[*place]));
-            let is_written = std::mem::take(&mut cells[*place].is_written);
-            if is_written || *action == Action::Settle {
-                effects.push((*place, *reach, is_written));
-            }
-        }
-        let carried: usize = replies.iter().map(Reply::size).sum();
+        let mut prelude = self.run_carried(&mut cells);
+        let carried: usize = prelude.replies.iter().map(Reply::size).sum();
         let fits = |bytes| fits(carried + bytes);
         let effort = Effort::default();
         let limits = (fits, &(|bytes| effort.allows(bytes)) as Allows);
@@ -358,18 +347,15 @@ impl Transaction {
             outcome = Err(Halt::Slow);
         }
         if let Ok(Ok(reply)) = &mut outcome {
-            if !replies.is_empty() {
-                replies.push(std::mem::replace(reply, Reply::Null));
-                *reply = Reply::Array(replies);
-            }
+            *reply = prelude.reply(std::mem::replace(reply, Reply::Null));
             written.iter_mut().zip(&cells).for_each(|(it, cell)| *it = cell.is_written);
-            for (place, reach, is_written) in effects {
+            for (place, Mark { is_written, reach }) in prelude.marks {
                 reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
                 written[place] |= is_written;
             }
             for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
                 if key.may_replace && cell.is_written || cell.was_deleted {
-                    self.leave_cutoff(annotation);
+                    self.raise(annotation, Reach::GivenUp);
                 }
             }
             values = cells.drain(..).map(Cell::into_value).collect();
@@ -433,12 +419,8 @@ impl Transaction {
         annotations.all(|annotation| judge.admits(*received, &Cutoffs::decode(annotation)))
     }
 
-    /// Ends the earlier writes that were given up, of a key that it may have replaced.
-    pub(crate) fn leave_cutoff(&self, annotation: &mut Vec<u8>) {
-        self.raise(annotation, Reach::GivenUp);
-    }
-
-    fn raise(&self, annotation: &mut Vec<u8>, reach: Reach) {
+    /// Ends the earlier writes of the key that has this annotation.
+    pub(crate) fn raise(&self, annotation: &mut Vec<u8>, reach: Reach) {
         let (judge, received) = self.order.as_ref().expect("it has started");
         let mut cutoffs = Cutoffs::decode(annotation);
         judge.raise(*received, reach, &mut cutoffs);

@@ -21,8 +21,8 @@ use super::plan::{Changed, Plan, Records};
 use super::turns::{Crowd, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
-    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, Reason, Running, Times,
-    Transaction,
+    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Running,
+    Times, Transaction,
 };
 
 /// The most bytes of pages that one call reads.
@@ -43,6 +43,7 @@ struct Shared {
     /// Until then it makes spills that could wait.
     slack_until: AtomicU64,
     is_divisible: AtomicBool,
+    replaces_update: AtomicBool,
     pages: Pages,
     /// The keys whose heads may have named those.
     holders: Mutex<BTreeSet<Vec<u8>>>,
@@ -81,7 +82,7 @@ impl Pager {
     /// A call that ends by the client's timeout.
     pub fn new(client: &Client) -> Self {
         let (client, deadline) = (client.clone(), Now::read().steady + client.timeouts()[1]);
-        let (pages, (is_divisible, holders, held, plan, seat, refusal)) =
+        let (pages, (is_divisible, replaces_update, holders, held, plan, seat, refusal)) =
             (Pages::new(MAX_READ), Default::default());
         let slack_until = AtomicU64::new(deadline - client.timeouts()[1] * 2 / 3);
         Self(
@@ -90,6 +91,7 @@ impl Pager {
                 deadline,
                 slack_until,
                 is_divisible,
+                replaces_update,
                 pages,
                 holders,
                 held,
@@ -106,6 +108,11 @@ impl Pager {
     pub fn divisible(self, is_divisible: bool) -> Self {
         self.0.is_divisible.store(is_divisible, Relaxed);
         self
+    }
+
+    /// Lets its transaction write a whole value, as the update that it replaces could.
+    pub fn replace_update(&self) {
+        self.0.replaces_update.store(true, Relaxed);
     }
 
     /// What the call's cells must be given.
@@ -368,6 +375,7 @@ impl Pager {
         let keys = call.0.iter().cloned().chain(records.iter().map(declare)).collect();
         let spawner = client.spawner().clone().holding_at_most(bytes).needing(consent);
         let terms = spawner
+            .writing_at_most(self.0.replaces_update.load(Relaxed).then_some(MAX_VALUE))
             .with_priority(lock(&self.0.plan).has_priority())
             .divisible(self.0.is_divisible.load(Relaxed));
         client.transact_revocably(terms, keys, move |context, contents, annotations, marks| {

@@ -127,7 +127,9 @@ impl Errand {
 
     fn route(&self, homes: &Homes) -> Option<Route> {
         match &self.operation {
-            Operation::Update(_) | Operation::Overwrite(_) => {
+            Operation::Update(it) | Operation::Overwrite(it)
+                if !it.writes_once && it.shortage.is_none() =>
+            {
                 homes.route([&self.key].into_iter(), false)
             }
             Operation::Call(Call::Transact(it), _)

@@ -7,7 +7,7 @@
 
 use tokio::time::Instant;
 
-use super::Lanes;
+use super::{Join, Lanes, OVERDUE};
 use crate::call::Call;
 use crate::resp::Reply;
 use crate::steps::{Outcome, StepId};
@@ -23,6 +23,8 @@ pub(super) struct Carried {
     steps: Vec<StepId>,
     /// Whether it has failed, so that the call must run alone.
     has_failed: bool,
+    /// Whether the steps were given up while the call ran on.
+    is_answered: bool,
 }
 
 impl Carried {
@@ -49,7 +51,11 @@ impl<S: Store> Lanes<S> {
                 && self.limit(call) <= self.limit(id)
                 && self.obstacle(id, hurried).is_none()
         };
-        let can_carry = matches!(&join.call, Some(Call::Transact(it)) if it.can_carry());
+        let Some(Call::Transact(transaction)) = &join.call else { return false };
+        // A barrier waits for the steps before it, and a patient call may run again after they were answered.
+        let can_carry = transaction.can_carry(&self.steps[own].key)
+            && !self.barriers.contains(&call)
+            && !(transaction.must_resolve && self.steps[call].is_patient);
         // Only the step of a key that it writes has a ticket.
         let is_written = self.steps[own].ticket.is_some();
         if !can_carry || !is_written || join.carried.has_failed || !steps.iter().all(fits) {
@@ -72,23 +78,46 @@ impl<S: Store> Lanes<S> {
         }
     }
 
+    /// Whether a running call has steps whose replies it could keep past their timeout.
+    pub(super) fn may_keep_carried(&self, call: StepId) -> bool {
+        let Join { call, carried, .. } = &self.joins[&call];
+        !carried.is_empty()
+            && !carried.is_answered
+            && matches!(call, Some(Call::Transact(it)) if it.must_resolve)
+    }
+
+    /// Ends the steps that a call carries, while it goes on to learn its outcome.
+    pub(super) fn give_up_carried(&mut self, call: StepId) {
+        let carried = &mut self.joins.get_mut(&call).expect("it has a call").carried;
+        carried.is_answered = true;
+        let steps = carried.steps.clone();
+        self.doubt_carried(steps, &Failure::unknown(OVERDUE));
+    }
+
+    fn doubt_carried(&mut self, steps: Vec<StepId>, failure: &Failure) {
+        for id in steps {
+            let outcome_unknown = !self.steps[id].action.method().is_repeatable();
+            self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
+        }
+    }
+
     /// Ends the steps that a call has carried, and returns its own outcome. It is `None` if nothing was
     /// applied, and all start again.
     pub(super) fn unload(&mut self, call: StepId, outcome: Outcome) -> Option<Outcome> {
         let join = self.joins.get_mut(&call).expect("it has a call");
-        let mut steps = std::mem::take(&mut join.carried.steps);
+        let (mut steps, is_answered) =
+            (std::mem::take(&mut join.carried.steps), join.carried.is_answered);
         match outcome {
             outcome if steps.is_empty() => Some(outcome),
             Ok(Reply::Array(mut replies)) => {
                 let own = replies.pop().expect("its own reply is the last");
-                steps.into_iter().zip(replies).for_each(|(id, it)| _ = self.steps.end(id, Ok(it)));
+                let ended = steps.into_iter().zip(replies).filter(|_| !is_answered);
+                ended.for_each(|(id, it)| _ = self.steps.end(id, Ok(it)));
                 Some(Ok(own))
             }
+            outcome if is_answered => Some(outcome),
             Err(failure) if failure.outcome_unknown => {
-                for id in steps {
-                    let outcome_unknown = !self.steps[id].action.method().is_repeatable();
-                    self.steps.end(id, Err(Failure { outcome_unknown, ..failure.clone() }));
-                }
+                self.doubt_carried(steps, &failure);
                 Some(Err(failure))
             }
             _ => {

@@ -26,8 +26,8 @@ pub(super) struct Merges {
     riders: HashMap<StepId, Vec<StepId>>,
     /// How often [`MOST_MERGED`] is halved, for the groups that have failed of late.
     halvings: u32,
-    /// Whether a call has run out of time, and none has succeeded since.
-    pub(super) has_run_out: bool,
+    /// The time that a call is thought to need. Only one that runs out of time raises it.
+    needed: Duration,
 }
 
 impl Merges {
@@ -38,7 +38,16 @@ impl Merges {
     /// Notes how a call has ended.
     pub(super) fn note(&mut self, outcome: &Outcome) {
         self.halvings = self.halvings.saturating_sub(outcome.is_ok().into());
-        self.has_run_out &= outcome.is_err();
+    }
+
+    /// Notes that a call has run out of time. The `margin` is an eighth of the timeout.
+    pub(super) fn ran_out(&mut self, margin: Duration) {
+        self.needed = (self.needed + 2 * margin).clamp(4 * margin, 7 * margin);
+    }
+
+    /// Notes that a call has succeeded within this time.
+    pub(super) fn sufficed(&mut self, time: Duration) {
+        self.needed = self.needed.min(time);
     }
 }
 
@@ -46,8 +55,8 @@ impl<S: Store> Lanes<S> {
     /// How much more time than usual a call needs to start. In a standing queue it would have as little as the last
     /// that ran out, and so would all that ride on it.
     pub(super) fn extra_margin(&self, first: StepId) -> Duration {
-        let is_queued = self.merges.has_run_out && self.followed(first).is_some();
-        if is_queued { 3 * self.deadlines.margin() } else { Duration::ZERO }
+        let extra = self.merges.needed.saturating_sub(self.deadlines.margin());
+        if !extra.is_zero() && self.followed(first).is_some() { extra } else { Duration::ZERO }
     }
 
     /// The transaction that starts at `first`, if any step waits for it.
@@ -117,7 +126,7 @@ impl<S: Store> Lanes<S> {
                 riders.into_iter().for_each(|id| self.end_call(id, Err(failure.clone())));
             }
             Err(_) if run.due <= now + self.deadlines.margin() && run.due == run.deadline => {
-                self.merges.has_run_out = true;
+                self.merges.ran_out(self.deadlines.margin());
                 return self.resume(Some(first));
             }
             _ => {

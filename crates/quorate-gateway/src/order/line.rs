@@ -2,7 +2,7 @@
 //!
 //! A client runs a key's updates in the order in which it gets them, and likewise its transactions. So
 //! an update leaves the line as it starts. A transaction stays until it ends, since an update would
-//! overtake it, and holds up no other transaction.
+//! overtake it, and holds up no other transaction. A script on one key may run as either, and holds up both.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -54,6 +54,7 @@ pub(crate) enum Blocker {
 pub(crate) struct Ticket {
     sender: Arc<Sender>,
     place: Place,
+    is_waiting: bool,
     is_transacting: bool,
 }
 
@@ -72,7 +73,7 @@ impl Sender {
             Writes { sender: self.clone(), received, waiting, transacting, is_held, wakers }
         };
         line.writes(place.0).entry(place).or_insert_with(new).waiting += 1;
-        Ticket { sender: self.clone(), place, is_transacting: false }
+        Ticket { sender: self.clone(), place, is_waiting: true, is_transacting: false }
     }
 
     /// What a command of this `reach` should wait for. `waker` is woken when the last of that moves.
@@ -106,10 +107,14 @@ impl Sender {
 }
 
 impl Ticket {
-    /// Notes that its transaction has started.
-    pub(crate) fn transact(&mut self) {
+    /// Notes that its call has started. One that `may_update` counts as waiting too.
+    pub(crate) fn transact(&mut self, may_update: bool) {
         if !std::mem::replace(&mut self.is_transacting, true) {
-            self.change(|it| (it.waiting, it.transacting) = (it.waiting - 1, it.transacting + 1));
+            self.is_waiting = may_update;
+            self.change(|it| {
+                it.waiting -= usize::from(!may_update);
+                it.transacting += 1;
+            });
         }
     }
 
@@ -139,7 +144,8 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         self.change(|it| {
-            *if self.is_transacting { &mut it.transacting } else { &mut it.waiting } -= 1
+            it.waiting -= usize::from(self.is_waiting);
+            it.transacting -= usize::from(self.is_transacting);
         });
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use lru::LruCache;
 use quorate_scripts::{Digest, Script, digest_of};
@@ -27,6 +28,14 @@ pub(super) struct Habits {
     pub(super) is_slow: Flag,
     /// Whether one has needed a large heap.
     pub(super) is_large: Flag,
+    last_duration: Mutex<Duration>,
+}
+
+impl Habits {
+    /// How long the last run on a worker took.
+    pub(super) fn last_duration(&self) -> MutexGuard<'_, Duration> {
+        self.last_duration.lock().expect("never poisoned")
+    }
 }
 
 #[derive(Default)]

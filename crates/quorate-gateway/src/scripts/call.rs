@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Content, Declared, MAX_TRANSACTION_BYTES, Pager, Rewrite, Times};
+use quorate_client::{Annotated, Content, Declared, Pager, Rewrite, Times};
 use quorate_commands::{Value, convert};
 use quorate_scripts::Stop;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -196,24 +196,16 @@ async fn commit(
             if let Some(ran) = update().await? {
                 return Ok(Some(ran));
             }
-            // A slow script runs between two updates. If the key changes meanwhile, it needs a lock. But only a
-            // transaction has one, so a script that writes too much for that tries again without.
-            loop {
-                _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_slow(cx))).await;
-                if lock(function).runner.is_too_slow() {
-                    return Err(too_slow());
-                } else if pager.has_put_off() {
-                    break;
-                }
-                let may_lock = lock(function).runner.written_bytes() <= MAX_TRANSACTION_BYTES;
-                if let Some(ran) = update().await? {
-                    return Ok(Some(ran));
-                } else if may_lock {
-                    break;
-                } else if deadline <= Instant::now() {
-                    return Err(too_slow());
-                }
+            // A slow script runs between two updates. If the key changes meanwhile, it needs a transaction's lock.
+            _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_slow(cx))).await;
+            if lock(function).runner.is_too_slow() {
+                return Err(too_slow());
+            } else if !pager.has_put_off()
+                && let Some(ran) = update().await?
+            {
+                return Ok(Some(ran));
             }
+            pager.replace_update();
         }
         _ => {}
     }
@@ -271,11 +263,9 @@ impl Function {
         } else if !(self.fits)(reply.size()) {
             return Ran::Refused(NO_ROOM.into());
         }
-        for (place, (value, is_replaced)) in written {
-            (contents[place], marks[place]) = (value.map(convert), true);
-            if is_replaced {
-                transaction.leave_cutoff(&mut annotations[place]);
-            }
+        for (place, (value, mark)) in written {
+            (contents[place], marks[place]) = (value.map(convert), mark.is_written);
+            mark.reach.into_iter().for_each(|it| transaction.raise(&mut annotations[place], it));
         }
         Ran::Done(reply, Default::default())
     }

@@ -14,9 +14,10 @@ use quorate_scripts::{Host, Limits, Stop};
 
 use super::Eval;
 use crate::effort::Allows;
+use crate::order::Reach;
 use crate::resp::Reply;
 use crate::session;
-use crate::transaction::{Halt, Transaction};
+use crate::transaction::{Halt, Mark, Transaction};
 
 /// The most keys that a script may use, if any is undeclared.
 const MAX_KEYS: usize = 1024;
@@ -36,8 +37,8 @@ pub(super) struct Scope {
 #[derive(Clone)]
 pub(super) enum Ran {
     /// This counts, if the keys still hold what the run was given. It has the new content of each
-    /// key that was written, and whether that was replaced whole.
-    Done(Arc<Reply>, BTreeMap<usize, (Option<Value>, bool)>),
+    /// key that was written or settled.
+    Done(Arc<Reply>, BTreeMap<usize, (Option<Value>, Mark)>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
     NeedsKeys(Vec<Declared>, Option<Times>),
     /// It writes the keys at these places, which were only read.
@@ -67,7 +68,7 @@ impl Scope {
             replaced: BTreeSet::new(),
             given: self.keys.len(),
             declared: self.declared,
-            is_merged: self.transaction.is_merged,
+            is_combined: self.transaction.is_combined(),
             times,
             has_told_time: false,
             lacks_pages: false,
@@ -79,6 +80,7 @@ impl Scope {
         let mut cells = Vec::from_iter(
             values.iter().map(|value| Cell::new(value.clone(), times).with_pages(&self.pages)),
         );
+        let mut prelude = self.transaction.run_carried(&mut cells);
         let fits = |bytes| bytes <= limits.memory;
         let reply = self.transaction.evaluate(&mut cells, (fits, allows), |eval, cells| {
             let limits = Limits { cpu: limits.cpu.saturating_sub(began.elapsed()), ..limits };
@@ -95,18 +97,19 @@ impl Scope {
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
             (_, Ok(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
             (_, Ok(Ok(reply))) if !has_missed => {
-                let is_replaced =
-                    |place| run.replaced.contains(&place) || self.transaction.may_replace(place);
-                let written = cells.into_iter().enumerate().filter(|(_, cell)| cell.is_written);
-                Ran::Done(
-                    reply.into(),
-                    written
-                        .map(|(place, cell)| {
-                            let is_replaced = is_replaced(place) || cell.was_deleted;
-                            (place, (cell.into_value(), is_replaced))
-                        })
-                        .collect(),
-                )
+                let reply = prelude.reply(reply);
+                let written = cells.into_iter().enumerate().filter_map(|(place, cell)| {
+                    let mut mark = prelude.marks.remove(&place);
+                    if cell.is_written {
+                        let is_replaced = cell.was_deleted
+                            || run.replaced.contains(&place)
+                            || self.transaction.may_replace(place);
+                        mark.get_or_insert_default()
+                            .add(true, is_replaced.then_some(Reach::GivenUp));
+                    }
+                    mark.map(|mark| (place, (cell.into_value(), mark)))
+                });
+                Ran::Done(reply.into(), written.collect())
             }
             _ => Ran::NeedsKeys(self.next_keys(&run.used, &cells), told),
         }
@@ -134,8 +137,8 @@ struct Run<'a> {
     replaced: BTreeSet<usize>,
     given: usize,
     declared: usize,
-    /// Whether its scripts were sent one by one. Each is then in order only on the keys that it declares.
-    is_merged: bool,
+    /// Whether it serves several requests. A script is then in order only on the keys that it declares.
+    is_combined: bool,
     times: Option<Times>,
     has_told_time: bool,
     /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
@@ -273,7 +276,7 @@ impl Commands<'_, '_> {
         if run.lacks_pages && !run.places.contains_key(key) {
             // Its name may come from a guess.
             return None;
-        } else if run.is_merged && !self.eval.keys().contains(key) {
+        } else if run.is_combined && !self.eval.keys().contains(key) {
             self.eval.habits.strays.set(true);
             return run.end(Ran::Refused("a merged script must run alone".into()));
         }

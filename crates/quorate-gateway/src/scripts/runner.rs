@@ -136,12 +136,6 @@ impl Runner {
         self.slow.as_mut().map_or(Poll::Ready(()), |(_, run)| run.poll_unpin(context))
     }
 
-    /// The size of the values that the last slow run would write.
-    pub(super) fn written_bytes(&self) -> usize {
-        let Some((_, MaybeDone::Done(Ran::Done(_, written)))) = &self.slow else { return 0 };
-        written.values().flat_map(|(value, _)| value).map(|value| value.bytes.len()).sum()
-    }
-
     /// Whether the deadline has passed while a run was on a worker, or waited for one.
     pub(super) fn is_too_slow(&self) -> bool {
         let is_late = |run: &_| {

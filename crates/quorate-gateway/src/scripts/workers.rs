@@ -3,19 +3,25 @@
 //! Each run gets a thread, so that a short one waits for no long one. What limits them is the memory that is set
 //! aside first, for their scripts and for each wide command. Runs start in order, a few at a time, since a crowd
 //! that shared the cores would all end late, and would leave little for the other threads.
+//!
+//! A script that has waited for a while gets a short *trial* on one more thread, so that endless scripts, which may
+//! hold all the memory, delay only those that need more than that.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use quorate_commands::Value;
 use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
 use super::run::{Ran, Scope};
 use crate::budget::{Budget, NO_MEMORY, Purpose};
@@ -28,13 +34,18 @@ pub(super) const MAX_SEARCH: u64 = 1 << 32;
 /// A run's own charge covers a command that goes through so many bytes.
 const NARROW: usize = 256 << 10;
 
-/// For so long, a run that has started keeps the next one waiting.
+/// A run that has started keeps the next one waiting until the gateway has had each core for so long.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// How long a script waits before its trial, and the CPU time and steps of a search that it then gets.
+const TRIAL_AFTER: Duration = Duration::from_millis(100);
+const TRIAL_CPU: Duration = Duration::from_millis(10);
+const TRIAL_SEARCH: u64 = 1 << 24;
+
+static CORES: LazyLock<usize> = LazyLock::new(|| available_parallelism().map_or(1, usize::from));
+static TRIALS: Semaphore = Semaphore::const_new(1);
 
 /// The permits for head starts, of runs without scripts and with them.
-static STARTS: LazyLock<[Semaphore; 2]> = LazyLock::new(|| {
-    [available_parallelism().map_or(1, usize::from).max(2); 2].map(Semaphore::new)
-});
+static STARTS: LazyLock<[Semaphore; 2]> = LazyLock::new(|| [CORES.max(2); 2].map(Semaphore::new));
 
 /// The most memory of a command that goes through so many `bytes`. The reply for a collection of tiny members is
 /// 16 times its size, and the union of the most members that may be combined takes about 640 MiB.
@@ -55,6 +66,17 @@ pub(super) async fn run(
     let habits = || scope.transaction.scripts().map(|eval| &eval.habits);
     let has_script = habits().next().is_some();
     let mut is_large = habits().any(|it| it.is_large.get());
+    // In a standing queue every run would otherwise start too late to end, and keep the queue standing.
+    let needed = habits().map(|it| 2 * *it.last_duration()).max().unwrap_or_default();
+    let last_start = (deadline - needed.min((deadline - Instant::now()) / 2)).into();
+    let spawn = |limits, budget: Option<Arc<Budget>>, held: Box<dyn Send>| {
+        let (scope, values, times) = (scope.clone(), values.clone(), times());
+        spawn_blocking(move || {
+            // It runs on if its result is no longer wanted.
+            let _held = held;
+            run_here(&scope, (&values, times), limits, budget.as_ref())
+        })
+    };
     loop {
         // A script may encode as much as its heap holds.
         let (memory, workers, purpose, bytes) = match (has_script, is_large) {
@@ -62,27 +84,36 @@ pub(super) async fn run(
             (true, false) => (SMALL_HEAP, 1, Purpose::Script, 2 * SMALL_HEAP),
             (true, true) => (LARGE_HEAP, WORKERS / 2, Purpose::Script, 2 * LARGE_HEAP),
         };
-        let admitted = timeout_at(deadline.into(), async {
-            let workers = resources.workers.clone().acquire_many_owned(workers as u32).await;
-            let admitted = (workers, resources.budget.charge(purpose, bytes).await?);
-            Some((admitted, STARTS[usize::from(has_script)].acquire().await))
-        });
-        let (admitted, start) = match admitted.await {
+        let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
+        let workers = resources.workers.clone().acquire_many_owned(workers as u32);
+        let Ok(workers) = timeout_at(last_start, workers).await else { return too_late() };
+        let mut admission = pin!(timeout_at(last_start, async {
+            let charge = resources.budget.charge(purpose, bytes).await?;
+            Some((charge, STARTS[usize::from(has_script)].acquire().await))
+        }));
+        let admitted = tokio::select! {
+            biased;
+            admitted = &mut admission => admitted,
+            permit = sleep(TRIAL_AFTER).then(|()| TRIALS.acquire()), if has_script => {
+                let trial = Limits { deadline, cpu: TRIAL_CPU, memory: SMALL_HEAP, search: TRIAL_SEARCH };
+                match spawn(trial, None, Box::new(permit)).await {
+                    Ok((Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search), _)) => admission.await,
+                    ended => return ended.unwrap_or_else(|_| (failed(), None)),
+                }
+            }
+        };
+        let (charge, start) = match admitted {
             Ok(Some(admitted)) => admitted,
             Ok(None) => return (Ran::Refused(NO_MEMORY.into()), None),
-            Err(_) => return (Ran::Stopped(Stop::Time), None),
+            Err(_) => return too_late(),
         };
-        let limits = Limits { deadline, cpu: MAX_CPU, memory, search: MAX_SEARCH };
-        let (scope, values, times) = (scope.clone(), values.clone(), times());
-        let budget = resources.budget.clone();
-        let mut run = spawn_blocking(move || {
-            // It runs on if its result is no longer wanted.
-            let _admitted = admitted;
-            run_here(&scope, (&values, times), limits, &budget)
-        });
-        let early = timeout(HEAD_START, &mut run).await;
-        drop(start);
-        let ended = if let Ok(ended) = early { ended } else { run.await };
+        let began = Instant::now();
+        let mut run = spawn(limits, Some(resources.budget.clone()), Box::new((workers, charge)));
+        let ended = tokio::select! {
+            ended = &mut run => ended,
+            () = head_start().map(move |()| drop(start)) => run.await,
+        };
+        habits().for_each(|it| *it.last_duration() = began.elapsed());
         match ended {
             Ok((Ran::Stopped(Stop::Memory), _)) if memory < LARGE_HEAP => is_large = true,
             ended => return ended.unwrap_or_else(|_| (failed(), None)),
@@ -91,16 +122,32 @@ pub(super) async fn run(
     }
 }
 
+fn too_late() -> (Ran, Option<Duration>) {
+    (Ran::Refused("the gateway has too many slow commands to start this one in time".into()), None)
+}
+
+/// The time that other programs have the cores does not count, or the runs would overlap there.
+async fn head_start() {
+    let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    let (began, mut had) = (cpu(), Duration::ZERO);
+    while had < HEAD_START {
+        sleep((HEAD_START - had).max(HEAD_START / 16)).await;
+        had = (cpu() - began) / *CORES as u32;
+    }
+}
+
+/// Without a `budget`, it stops at a wide command.
 fn run_here(
     scope: &Scope,
     (values, times): (&[Option<Value>], Option<Times>),
     limits: Limits,
-    budget: &Arc<Budget>,
+    budget: Option<&Arc<Budget>>,
 ) -> (Ran, Option<Duration>) {
     let (began, charge, lacks_memory) = (Instant::now(), Cell::new(None), Cell::new(false));
     let allows = |bytes| {
         charge.set(None);
         if bytes > NARROW {
+            let Some(budget) = budget else { return false };
             let room = budget.charge(Purpose::Command, memory_for(bytes));
             let room = Handle::current().block_on(timeout_at(limits.deadline.into(), room));
             let Ok(room) = room else { return false };

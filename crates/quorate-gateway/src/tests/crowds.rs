@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, Peer};
+use super::{Fate, Gateway, Peer, each};
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -211,7 +211,41 @@ async fn a_carried_write_fails_with_its_transaction_only_if_the_outcome_is_unkno
     }
 }
 
-/// A caller that is not named is answered only once its `EXEC` is resolved, so that carries nothing.
+#[tokio::test(start_paused = true)]
+async fn an_open_crowd_that_pipelines_erases_and_unnamed_execs_takes_no_turns() {
+    let gateway = &Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(50));
+    let crowd = (0..48).map(async |turn| {
+        sleep(Duration::from_millis(turn)).await;
+        let mut peer = gateway.connect();
+        peer.send("ERASE k\nMULTI\nSET k 1\nEXEC\n").await;
+        peer.first_lines(4).await.join("|")
+    });
+    assert_eq!(join_all(crowd).await, ["+OK|+OK|+QUEUED|*1"; 48]);
+}
+
+/// A caller that is not named is answered only once its `EXEC` is resolved.
+#[tokio::test(start_paused = true)]
+async fn a_carried_command_is_answered_by_its_timeout_although_its_exec_is_not() {
+    for (remedy, code) in [("ERASE", "-UNKNOWN"), ("SETTLE", "-NOTAPPLIED")] {
+        for (fate, last, left) in
+            [(Fate::After(2200), "*1|+OK|", "$1|2|"), (Fate::Shed(2200), "-NOTAPPLIED", "$1|1|")]
+        {
+            let gateway = Gateway::new();
+            gateway.script([Fate::After(100), fate]);
+            let (mut earlier, mut peer) = (gateway.connect(), gateway.connect());
+            earlier.send("MSET k 1 i 1\n").await;
+            sleep(MOMENT).await;
+            peer.send(format!("{remedy} k\nMULTI\nSET k 2\nEXEC\n")).await;
+            let lines = peer.first_lines(3).await;
+            assert!(lines[0].starts_with(code), "{lines:?}");
+            assert!(peer.replies().await.starts_with(last));
+            assert_eq!(peer.ask("GET k").await, left);
+        }
+    }
+}
+
+/// A transaction carries only the commands just ahead of it.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a write of the crowd was refused")]
 async fn known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns() {
@@ -220,8 +254,8 @@ async fn known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns() {
     let crowd = (0..48).map(async |turn| {
         sleep(Duration::from_millis(turn)).await;
         let mut peer = gateway.connect();
-        peer.send("ERASE k\nMULTI\nSET k 1\nEXEC\n").await;
-        peer.first_lines(4).await.join("|")
+        peer.send(format!("ERASE k\n{}MSET k 1 j 1\n", each("GET", 16))).await;
+        peer.first_lines(18).await.join("|")
     });
     let replies = join_all(crowd).await;
     assert!(!replies.concat().contains("NOTAPPLIED"), "a write of the crowd was refused");
@@ -267,4 +301,31 @@ async fn a_shared_connections_transactions_recover_from_one_slow_call() {
     }
     let replies = peer.first_lines(500).await;
     assert_eq!(replies[100..].iter().filter(|reply| *reply != "+OK").count(), 0);
+}
+
+/// How many of a shared connection's last 400 payments fail, if each transaction takes so many milliseconds.
+async fn failed_payments(duration: u64) -> usize {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.state().usual_fate = Some(Fate::Needs(duration));
+    for _ in 0..500 {
+        peer.send("MSET shop 1 payer 1\n").await;
+        sleep(Duration::from_millis(20)).await;
+    }
+    peer.first_lines(500).await[100..].iter().filter(|reply| *reply != "+OK").count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_connection_is_served_while_transactions_take_over_half_of_the_timeout() {
+    for (duration, most) in [(700, 0), (800, 200), (1100, 350)] {
+        let failed = failed_payments(duration).await;
+        assert!(failed <= most, "{failed} failed at {duration} ms");
+    }
+}
+
+/// A payment waits for its connection's running transaction, and then needs as long itself.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "payments have failed")]
+async fn known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout() {
+    assert!(failed_payments(800).await == 0, "payments have failed");
 }

@@ -81,6 +81,8 @@ enum Fate {
     NotApplied,
     /// A full namespace refuses it.
     NoRoom,
+    /// The same, only if it leaves a value of more bytes than this.
+    RoomFor(usize),
     /// It fails after a second, since too many replicas are down.
     Outage,
     /// The client refuses it as too much, after this many milliseconds in its queue.
@@ -161,7 +163,7 @@ impl Memory {
                 Fate::After(delay) | Fate::Overtaken(delay) | Fate::Shed(delay) => {
                     sleep(Duration::from_millis(delay)).await
                 }
-                Fate::NotApplied | Fate::NoRoom | Fate::Unknown => {
+                Fate::NotApplied | Fate::NoRoom | Fate::RoomFor(_) | Fate::Unknown => {
                     sleep(Duration::from_millis(10)).await
                 }
                 Fate::Outage => {
@@ -177,7 +179,14 @@ impl Memory {
             join_all(ahead.iter().map(CancellationToken::cancelled)).await;
             let mut state = memory.0.lock().unwrap();
             state.in_flight -= 1;
+            let before = match fate {
+                Fate::RoomFor(room) => {
+                    Some((room, state.values.clone(), state.annotations.clone()))
+                }
+                _ => None,
+            };
             let apply = || effect(&mut state);
+            let full = Failure { lacks_room: true, ..Failure::not_applied("full") };
             let unknown = Failure::unknown("deadline");
             match fate {
                 Fate::Needs(_) if is_hopeless => Err(Failure::not_applied("deadline")),
@@ -186,7 +195,15 @@ impl Memory {
                 }
                 Fate::Outage => Err(Failure { is_outage: true, ..Failure::not_applied("down") }),
                 Fate::Shed(_) => Err(Failure { is_overload: true, ..Failure::not_applied("busy") }),
-                Fate::NoRoom => Err(Failure { lacks_room: true, ..Failure::not_applied("full") }),
+                Fate::NoRoom => Err(full),
+                Fate::RoomFor(_) => {
+                    let (done, before) = (apply(), before.expect("it was copied"));
+                    if state.values.values().flatten().all(|it| it.bytes.len() <= before.0) {
+                        return Ok(done);
+                    }
+                    (_, state.values, state.annotations) = before;
+                    Err(full)
+                }
                 Fate::NotApplied => Err(Failure::not_applied("no\r\nquorum")),
                 Fate::Unknown => {
                     apply();

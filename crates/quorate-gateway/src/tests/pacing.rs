@@ -66,6 +66,20 @@ async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
     }
 }
 
+/// The oldest write takes nearly the whole timeout. Those beside it end sooner or as late.
+#[tokio::test(start_paused = true)]
+async fn a_slow_write_that_succeeds_fails_none_that_wait_behind_it() {
+    for (oldest, beside) in [(1450, 1450), (1450, 1250)] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::Needs(oldest)].into_iter().chain([Fate::Needs(beside); 15]));
+        gateway.state().usual_fate = Some(Fate::Needs(300));
+        let mut peer = gateway.connect();
+        peer.send(each("INCR", 5000)).await;
+        let failed = peer.first_lines(5000).await.iter().filter(|it| *it != ":1").count();
+        assert_eq!(failed, 0, "beside writes of {beside} ms");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
     let gateway = Gateway::new();

@@ -39,8 +39,32 @@ async fn a_refused_write_is_tried_again_behind_one_that_may_have_made_room() {
     assert_eq!(replies, format!("{FULL}{FULL}:-1|:0|"));
 }
 
+/// The replies and the number of operations, where values may have 20 bytes.
+async fn run_when_nearly_full(pipelines: &[String]) -> (String, usize) {
+    let (gateway, mut replies) = (Gateway::new(), String::new());
+    gateway.state().usual_fate = Some(Fate::RoomFor(20));
+    for pipeline in pipelines {
+        replies += &gateway.connect().ask(pipeline).await;
+    }
+    (replies, gateway.started().len())
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a round for each")]
-async fn known_issue_refused_writes_that_differ_hold_up_later_replies() {
-    assert!(rounds_to_refuse(|number| format!("SET k {number}")).await < 100, "a round for each");
+async fn refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_they_would_alone() {
+    for shape in [
+        "SET k #",
+        "SET k #|GET k",
+        "RPUSH k #|LTRIM k -5 -1",
+        "HSET k # 1|EXPIRE k 100",
+        "APPEND k #|INCR k|APPEND k #|GET k",
+        "SADD k a|SADD k #|SMEMBERS k|SREM k a",
+    ] {
+        let value = |turn: usize| format!("{turn:x<0$}", 25 + turn * 7 % 10);
+        let pipeline = Vec::from_iter((1..=100).map(|it| shape.replace('#', &value(it)))).join("|");
+        let alone = Vec::from_iter(pipeline.split('|').map(String::from));
+        let (replies, rounds) = run_when_nearly_full(&[pipeline]).await;
+        assert_eq!(replies, run_when_nearly_full(&alone).await.0, "{shape}");
+        assert!(replies.matches(FULL).count() >= 100, "{shape}: {replies}");
+        assert!(rounds <= 50, "{shape} took {rounds} rounds");
+    }
 }

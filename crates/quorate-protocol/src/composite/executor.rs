@@ -68,6 +68,7 @@ pub struct Spawner {
     jobs: mpsc::UnboundedSender<Job>,
     budget: Option<Budget>,
     max_held: usize,
+    max_written: Option<usize>,
     pub(super) consent: Option<Consent>,
     has_priority: bool,
     is_divisible: bool,
@@ -85,6 +86,7 @@ impl Spawner {
                 jobs: sender,
                 budget: None,
                 max_held: usize::MAX,
+                max_written: None,
                 consent: None,
                 has_priority: false,
                 is_divisible: false,
@@ -103,6 +105,12 @@ impl Spawner {
     #[must_use]
     pub fn holding_at_most(self, bytes: usize) -> Self {
         Self { max_held: bytes, ..self }
+    }
+
+    /// The same, whose declared transactions may write so many `bytes`, in place of the usual limit.
+    #[must_use]
+    pub fn writing_at_most(self, bytes: Option<usize>) -> Self {
+        Self { max_written: bytes, ..self }
     }
 
     /// The same, whose declared transactions write only with `consent`, if that is given.
@@ -170,10 +178,16 @@ impl Spawner {
         (deadline, stopped): (Micros, fn(Reason) -> Error),
         task: impl FnOnce(Handle) -> F + Send + 'static,
     ) -> Spawned<T> {
-        let ((sender, receiver), &Self { max_held, has_priority, is_divisible, .. }) =
+        let ((sender, receiver), &Self { max_held, max_written, has_priority, is_divisible, .. }) =
             (oneshot::channel(), self);
         let sent = self.jobs.unbounded_send(Box::new(move |handle| {
-            let own = Handle { max_held, has_priority, is_divisible, ..handle.until(deadline) };
+            let own = Handle {
+                max_held,
+                max_written,
+                has_priority,
+                is_divisible,
+                ..handle.until(deadline)
+            };
             handle.spawn(task(own).map(|result| _ = sender.send(result)));
         }));
         Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
@@ -287,6 +301,7 @@ impl Executor {
                 deadline: 0,
                 latest: 0,
                 max_held: usize::MAX,
+                max_written: None,
                 is_admitted: false,
                 has_priority: false,
                 is_divisible: false,
@@ -475,6 +490,8 @@ pub(super) struct Handle {
     latest: Micros,
     /// How many bytes the keys of its transaction or snapshot may hold.
     pub(super) max_held: usize,
+    /// Replaces the usual limit on what its declared transaction writes.
+    pub(super) max_written: Option<usize>,
     is_admitted: bool,
     /// Whether its transaction passes those that wait.
     pub(super) has_priority: bool,

@@ -344,3 +344,23 @@ fn values_come_from_the_clients_own_provider_until_that_fails() {
         "it keeps asking a member that withholds values"
     );
 }
+
+/// How many gets succeed in the last five of fifteen seconds at a round trip of 160 ms, after one of `before`.
+fn gets_from_afar(before: Micros) -> usize {
+    let mut wired = Wired::new_at(before / 2);
+    wired.delay = 80 * MILLISECOND;
+    for second in 0..15 {
+        wired.ended.retain(|_, _| second > 10);
+        (0..2000).for_each(|key| wired.submit(2000 * second + key, Operation::Get));
+        wired.run(SECOND);
+    }
+    wired.ended.values().filter(|it| it.is_ok()).count()
+}
+
+/// The flow controller takes the added delay for a queue, and learns better by a millisecond a second.
+#[test]
+#[should_panic(expected = "the client holds its gets back")]
+fn known_issue_a_route_that_grows_much_longer_throttles_its_client() {
+    assert!(gets_from_afar(160 * MILLISECOND) > 9000);
+    assert!(gets_from_afar(0) > 9000, "the client holds its gets back");
+}

@@ -85,11 +85,11 @@ pub(super) async fn run<T: 'static>(
     };
     let certificates = if keys.iter().any(|key| key.may_write) {
         let claims = Vec::from_iter(keys.into_iter().map(|key| Claim::new(&handle, key)));
-        let mut seniority = Seniority::default();
+        let (mut seniority, mut terms) = (Seniority::default(), Terms::default());
+        terms.max_written = handle.max_written.unwrap_or(terms.max_written);
         loop {
             let function: Function = Box::new(run.clone());
-            let (function, standing) =
-                ((function, Terms::default()), (seniority, commitment.clone()));
+            let (function, standing) = ((function, terms), (seniority, commitment.clone()));
             match scheduler::submit(&handle, claims.clone(), function, standing).await? {
                 Ending::Committed(certificates) => break certificates,
                 Ending::Changed => return Ok(None),

@@ -5,6 +5,7 @@ use std::slice::from_mut;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use super::{Gateway, Peer, patient_gateway};
@@ -169,21 +170,51 @@ fn slow_scripts_that_race_on_a_large_hash_each_count_once() {
     assert_eq!(replies.concat(), ":1:2:3:4:5:6:7:8");
 }
 
-#[test]
-fn a_crowd_of_slow_scripts_on_one_core_starts_a_few_at_a_time() {
-    let dev = Dev::start("--gateways 0");
+/// A gateway with one core, and 32 connections that it has taken.
+fn crowd_on_one_core(dev: &Dev) -> (Gateway, [Peer; 32]) {
     let (all, mut one) = (sched_getaffinity(None).unwrap(), CpuSet::new());
     one.set(sched_getcpu());
     sched_setaffinity(None, &one).unwrap();
-    let mut gateway = patient_gateway(&dev, "gateway", "");
+    let gateway = patient_gateway(dev, "gateway", "");
     sched_setaffinity(None, &all).unwrap();
-    let mut peers = connect::<32>(&gateway);
+    let mut peers = connect(&gateway);
     peers.iter_mut().for_each(|peer| assert_eq!(peer.ask("PING"), "+PONG"));
-    let tasks = format!("/proc/{}/task", gateway.process.0.id());
-    let threads = || std::fs::read_dir(&tasks).unwrap().count();
-    let (before, began) = (threads(), Instant::now());
+    (gateway, peers)
+}
+
+fn threads(gateway: &Gateway) -> usize {
+    std::fs::read_dir(format!("/proc/{}/task", gateway.process.0.id())).unwrap().count()
+}
+
+#[test]
+fn slow_scripts_get_their_head_starts_on_a_core_that_others_use() {
+    let dev = Dev::start("--gateways 0");
+    let (mut gateway, mut peers) = crowd_on_one_core(&dev);
+    let (before, mut running) = (threads(&gateway), Instant::now());
+    peers.iter_mut().for_each(|peer| peer.send("EVAL 'while true do end' 0"));
+    let mut has_run = Duration::ZERO;
+    for _ in 0..12 {
+        thread::sleep(Duration::from_millis(20));
+        kill_process(Pid::from_child(&gateway.process.0), Signal::STOP).unwrap();
+        has_run += running.elapsed();
+        thread::sleep(Duration::from_millis(250));
+        running = Instant::now();
+        kill_process(Pid::from_child(&gateway.process.0), Signal::CONT).unwrap();
+    }
+    let started = threads(&gateway).saturating_sub(before) as u128;
+    has_run += running.elapsed();
+    gateway.process.0.kill().unwrap();
+    // Two start at once, and two in each quarter of a second. Trial runs may take a few threads too.
+    assert!(started <= 8 + has_run.as_millis() / 125, "{started} in {has_run:?}");
+}
+
+#[test]
+fn a_crowd_of_slow_scripts_on_one_core_starts_a_few_at_a_time() {
+    let dev = Dev::start("--gateways 0");
+    let (mut gateway, mut peers) = crowd_on_one_core(&dev);
+    let (before, began) = (threads(&gateway), Instant::now());
     peers.iter_mut().zip(0..).for_each(|(peer, key)| peer.send(&script("1e15", key)));
-    while threads() < before + 12 {
+    while threads(&gateway) < before + 12 {
         assert!(began.elapsed() < Duration::from_secs(60));
         thread::sleep(Duration::from_millis(10));
     }
@@ -225,15 +256,47 @@ fn a_slow_command_waits_for_no_endless_script() {
 fn known_issue_many_endless_scripts_keep_a_slow_one_waiting() {
     let dev = Dev::start("--gateways 0");
     let mut gateway = patient_gateway(&dev, "gateway", "");
-    let mut busy = [(); 40].map(|()| Peer::connect(gateway.address));
+    let mut busy = connect::<40>(&gateway);
     busy.iter_mut().zip(0..).for_each(|(peer, key)| peer.send(&script("1e15", key).repeat(100)));
     let mut other = Peer::connect(gateway.address);
     other.0.get_ref().set_read_timeout(Some(Duration::from_secs(2))).unwrap();
     let has_waited = (0..1000).any(|_| {
-        other.send(&script("1e5", 1000));
+        other.send(&script("2e6", 1000));
         other.0.read_line(&mut String::new()).is_err()
     });
     gateway.process.0.kill().unwrap();
     drop((gateway, dev));
     assert!(!has_waited, "the script has waited");
+}
+
+#[test]
+fn a_script_of_a_few_milliseconds_waits_for_none_of_many_endless_ones() {
+    let dev = Dev::start("--gateways 0");
+    let mut gateway = patient_gateway(&dev, "gateway", "");
+    let (mut busy, [mut other]) = (connect::<40>(&gateway), connect(&gateway));
+    busy.iter_mut().zip(0..).for_each(|(peer, key)| peer.send(&script("1e15", key)));
+    (0..20).for_each(|_| assert_eq!(other.ask(&script("2e4", 1000)), ":1"));
+    for peer in &busy {
+        peer.0.get_ref().set_nonblocking(true).unwrap();
+        assert!(peer.0.get_ref().peek(&mut [0]).is_err(), "an endless script was stopped first");
+    }
+    gateway.process.0.kill().unwrap();
+}
+
+#[test]
+fn a_slow_script_that_writes_a_large_value_ends_although_its_key_keeps_changing() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "");
+    let [mut slow, mut quick] = connect(&gateway);
+    assert_eq!(slow.ask("SETRANGE k 300000 x"), ":300001");
+    let script = "for i = 1, 1e7 do end return redis.call([[APPEND]], KEYS[1], 1)";
+    let appended = thread::scope(|scope| {
+        let slow = scope.spawn(|| slow.ask(&format!("EVAL '{script}' 1 k")));
+        let appends = std::iter::repeat_with(|| assert!(quick.ask("APPEND k x").starts_with(':')));
+        let appended = appends.take_while(|()| !slow.is_finished()).count() + 2;
+        let reply = slow.join().unwrap();
+        assert!(reply.starts_with(':'), "{reply}");
+        appended
+    });
+    assert_eq!(quick.ask("STRLEN k"), format!(":{}", 300_001 + appended));
 }

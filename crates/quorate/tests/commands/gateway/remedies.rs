@@ -49,3 +49,33 @@ fn a_closed_connections_write_replaces_nothing_that_another_gateway_has_saved_si
     while !closed.reply().is_empty() {}
     assert_eq!(["GET a", "GET b", "GET c"].map(|get| other.ask(get)), ["new", "new", "$-1"]);
 }
+
+/// The first `MSET` can't end meanwhile, so each remedy would have to wait for the caller before it.
+#[test]
+fn a_crowd_that_pipelines_remedies_and_scripts_takes_no_turns() {
+    const SCRIPT: &str = "EVAL 'return redis.call([[INCR]], KEYS[1])' 1";
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "--threads 1");
+    let mut first = Peer::connect(gateway.address);
+    assert_eq!(first.ask(&format!("{SCRIPT} warm")), ":1");
+    for remedy in ["ERASE", "SETTLE"] {
+        let before = gateway.metric("signed_items_total");
+        super::signal_two(&dev, Signal::STOP);
+        assert_eq!(first.ask("PING\r\nMSET k 100 j 1"), "+PONG");
+        let mut crowd = [(); 48].map(|()| Peer::connect(gateway.address));
+        for peer in &mut crowd {
+            assert_eq!(peer.ask(&format!("PING\r\n{remedy} k\r\n{SCRIPT} k")), "+PONG");
+        }
+        super::signal_two(&dev, Signal::CONT);
+        assert_eq!(first.reply(), "+OK");
+        for (peer, count) in crowd.iter_mut().zip(100..) {
+            let replies = match remedy {
+                "ERASE" => ["+OK".into(), ":1".into()],
+                _ => [count.to_string(), format!(":{}", count + 1)],
+            };
+            assert_eq!([peer.reply(), peer.reply()], replies);
+        }
+        let writes = gateway.metric("signed_items_total") - before;
+        assert!(writes < 48, "{writes} writes with {remedy}");
+    }
+}
