@@ -274,6 +274,11 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         self.pipeline.is_full(limit, self.output.len())
     }
 
+    fn peer_sent(&mut self, bytes: usize) {
+        self.pipeline.lanes.deadlines.read(bytes);
+        self.peer_moved(bytes);
+    }
+
     fn peer_moved(&mut self, bytes: usize) {
         if self.session.authenticated {
             self.stall.moved(bytes);
@@ -310,7 +315,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             reads += 1;
             match self.input.poll_fill(cx, &mut self.socket, &self.parser)? {
                 Poll::Ready(0) => self.session.ended = true,
-                Poll::Ready(bytes) => self.peer_moved(bytes),
+                Poll::Ready(bytes) => self.peer_sent(bytes),
                 Poll::Pending => return Ok(Intake::Drained),
             }
         }
@@ -387,7 +392,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 }
                 return Ok(Intake::Full);
             };
-            self.peer_moved(bytes);
+            self.peer_sent(bytes);
             self.record_memory();
         }
         Ok(Intake::TurnOver)

@@ -21,6 +21,9 @@ use crate::library::Library;
 use crate::limits::LONGEST_STALL;
 use crate::steps::{Step, StepId};
 
+/// Any socket takes this much at once, so the sender of less has no more of it waiting.
+const SOCKET_BYTES: usize = 16 << 10;
+
 /// When input came.
 #[derive(Clone, Copy)]
 pub(crate) struct Arrival {
@@ -54,6 +57,8 @@ pub(crate) struct Deadlines {
     drained: Instant,
     /// Whether input has been left unread since then.
     has_unread: bool,
+    /// How much has been read since then.
+    bytes_read: usize,
     lateness: Lateness,
     pause: Option<Pause>,
     /// No reply after this renews a timeout.
@@ -87,6 +92,7 @@ impl Deadlines {
             held_back: 0..0,
             drained: now,
             has_unread: false,
+            bytes_read: 0,
             lateness: Lateness::OnTime,
             pause: None,
             stopping_since: None,
@@ -211,6 +217,10 @@ impl Deadlines {
         self.replied = self.replied.max(at);
     }
 
+    pub(crate) fn read(&mut self, bytes: usize) {
+        self.bytes_read += bytes;
+    }
+
     pub(crate) fn left_unread(&mut self) {
         self.has_unread = true;
     }
@@ -230,7 +240,9 @@ impl Deadlines {
             });
         }
         match self.lateness {
-            Lateness::Late if self.has_unread => {
+            Lateness::Late
+                if self.has_unread && (mid_request || self.bytes_read >= SOCKET_BYTES) =>
+            {
                 self.lateness = Lateness::Until(at.read + self.margin())
             }
             // The pipeline is still coming. The limit is for a peer whose every request comes in parts.
@@ -245,6 +257,7 @@ impl Deadlines {
 
     fn caught_up(&mut self, at: Arrival) {
         (self.drained, self.has_unread, self.lateness) = (at.earliest, false, Lateness::OnTime);
+        self.bytes_read = 0;
     }
 
     /// Notes that the steps before `next` are held back.

@@ -9,13 +9,13 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Content, Declared, Pager, Rewrite, Times};
+use quorate_client::{Annotated, Content, Declared, Pager, Rewrite};
 use quorate_commands::{Value, convert};
 use quorate_scripts::Stop;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::run::{Ran, Scope};
-use super::runner::{Clock, Runner};
+use super::runner::Runner;
 use super::workers::MAX_SEARCH;
 use crate::call::{Fits, Proposed, by, settle, transact};
 use crate::lanes::{NO_ROOM, OVERDUE};
@@ -58,9 +58,10 @@ pub(crate) async fn run(
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
-    let runner = |keys: &[Declared], clock| {
+    let runner = |keys: &[Declared], clock, earlier| {
         let pages = pager.pages().clone();
-        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
+        let scope =
+            Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages, earlier };
         Runner::new(scope.into(), clock, deadline.into(), resources.clone())
     };
     let read_clock = async |keys: &[Declared]| {
@@ -71,14 +72,10 @@ pub(crate) async fn run(
         transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
     // Only a transaction can wait for an origin's consent, or for the time.
     let may_update = transaction.may_update() && transaction.judge().caller().is_some();
-    let mut clock = if needs_time && may_update {
-        Clock::Read(read_clock(&keys).await?)
-    } else {
-        Clock::Unread
-    };
+    let clock = if needs_time && may_update { Some(read_clock(&keys).await?) } else { None };
     let begin = || EarlyReading::begin(resources.client_until(deadline), first_name(&keys));
     let function = Arc::new(Mutex::new(Function {
-        runner: runner(&keys, clock),
+        runner: runner(&keys, clock, None),
         reading: (needs_time && !may_update).then(begin),
         pager: pager.clone(),
         transaction: transaction.clone(),
@@ -94,7 +91,7 @@ pub(crate) async fn run(
             let written = keys[declared..].iter().filter(|key| key.may_write);
             written.for_each(|key| unsettled.note_stray(&key.name));
         }
-        match ended? {
+        let (clock, earlier) = match ended? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => {
                 lock(&function).runner.forget();
@@ -108,18 +105,18 @@ pub(crate) async fn run(
                 places.into_iter().for_each(|place| keys[place].may_write = true);
                 continue;
             }
-            Some(Ran::NeedsTime) => clock = Clock::Read(read_clock(&keys).await?),
-            Some(Ran::InDoubt(doubted, told)) => {
+            Some(Ran::NeedsTime) => (Some(read_clock(&keys).await?), None),
+            Some(Ran::InDoubt(doubted, mut told)) => {
                 let mut now = read_clock(&keys).await?;
                 while !now.times.has_passed(doubted) {
                     by(deadline, sleep(Duration::from_micros(doubted - now.times.earlier))).await?;
                     now = read_clock(&keys).await?;
                 }
-                // A later time could give another deadline in doubt, for ever.
-                let frozen = |it: Times| Times { earlier: now.times.earlier.min(it.later), ..it };
-                clock = told.map(frozen).map_or(Clock::Read(now), Clock::Frozen);
+                told.iter_mut()
+                    .for_each(|it| it.times.earlier = now.times.earlier.min(it.times.later));
+                (Some(now), told)
             }
-            Some(Ran::NeedsKeys(next, frozen)) => {
+            Some(Ran::NeedsKeys(next, told)) => {
                 let Some(is_taken) = &transaction.taken else {
                     return Ok(Done::Strayed(Transaction::clone(&transaction).into()));
                 };
@@ -133,10 +130,11 @@ pub(crate) async fn run(
                 let strays = next[declared..].iter().filter(is_unsettled);
                 let strays = Vec::from_iter(strays.map(|key| Bytes::copy_from_slice(&key.name)));
                 settle(&transaction, &strays, resources, deadline).await?;
-                (keys, clock) = (next, frozen.map_or(lock(&function).runner.clock, Clock::Frozen));
+                keys = next;
+                (lock(&function).runner.clock, told)
             }
-        }
-        lock(&function).runner = runner(&keys, clock);
+        };
+        lock(&function).runner = runner(&keys, clock, earlier);
     }
     Err(Failure::not_applied(OVERDUE))
 }
@@ -238,7 +236,7 @@ impl Function {
     ) -> Poll<Ran> {
         if let Some(reading) = &mut self.reading {
             match ready!(reading.poll(context)) {
-                Ok(reading) => (self.runner.clock, self.reading) = (Clock::Read(reading), None),
+                Ok(reading) => (self.runner.clock, self.reading) = (Some(reading), None),
                 Err(error) => return Poll::Ready(Ran::Refused(Failure::from(error).cause)),
             }
         }
@@ -284,6 +282,7 @@ async fn update(
     (deadline, latest): (Instant, Instant),
 ) -> Result<Option<Ran>, Failure> {
     let last = Arc::<Mutex<Option<Ran>>>::default();
+    let transaction = lock(&function).transaction.clone();
     let (own, mut queue) = (last.clone(), resources.client().queue());
     queue.rewrite(0, deadline.into(), name, Rewrite::Update, move |key: &mut Annotated| {
         let (contents, annotations) =
@@ -304,7 +303,12 @@ async fn update(
         queue.poll(cx.waker(), |_, result| ended = Poll::Ready(result));
         ended
     });
-    let overdue = |_| Failure::unknown(OVERDUE);
-    timeout_at(latest, ended).await.map_err(overdue)??;
+    tokio::select! {
+        biased;
+        ended = ended => ended?,
+        _ = timeout_at(latest, transaction.judge().is_unwanted()) => {
+            return Err(Failure::unknown(OVERDUE));
+        }
+    };
     Ok(lock(&last).take())
 }

@@ -32,6 +32,15 @@ pub(super) struct Scope {
     /// How many are its own.
     pub(super) declared: usize,
     pub(super) pages: Pages,
+    /// That of the run which asked for these keys, or for a deadline to pass.
+    pub(super) earlier: Option<Told>,
+}
+
+/// The time that a run told its script, and what it took each key of the next run to hold.
+#[derive(Clone)]
+pub(super) struct Told {
+    pub(super) times: Times,
+    values: Vec<Option<Value>>,
 }
 
 #[derive(Clone)]
@@ -40,13 +49,13 @@ pub(super) enum Ran {
     /// key that was written or settled.
     Done(Arc<Reply>, BTreeMap<usize, (Option<Value>, Mark)>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
-    NeedsKeys(Vec<Declared>, Option<Times>),
+    NeedsKeys(Vec<Declared>, Option<Told>),
     /// It writes the keys at these places, which were only read.
     NeedsLocks(Vec<usize>),
     NeedsTime,
     /// It must run again once this deadline has surely passed. It has the run's time if the deadline may
     /// depend on that.
-    InDoubt(Micros, Option<Times>),
+    InDoubt(Micros, Option<Told>),
     /// It has passed a limit of its thread's, which another may not have.
     Stopped(Stop),
     /// It can't do what it would have done in Redis, so none of it is applied.
@@ -54,7 +63,25 @@ pub(super) enum Ran {
 }
 
 impl Scope {
+    /// Each new time may name other keys or put another deadline in doubt, for ever. Only then does the earlier
+    /// time serve, and only on the contents that went with it, so that no script sees a write from its future.
     pub(super) fn run(
+        &self,
+        values: &[Option<Value>],
+        times: Option<Times>,
+        limits: (Limits, Allows),
+    ) -> Ran {
+        match (self.run_at(values, times, limits), &self.earlier) {
+            (Ran::NeedsKeys(_, Some(_)) | Ran::InDoubt(_, Some(_)), Some(earlier))
+                if earlier.values == values =>
+            {
+                self.run_at(values, Some(earlier.times), limits)
+            }
+            (ran, _) => ran,
+        }
+    }
+
+    fn run_at(
         &self,
         values: &[Option<Value>],
         times: Option<Times>,
@@ -88,10 +115,11 @@ impl Scope {
         });
         let has_missed = cells.len() > self.keys.len();
         let doubted = cells.iter().filter_map(|cell| cell.doubted_deadline).max();
-        let told = times.filter(|_| run.has_told_time);
+        let told_times = times.filter(|_| run.has_told_time);
+        let told = |values| told_times.map(|times| Told { times, values });
         match (run.ending.take(), reply) {
             (Some(Ran::NeedsTime), _) => Ran::NeedsTime,
-            _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
+            _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told(values.into())),
             (Some(ending), _) if !has_missed => ending,
             (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
@@ -111,7 +139,11 @@ impl Scope {
                 });
                 Ran::Done(reply.into(), written.collect())
             }
-            _ => Ran::NeedsKeys(self.next_keys(&run.used, &cells), told),
+            _ => {
+                let places = (0..self.declared).chain(run.used.keys().copied());
+                let held = places.map(|place| values.get(place).cloned().flatten()).collect();
+                Ran::NeedsKeys(self.next_keys(&run.used, &cells), told(held))
+            }
         }
     }
 

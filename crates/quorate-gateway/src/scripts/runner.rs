@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use quorate_commands::Value;
-use quorate_protocol::client::Times;
 use quorate_scripts::{Limits, Stop};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -30,19 +29,11 @@ const QUICK_SCRIPTS: usize = 8;
 const QUICK_MEMORY: usize = 1 << 20;
 const QUICK_SEARCH: u64 = 1 << 20;
 
-/// Where each run gets its one time.
-#[derive(Clone, Copy)]
-pub(super) enum Clock {
-    Unread,
-    Read(Reading),
-    /// Keys are named by this time. A later one would name others, for ever.
-    Frozen(Times),
-}
-
 /// Runs one scope, as often as the client asks.
 pub(super) struct Runner {
     scope: Arc<Scope>,
-    pub(super) clock: Clock,
+    /// Where each run gets its one time.
+    pub(super) clock: Option<Reading>,
     deadline: Instant,
     runtime: Handle,
     resources: Resources,
@@ -61,7 +52,7 @@ type SlowRun = MaybeDone<BoxFuture<'static, Ran>>;
 impl Runner {
     pub(super) fn new(
         scope: Arc<Scope>,
-        clock: Clock,
+        clock: Option<Reading>,
         deadline: Instant,
         resources: Resources,
     ) -> Self {
@@ -102,7 +93,7 @@ impl Runner {
                 _ => 0,
             };
             let allows = |bytes: usize| effort.allows(bytes.saturating_sub(own));
-            match scope.run(values, self.clock.now(), (limits, &allows)) {
+            match scope.run(values, self.clock.as_ref().map(Reading::now), (limits, &allows)) {
                 Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
                 ran => return Some(ran),
             }
@@ -114,7 +105,11 @@ impl Runner {
         }
         let (clock, runtime) = (self.clock, self.runtime.clone());
         let work = (scope.clone(), values.into());
-        let run = workers::run(work, (move || clock.now(), deadline), self.resources.clone());
+        let run = workers::run(
+            work,
+            (move || clock.as_ref().map(Reading::now), deadline),
+            self.resources.clone(),
+        );
         let run = async move {
             let run = AbortOnDropHandle::new(runtime.spawn(run));
             let Ok((ran, took)) = run.await else { return workers::failed() };
@@ -155,16 +150,6 @@ impl Runner {
     }
 }
 
-impl Clock {
-    fn now(self) -> Option<Times> {
-        match self {
-            Self::Unread => None,
-            Self::Read(reading) => Some(reading.now()),
-            Self::Frozen(times) => Some(times),
-        }
-    }
-}
-
 fn quick_cpu(scope: &Scope) -> Duration {
     QUICK_CPU * scope.transaction.scripts().take(QUICK_SCRIPTS).count() as u32
 }
@@ -192,9 +177,14 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let form = super::Form { by_digest: false, is_read_only: false };
         let eval = scripts.parse(form, &[source.into(), "0".into()]).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
-        let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
-        let mut runner =
-            Runner::new(scope.into(), Clock::Unread, Instant::now() + hour, resources.clone());
+        let scope = Scope {
+            transaction,
+            keys: Vec::new(),
+            declared: 0,
+            pages: Default::default(),
+            earlier: None,
+        };
+        let mut runner = Runner::new(scope.into(), None, Instant::now() + hour, resources.clone());
         assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
         let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;
         assert!(matches!(ran, Ran::Done(it, _) if *it == Reply::Integer(1)), "{source}");

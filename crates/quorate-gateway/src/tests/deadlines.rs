@@ -65,9 +65,7 @@ async fn a_barrier_that_times_out_refuses_only_what_waited_behind_it() {
         peer.send("EVAL return 1 k\n".to_owned() + &each("INCR", waiting)).await;
         let replies = peer.first_lines(1 + waiting).await;
         assert_eq!((count(&replies, "-UNKNOWN"), count(&replies, "-NOTAPPLIED")), (1, waiting));
-        if waiting == 0 {
-            assert_eq!(peer.ask("GET a|SET b 1|SETTLE k").await, "$-1|+OK|$-1|");
-        }
+        assert_eq!(peer.ask("GET a|SET b 1|SETTLE k").await, "$-1|+OK|$-1|");
     }
 }
 

@@ -364,3 +364,17 @@ fn known_issue_a_route_that_grows_much_longer_throttles_its_client() {
     assert!(gets_from_afar(160 * MILLISECOND) > 9000);
     assert!(gets_from_afar(0) > 9000, "the client holds its gets back");
 }
+
+/// A client learns the size of a value only as that arrives, and a member's replies come in order.
+#[test]
+#[should_panic(expected = "the small put has failed")]
+fn known_issue_a_crowd_of_large_gets_fails_a_small_put() {
+    let mut wired = Wired::new();
+    (1..=40).for_each(|key| _ = wired.perform(key, Operation::put(vec![7; LARGE])));
+    wired.run(SECOND);
+    wired.down.speed = speed(200);
+    (1..=40).for_each(|key| wired.submit(key, Operation::Get));
+    wired.run(SECOND / 10);
+    wired.submit(100, Operation::put(vec![1]));
+    assert!(wired.finish(100).is_ok(), "the small put has failed");
+}

@@ -27,3 +27,20 @@ fn a_deadline_in_the_recent_past_deletes_its_key_for_the_commands_behind_it() {
         assert_eq!(peer.ask("LPOP cart"), "new");
     }
 }
+
+/// The first run takes 300 ms, and only finds that it lacks a key. What the next is shown may be newer than that run.
+#[test]
+fn a_script_that_runs_again_for_an_undeclared_key_gets_a_new_time() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let mut peer = Peer::connect(gateway.address);
+    assert_eq!(peer.ask("SET present 1"), "+OK");
+    for keys in ["'absent'", "'present', time[2]"] {
+        let began = Now::read().wall;
+        let reply = peer.ask(&format!(
+            "EVAL \"local time, began = redis.call('time'), os.clock() redis.call('mget', {keys}) \
+             while os.clock() < began + 0.3 do end return time[1] * 1e6 + time[2]\" 0"
+        ));
+        assert!(reply[1..].parse::<u64>().unwrap() > began + 200 * MILLISECOND, "{keys}");
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 use rustix::process::Signal;
 
-use super::{Peer, patient_gateway};
+use super::{Gateway, Peer, patient_gateway};
 use crate::harness::{Background, Dev, command, eventually, signal};
 
 #[test]
@@ -56,4 +56,20 @@ fn a_credential_command_that_hangs_delays_no_shutdown() {
     stop(&mut running.process);
     let mut starting = command(dev.dir(), "--config gateway.toml gateway --listen 127.0.0.1:0");
     stop(&mut Background::start(&mut starting, &dev.path("starting.log")));
+}
+
+#[test]
+fn scripts_that_wait_out_a_stall_are_answered_at_a_shutdown() {
+    const SCRIPT: &str = "EVAL 'return redis.call([[INCR]], KEYS[1])' 1";
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    let mut peer = Peer::connect(gateway.address);
+    assert_eq!(peer.ask("CLIENT SETINFO LIB-NAME ioredis"), "+OK");
+    eventually("the script runs", || peer.ask(&format!("{SCRIPT} warm")).starts_with(':'));
+    super::signal_two(&dev, Signal::STOP);
+    assert_eq!(peer.ask(&format!("PING\r\n{SCRIPT} a\r\n{SCRIPT} b")), "+PONG");
+    signal(gateway.process.0.id(), Signal::TERM);
+    let replies = [peer.reply(), peer.reply()];
+    super::signal_two(&dev, Signal::CONT);
+    assert!(replies.iter().all(|reply| reply.starts_with('-')), "{replies:?}");
 }
