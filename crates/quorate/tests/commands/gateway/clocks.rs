@@ -28,6 +28,11 @@ fn a_deadline_in_the_recent_past_deletes_its_key_for_the_commands_behind_it() {
     }
 }
 
+/// Lua that reads the time, and then works for 300 ms.
+const SLOW_TIME: &str = "local time, began = redis.call('time'), os.clock() \
+                         local micros = time[1] * 1e6 + time[2] \
+                         while os.clock() < began + 0.3 do end";
+
 /// The first run takes 300 ms, and only finds that it lacks a key. What the next is shown may be newer than that run.
 #[test]
 fn a_script_that_runs_again_for_an_undeclared_key_gets_a_new_time() {
@@ -37,10 +42,27 @@ fn a_script_that_runs_again_for_an_undeclared_key_gets_a_new_time() {
     assert_eq!(peer.ask("SET present 1"), "+OK");
     for keys in ["'absent'", "'present', time[2]"] {
         let began = Now::read().wall;
-        let reply = peer.ask(&format!(
-            "EVAL \"local time, began = redis.call('time'), os.clock() redis.call('mget', {keys}) \
-             while os.clock() < began + 0.3 do end return time[1] * 1e6 + time[2]\" 0"
-        ));
+        let reply =
+            peer.ask(&format!("EVAL \"{SLOW_TIME} redis.call('mget', {keys}) return micros\" 0"));
         assert!(reply[1..].parse::<u64>().unwrap() > began + 200 * MILLISECOND, "{keys}");
     }
+}
+
+/// A script's keys are locked against reads only once it has run.
+#[test]
+#[should_panic(expected = "a later read has missed the write")]
+fn known_issue_a_read_after_a_scripts_time_misses_its_write() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "");
+    let [mut writer, mut reader] = [(); 2].map(|()| Peer::connect(gateway.address));
+    let has_missed = (0..50).any(|key| {
+        writer.send(&format!(
+            "EVAL \"{SLOW_TIME} redis.call('set', KEYS[1], 1) return micros\" 1 {key}"
+        ));
+        let times = std::iter::repeat_with(|| Now::read().wall);
+        let missed = times.take_while(|_| reader.ask(&format!("GET {key}")) == "$-1").last();
+        missed > Some(writer.reply()[1..].parse().unwrap())
+    });
+    drop((gateway, dev));
+    assert!(!has_missed, "a later read has missed the write");
 }
