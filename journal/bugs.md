@@ -13,6 +13,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | Lost rotation record | If a restore erases a rotation and the owner has lost its record, a credential that was left out but not revoked gets in for a few seconds, although the owner goes first | No test | [unrecorded-revocation-comes-after-the-restore](bugs/unrecorded-revocation-comes-after-the-restore.md) |
 | K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-protocol/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
+| Script's time | A script's `TIME` is earlier than its write. A command that comes between the two, and changes nothing, misses that write | [known_issue_a_read_after_a_scripts_time_misses_its_write](../crates/quorate/tests/commands/gateway/clocks.rs) | [script-keeps-its-first-time](bugs/script-keeps-its-first-time.md) |
 
 ## Stalls and limits that don't hold
 
@@ -21,12 +22,12 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
 | Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
 | K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-protocol/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
-| Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, but no test | [crowds](crowds.md) |
+| Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, [known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout](../crates/quorate-gateway/src/tests/crowds.rs) | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
-| Workers | With 32 endless scripts on a gateway, other slow scripts wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
-| Slow scripts | On a core that other programs use, slow scripts overlap and can all time out. One that writes over 256 KiB holds no lock, so it times out if its key keeps changing | No test | Nothing |
-| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | No test | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
+| Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
+| Longer route | When the round trip to the servers grows by over 100 ms, a running client throttles itself for a second for each further millisecond. Wide `MGET`s then fail | [known_issue_a_route_that_grows_much_longer_throttles_its_client](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [crowds](crowds.md#a-route-that-grows-longer) |
+| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [known_issue_a_crowd_of_large_gets_fails_a_small_put](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
 | Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-protocol/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
@@ -36,16 +37,15 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Stalled seeds | After a drain, one member's horizon can hold its peers' watermarks back beside a silent liar. With a member dead, a damaged record whose next write is unfinished can block its key, and `status` then wrongly asks for a writer. Two stalls after a restore have not been traced | Seeds 10092835 and 10080736 on f9761dba, and 10091610 and 10096869 with `--eras`, but no test | Nothing: [stalled-seeds](stalled-seeds.md#a-larger-sweep) |
 | Clock behind a copy | After a restore, a server whose clock is behind the time of one copy can hold its watermark back until that time, if f others are faulty. A revocation or rotation then waits | [known_issue_a_clock_behind_a_restored_copys_holds_a_watermark_back](../crates/quorate-lab/src/sim/directed/restores.rs) | [one-copys-horizon-hides-absent-keys](bugs/one-copys-horizon-hides-absent-keys.md) |
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
-| Refused pipelines | In a full namespace, refused writes of one key that differ take a round each, and their connection's later replies wait | [known_issue_refused_writes_that_differ_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
+| Refused pipelines | In a full namespace, refused writes of one key that get ever smaller take two rounds each, and their connection's later replies wait | [known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
 | Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-protocol/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
-| Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as a script or the `EXEC` of a caller that is not named. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
+| Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 
 ## Seen once or twice, with no script
 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
-- In four of seven recorded loads on a busy machine, a gateway's command took 2.8 to 3.4 s, past its timeout. That may be the documented wait for the `EXEC` of a caller with no name, but nobody checked.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
 - On busy cores, pipelined payments to one merchant failed in two of four runs with no fault, and in one of them some ended as unknown. After a salvage of disks of 0.1.0, gets failed for over a minute. [Testers' scripts](suites-after-the-fixes-of-0.4.1.md) showed both.
 
@@ -83,7 +83,6 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - Snapshots beside full disks or power cuts. Past 112,500 keys, a half-locked `MSET` may look overtaken.
 - `quorate expire` may exit before its cleanup, so heavy use with no gateway may pile up status entries.
 - One read-only `EXEC` took 3 s on a gateway whose clock was 1.5 s slow.
-- When the delay to the servers jumps from 0 to 70 ms, a running gateway fails most pipelines of `MGET`s with over 2,000 keys for tens of seconds.
 - A compare-and-swap of 250 KB on a link of 560 kbit/s with a deep queue ended as unknown after 130 s, with and without the fix of D5.
 - Imports and backups that 0.2.0 began and this release resumes, on real processes.
 - One write that was saved under `WATCH` was once lost beside redis.asyncio and redis-rs. A silent reconnection may explain it. [A later try](testing-the-fixes-of-0.4.1.md#suspects) did not reproduce it.

@@ -25,6 +25,18 @@ Nothing collapsed, but this case missed both aims. At a home each push is a tran
 
 Both were dropped. The machine was too noisy to blame them for the unknown outcomes, but nothing showed that they help. The case stays open: a last run without them, at a load of about 90, gave 76% and no unknown outcome.
 
+Four more were built and dropped. These are test builds on four shared cores, at loads of 67 to 116.
+
+| Build | Share with 5,000 | Unknown |
+|---|---|---|
+| Unchanged | 35%; 55%; 43% | 0 |
+| A call waits an eighth of its timeout for a seat | 54% | 0 |
+| The origin, and not the home, holds a refusal back until seven eighths | 20% | 308 |
+| Both | 49%; 68% | 0 |
+| Four times the seats | 31% | 441 |
+
+Outcomes were unknown only in runs that fell below a third. A home's work for each refused push was not profiled, and is the next suspect.
+
 ## Changes of the map
 
 `replacing_a_server_fails_no_call` and `adding_a_group_fails_no_call` run scripts, pushes, sets and reads through two gateways, at f = 3 with three liars. They check every reply, and passed 18 of 18 times. Their timeout is a minute, so they do not show that a change is quick.
@@ -39,10 +51,21 @@ With the default timeout, 2,000 operations of the wallet mix and 50 payments a s
 The 314 led to [a bug](bugs/shared-connection-never-catches-up.md). The last column has its fix, but its servers were starved of CPU and memory.
 Two more runs with the fix, at a load of about 100, still failed calls. Replacing failed 16 and 0 payments. Adding a group failed 125 and 179 payments, and 0 and 6 of the mix. None was unknown. Nobody has shown that a quiet machine fails none.
 
+## Commands that outlast their timeout
+
+Recorded loads had commands of 2.8 to 3.4 s, beside disks that stalled for 2.8 s. So two of four servers were paused for as long, under twelve kinds of command from three kinds of caller.
+Only the `EXEC` of a caller with no name (3.2 s) and ioredis's pipelined writes (3.0 s) took over 1.7 s. The manual states both, and those loads had both. Their records were not kept, so this is not proven of them.
+
+## A route that grows longer
+
+A client takes added delay for a queue, and its least delay rises by only 1 ms a second. Past the target of 100 ms its limits collapse, which would explain the wide `MGET`s that failed after a jump: `known_issue_a_route_that_grows_much_longer_throttles_its_client`.
+
+A rise of 20 ms a second passed that test, and one client's overload of 90 s, whose queue keeps draining. But a queue that many clients share never drains. In a model of 64, it grew to 595 ms within 15 s, where it stays under 135.
+That risks unknown writes under any overload to spare a rare delay, so it was dropped. Servers that report their own queueing would tell the two apart.
+
 ## Weighed again, and not built
 
-- **Carrying an `ERASE` in a script, or in the `EXEC` of a caller with no name.** The second would hold the `ERASE`'s reply past its timeout. The first is possible, but each run of a script would have to apply the carried commands and their cutoffs.
-- **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one.
+- **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one. Nor would it help to tell them apart, since ioredis gives up by a half-close. Two later runs through two gateways refused 0 of 1,176 and 6 of 1,222.
 - **A slow answer on a slow clock shortens a lifetime.** The client can't tell that from a slow question on a right clock. Adding the whole delay makes `PTTL` show more than was set.
 
 ## On a quiet machine

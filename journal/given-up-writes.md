@@ -123,7 +123,19 @@ Carrying has no part in the last row, whose difference is noise.
 Any transaction that set a lifetime had the same fault: it counted as running while it read the time, so a later one could pass it. Of a half-closed crowd's `MSETEX`s on one gateway, 12 of 1,009 were refused, and of its `EXEC`s 3 to 23 of 1,057.
 It then read the time in its lane, as an update does. Today it goes to the client at once, and reads the time beside its first round: `a_transaction_keeps_its_place_while_it_reads_the_time`. Two runs of the first fix had no refusal. They served 865 to 913 of either, which is about a seventh fewer, on a machine that was also building.
 
-Some crowds still take turns, and are refused in part: `known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns`. A carried write must fail a `WATCH` of its key, and a script has several runs. An `EXEC` of a caller that is not named, or a pipeline that may wait out a stall, could keep a carried reply past its timeout.
+Scripts carry too: each run applies the carried commands first. One on a single key is then a transaction. Otherwise it is an update, which a transaction could overtake, so it holds up both in the line.
+The `EXEC` of a caller that is not named may outlast its timeout. What it carries is then answered by itself, an `ERASE` as unknown. These are single runs of test builds on a busy machine.
+
+| Pipeline | Gateways | Before | After |
+|---|---|---|---|
+| `ERASE`, a script | 1 | 45 and 200 | 1,441 and 0 |
+| `SETTLE`, a script | 1 | 19 and 175 | 1,394 and 0 |
+| `ERASE`, a script | 2 | 19 and 217 | 887 and 24 |
+| `ERASE`, such an `EXEC` | 1 | 29 and 171 | 1,599 and 8 |
+
+The last refusals all came within two seconds, and were not traced. The tests are `a_crowd_that_pipelines_remedies_and_scripts_takes_no_turns` and `an_open_crowd_that_pipelines_erases_and_unnamed_execs_takes_no_turns`.
+
+Some crowds still take turns, and are refused in part: `known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns`. A carried write must fail a `WATCH` of its key, and a script with undeclared keys waits for all before it. A pipeline that may wait out a stall could keep a `SETTLE`'s reply past its timeout.
 The two commands must also have been read together, with under 16 keys and no other transaction or `MGET` between them.
 
 The last row stays too: `known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed`. The gateway sees the same bytes as from a caller that gave up, and whose next write went elsewhere. A longer wait than a quarter of the timeout would spare these

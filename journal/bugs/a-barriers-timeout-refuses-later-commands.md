@@ -13,3 +13,8 @@ Testing for input after the commands have run would leave a race. The reply has 
 **Test.** `a_barrier_that_times_out_refuses_only_what_waited_behind_it` failed before. The tester's script failed on the last build. With the fix it passed three times, and its control once.
 
 **The cost** is none, since a full connection already read ahead.
+
+## With a command behind it
+
+An independent tester, a model, found that one command behind the barrier brought the bug back. The gateway took whatever came in the next eighth of a timeout for the rest of the pipeline.
+It now does so only if it has read 16 KiB since it was last up to date, or a request is unfinished. A sender of less has nothing waiting. The test had spared that case, and now checks it. The tester's script passed once. The cost is a counter.

@@ -11,4 +11,4 @@
 **The test** is `a_crowd_of_slow_scripts_on_one_core_starts_a_few_at_a_time`, which failed before the fix.
 In three runs of the tester's script, 33, 30 and 0 scripts succeeded, and the slowest `SET`s took 0.4, 1.4 and 1.2 s. The last two runs shared the gateway's core with a loop of tests and a build. In three later runs without those, 40, 32 and 31 succeeded, and the `SET`s took at most 0.23 s. The control passed.
 
-**The cost, and what stays.** On two cores, each endless script ahead in the line delays a slow one by 125 ms. Runs that take much longer than 250 ms, as on a core that other programs use, still overlap. Under overload they can then all time out.
+**The cost, and what stays.** On two cores, each endless script ahead in the line delays a slow one by 125 ms. Runs that need much more than 250 ms of CPU still overlap. A standing queue had [another fault](slow-scripts-all-start-too-late.md).

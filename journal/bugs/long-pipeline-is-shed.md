@@ -13,7 +13,7 @@ The gateway passed that refusal on, though a long pipeline's timeout counts from
 | Before the fix | 12 of 14 |
 | After | 3 of 24 |
 
-The three that remain reached their real deadlines, probably because the paused replicas got no CPU in their 3 ms. So that test still depends on the machine's speed. Its limits are unchanged.
+The three that remain reached their real deadlines, for [two other causes](slow-write-ends-a-long-pipeline.md).
 
 **Test.** `a_long_pipelines_write_that_the_client_sheds_starts_again` failed without the fix.
 

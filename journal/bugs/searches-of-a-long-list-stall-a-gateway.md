@@ -25,4 +25,4 @@ Running a batch on a worker lost, since an update's function can't wait. Keeping
 
 A pipeline of searches takes about twice as long, since it gets half of the thread. 3,000 in one `MULTI` are refused at the timeout.
 
-Thousands of connections that each move a megabyte still overload the client's thread and the servers. Small commands can then time out with them: beside 5,100 such connections on three busy cores, 16 of 1,005 `SET`s failed, and one waited 4.3 s. That depends on the machine, so no test shows it surely.
+Thousands of connections that each move a megabyte still overload the client's thread and the servers. Small commands can then time out with them: beside 5,100 such connections on three busy cores, 16 of 1,005 `SET`s failed, and one waited 4.3 s. A later run failed 8 of 482. `known_issue_a_crowd_of_large_gets_fails_a_small_put` shows one cause: nothing knows a value's size before it arrives, and a connection's first operation is never held back. No fix was built.

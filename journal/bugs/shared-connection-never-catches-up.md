@@ -12,3 +12,12 @@ Always requiring half lost, since it refuses calls that would succeed after a sh
 With four real servers 60 ms away and a pause of a second, 628 of 700 payments failed before, and 293 after. That is one run of each, side by side, on a machine so overloaded that both also failed calls before the pause.
 
 **The cost.** After a timeout, waiting transactions with under half of their time left are refused, although some might have finished.
+
+## Half of the timeout was not always enough
+
+A later run of `bench/gateway-change` on busy cores saved no payment for 2.5 s. Once a transaction takes over half of the timeout, the same standing queue returns.
+
+Now the time that a call needs rises by a quarter of the timeout whenever one runs out, from a half to seven eighths. A success lowers it to a quarter more than that call took.
+`a_shared_connection_is_served_while_transactions_take_over_half_of_the_timeout` failed 400 of 400 at 800 ms before, and now requires half to succeed. The cost is that after three timeouts, only fresh calls start until one succeeds.
+
+Some must still fail, since a payment waits for its connection's running transaction and then needs as long itself: `known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout`.

@@ -13,4 +13,7 @@ The tester's script passed once [that intersection needed no worker](cheap-inter
 
 **The cost.** Up to 68 workers compete with the other threads, though they [start a few at a time](a-crowd-of-workers-starves-a-gateway.md). Beside 100 connections with endless scripts on three busy cores, a small write waited up to 0.7 s, and none failed.
 
-**What stays.** With 32 endless scripts running, which takes four connections, other slow *scripts* wait and can time out. `known_issue_many_endless_scripts_keep_a_slow_one_waiting` shows it. A script can't be suspended, since it would keep its heap.
+**Trials.** With 32 endless scripts running, which takes four connections, every other slow script waited. Now one that has waited 100 ms gets 10 ms of CPU on one more thread, and keeps its place in the line.
+`a_script_of_a_few_milliseconds_waits_for_none_of_many_endless_ones` failed before. A longer script wastes those 10 ms. A cap for each script lost on paper, since endless and quick calls may share one, and so did ever longer trials, which double a long script's time.
+
+**What stays.** A script that needs over 10 ms still waits, and can time out. `known_issue_many_endless_scripts_keep_a_slow_one_waiting` shows it. A script can't be suspended, since it would keep its heap.

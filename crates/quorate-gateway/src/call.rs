@@ -170,7 +170,8 @@ pub(crate) async fn settle(
         let client = resources.client_until(deadline);
         let settle =
             |key| client.settle_content(key).map_ok(move |_| transaction.note_settled(key));
-        let settled = by(latest(deadline), try_join_all(keys.iter().map(settle))).await?;
+        let settled = try_join_all(keys.iter().map(settle));
+        let settled = while_wanted(transaction.judge(), latest(deadline), settled).await?;
         settled.map_err(|error| Failure { outcome_unknown: false, ..error.into() })?;
     }
     Ok(())
@@ -331,4 +332,17 @@ async fn get_all(client: Client, gets: Vec<(Vec<u8>, Provenance)>, mend: &Mend) 
 /// Waits for a step that writes nothing of its caller's.
 pub(crate) async fn by<T>(latest: Instant, step: impl Future<Output = T>) -> Result<T, Failure> {
     timeout_at(latest, step).await.map_err(|_| Failure::not_applied(OVERDUE))
+}
+
+/// The same, unless its caller leaves first.
+pub(crate) async fn while_wanted<T>(
+    judge: &Judge,
+    latest: Instant,
+    step: impl Future<Output = T>,
+) -> Result<T, Failure> {
+    tokio::select! {
+        biased;
+        ended = by(latest, step) => ended,
+        () = judge.is_unwanted() => Err(Failure::not_applied(OVERDUE)),
+    }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::run::{Ran, Scope};
 use super::runner::Runner;
 use super::workers::MAX_SEARCH;
-use crate::call::{Fits, Proposed, by, settle, transact};
+use crate::call::{Fits, Proposed, by, settle, transact, while_wanted};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::limits::LARGE_HEAP;
 use crate::order::SUPERSEDED;
@@ -66,7 +66,7 @@ pub(crate) async fn run(
     };
     let read_clock = async |keys: &[Declared]| {
         let reading = Reading::take(resources.client_until(deadline), first_name(keys));
-        Ok::<_, Failure>(by(latest, reading).await??)
+        Ok::<_, Failure>(while_wanted(transaction.judge(), latest, reading).await??)
     };
     let needs_time =
         transaction.needs_time() || transaction.scripts().any(|eval| eval.habits.needs_time.get());
@@ -303,12 +303,7 @@ async fn update(
         queue.poll(cx.waker(), |_, result| ended = Poll::Ready(result));
         ended
     });
-    tokio::select! {
-        biased;
-        ended = ended => ended?,
-        _ = timeout_at(latest, transaction.judge().is_unwanted()) => {
-            return Err(Failure::unknown(OVERDUE));
-        }
-    };
+    let ended = while_wanted(transaction.judge(), latest, ended).await;
+    ended.map_err(|_| Failure::unknown(OVERDUE))??;
     Ok(lock(&last).take())
 }

@@ -68,3 +68,10 @@ async fn refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_
         assert!(rounds <= 50, "{shape} took {rounds} rounds");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a round for each")]
+async fn known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies() {
+    let writes = Vec::from_iter((0..100).map(|turn| format!("SET k {}", "v".repeat(200 - turn))));
+    assert!(run_when_nearly_full(&[writes.join("|")]).await.1 < 100, "a round for each");
+}

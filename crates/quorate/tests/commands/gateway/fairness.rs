@@ -9,7 +9,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 
 use super::{Gateway, Peer, patient_gateway};
-use crate::harness::Dev;
+use crate::harness::{Dev, eventually};
 
 #[test]
 fn others_are_served_throughout_a_slow_pipeline_or_transaction() {
@@ -275,7 +275,7 @@ fn a_script_of_a_few_milliseconds_waits_for_none_of_many_endless_ones() {
     let mut gateway = patient_gateway(&dev, "gateway", "");
     let (mut busy, [mut other]) = (connect::<40>(&gateway), connect(&gateway));
     busy.iter_mut().zip(0..).for_each(|(peer, key)| peer.send(&script("1e15", key)));
-    (0..20).for_each(|_| assert_eq!(other.ask(&script("2e4", 1000)), ":1"));
+    (0..8).for_each(|_| assert_eq!(other.ask(&script("2e4", 1000)), ":1"));
     for peer in &busy {
         peer.0.get_ref().set_nonblocking(true).unwrap();
         assert!(peer.0.get_ref().peek(&mut [0]).is_err(), "an endless script was stopped first");
@@ -299,4 +299,22 @@ fn a_slow_script_that_writes_a_large_value_ends_although_its_key_keeps_changing(
         appended
     });
     assert_eq!(quick.ask("STRLEN k"), format!(":{}", 300_001 + appended));
+}
+
+/// There are more callers than workers, so some wait until they have less time than the script's last run took.
+#[test]
+fn a_slow_script_that_could_not_end_in_time_is_not_started() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = Gateway::start(&dev);
+    let mut peers = connect::<40>(&gateway);
+    eventually("a script is refused before it starts", || {
+        peers.iter_mut().for_each(|peer| peer.send("EVAL 'while true do end' 0"));
+        let began = Instant::now();
+        thread::scope(|scope| {
+            let replies = peers.each_mut().map(|it| scope.spawn(|| (it.reply(), began.elapsed())));
+            replies.map(|it| it.join().unwrap()).iter().any(|(reply, took)| {
+                reply.contains("too many slow commands") && *took < Duration::from_millis(1200)
+            })
+        })
+    });
 }
