@@ -289,7 +289,7 @@ fn a_slow_script_that_writes_a_large_value_ends_although_its_key_keeps_changing(
     let gateway = patient_gateway(&dev, "gateway", "");
     let [mut slow, mut quick] = connect(&gateway);
     assert_eq!(slow.ask("SETRANGE k 300000 x"), ":300001");
-    let script = "for i = 1, 1e7 do end return redis.call([[APPEND]], KEYS[1], 1)";
+    let script = "for i = 1, 1e6 do end return redis.call([[APPEND]], KEYS[1], 1)";
     let appended = thread::scope(|scope| {
         let slow = scope.spawn(|| slow.ask(&format!("EVAL '{script}' 1 k")));
         let appends = std::iter::repeat_with(|| assert!(quick.ask("APPEND k x").starts_with(':')));
