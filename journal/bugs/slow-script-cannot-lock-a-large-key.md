@@ -8,4 +8,6 @@
 
 **Test.** `a_slow_script_that_writes_a_large_value_ends_although_its_key_keeps_changing` failed before. The tester's script passed once, with 12 of 12.
 
+Loops of that test, then with a script of half a second, showed one more fault on starved cores. A worker's commands counted the limit of 5 s by the wall clock. They now count CPU time, as Lua does.
+
 **Cost.** The lock holds the old and the new value, so up to 2 MiB, and the key's other writes wait for the run.

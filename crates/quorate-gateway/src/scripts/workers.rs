@@ -143,7 +143,7 @@ fn run_here(
     limits: Limits,
     budget: Option<&Arc<Budget>>,
 ) -> (Ran, Option<Duration>) {
-    let (began, charge, lacks_memory) = (Instant::now(), Cell::new(None), Cell::new(false));
+    let (began, charge, lacks_memory) = (thread_cpu(), Cell::new(None), Cell::new(false));
     let allows = |bytes| {
         charge.set(None);
         if bytes > NARROW {
@@ -154,12 +154,11 @@ fn run_here(
             lacks_memory.set(room.is_none());
             charge.set(room);
         }
-        !lacks_memory.get() && Instant::now() < limits.deadline.min(began + MAX_CPU)
+        !lacks_memory.get() && Instant::now() < limits.deadline && thread_cpu() < began + MAX_CPU
     };
-    let cpu = thread_cpu();
     let ran = scope.run(values, times, (limits, &allows));
     (
         if lacks_memory.get() { Ran::Refused(NO_MEMORY.into()) } else { ran },
-        Some(thread_cpu() - cpu),
+        Some(thread_cpu() - began),
     )
 }
