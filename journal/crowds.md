@@ -65,7 +65,7 @@ That risks unknown writes under any overload to spare a rare delay, so it was dr
 
 ## Weighed again, and not built
 
-- **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one. Nor would it help to tell them apart, since ioredis gives up by a half-close. Two later runs through two gateways refused 0 of 1,176 and 6 of 1,222.
+- **Sparing a half-closed caller.** TCP shows a close and a half-close alike until the gateway writes. So that would also spare a write that was given up, which could replace a later one. A wait of seven eighths of the timeout was tried later. It spared the caller, and four tests of cutoffs then failed. Nor would it help to tell them apart, since ioredis gives up by a half-close. Two later runs through two gateways refused 0 of 1,176 and 6 of 1,222.
 - **A slow answer on a slow clock shortens a lifetime.** The client can't tell that from a slow question on a right clock. Adding the whole delay makes `PTTL` show more than was set.
 
 ## On a quiet machine
