@@ -181,6 +181,7 @@ impl<S: Store> Lanes<S> {
         self.barriers.extend(call.is_likely_to_stray().then_some(first));
         let (call, (riders, carried)) = (Some(call), Default::default());
         self.joins.insert(first, Join { call, may_write, end, missing, riders, carried });
+        self.fence_flush();
         missing
     }
 
@@ -424,6 +425,7 @@ impl<S: Store> Lanes<S> {
     fn doubt(&mut self, lane: u64, last: StepId) {
         self.fences.insert(lane, last);
         self.unsettled.add(lane);
+        self.fence_flush();
     }
 
     /// Whether the operation of a lane's first step may be a renewal, which the client runs as a transaction.

@@ -39,6 +39,14 @@ impl<S: Store> Lanes<S> {
         waits
     }
 
+    /// Fences a flush that has yet to start, if any key is fenced. It would delete only the keys that it finds.
+    pub(super) fn fence_flush(&mut self) {
+        for &id in self.barriers.iter().filter(|_| !self.fences.is_empty()) {
+            let is_flush = matches!(&self.joins[&id].call, Some(Call::List(it)) if it.may_write());
+            self.steps[id].is_fenced |= is_flush;
+        }
+    }
+
     /// The keys of the steps behind a barrier, and those that are fenced.
     pub(super) fn taken(&self, barrier: StepId) -> Taken {
         let later = (self.joins[&barrier].end..self.steps.ids().end).map(|id| self.steps[id].lane);

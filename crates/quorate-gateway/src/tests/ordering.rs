@@ -81,6 +81,20 @@ async fn a_transaction_of_unknown_outcome_fences_all_of_its_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unknown_outcome_fences_a_flush_in_its_pipeline() {
+    for (before, after) in [("SET k 1\nFLUSHDB\n", "PING"), ("SET k 1\n", "FLUSHDB|PING")] {
+        let gateway = Gateway::with(|it| it.listings = crate::listing::Listings::new(true).into());
+        let mut peer = gateway.connect();
+        gateway.script([Fate::After(500), Fate::Unknown]);
+        for commands in ["GET slow\n", before] {
+            peer.send(commands).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(peer.ask(after).await, format!("$-1|{UNKNOWN}{FENCED}+PONG|"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_pipeline_of_transactions_on_one_key_sees_no_error() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(100));
