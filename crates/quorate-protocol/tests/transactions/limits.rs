@@ -264,3 +264,20 @@ fn a_client_whose_rounds_take_two_seconds_commits_beside_a_near_writer() {
 fn known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try() {
     run_beside_a_near_writer(12 * SECOND);
 }
+
+/// The client that aborted it has gone, and the next has nothing to write.
+#[test]
+fn a_sweep_rolls_back_the_locks_of_a_client_whose_clock_was_ahead() {
+    let mut world = half_locked();
+    world.set_back = 900 * SECOND;
+    for seconds in [5, 20] {
+        world.crash();
+        assert!(world.is_locked("a"));
+        let sweeper = world.client(true, PATIENCE);
+        for _ in 0..seconds {
+            world.wait(sweeper.sweep(world.deadline())).unwrap();
+            world.pass(SECOND);
+        }
+    }
+    assert!(!world.is_locked("a") && world.entries().is_empty(), "the lock has stayed");
+}

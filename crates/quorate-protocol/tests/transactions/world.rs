@@ -69,6 +69,8 @@ pub struct World {
     pub lag: Micros,
     /// How far both times are behind.
     pub offset: Micros,
+    /// How far the clients' own clocks have been set back.
+    pub set_back: Micros,
     pub fate: Schedule,
     /// Whether the clients' clocks are too far off to give times.
     pub is_skewed: bool,
@@ -138,6 +140,7 @@ impl World {
             round_trip: MILLISECOND,
             lag: 0,
             offset: 0,
+            set_back: 0,
             is_skewed: false,
             is_jammed: false,
             registers: Registers::with_turns_of(PATIENCE),
@@ -304,7 +307,7 @@ impl World {
     }
 
     fn now(&self) -> Now {
-        Now { steady: self.time, wall: self.time }
+        Now { steady: self.time, wall: self.time - self.set_back }
     }
 
     fn executor(&mut self, client: usize) -> Option<&mut Executor> {

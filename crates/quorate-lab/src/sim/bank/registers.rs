@@ -144,6 +144,8 @@ pub enum Progress {
 
 #[derive(Default)]
 pub struct Registers {
+    /// How far each writer's ballots have had to run ahead of its clock.
+    leads: BTreeMap<Writer, Micros>,
     /// How long a turn lasts.
     pub turn: Micros,
     /// Whether the namespace is at its quota.
@@ -290,7 +292,10 @@ impl Registers {
             }
             Operation::Clock(_) => _ = times.ok_or(SKEW)?,
             Operation::Wake => *self.wakes.entry((running.writer, running.id)).or_default() += 1,
-            Operation::NextBallot => success.ballot = Some(Ballot::at(Era::FIRST, now.wall)),
+            Operation::NextBallot => {
+                let lead = self.leads.get(&running.writer).unwrap_or(&0);
+                success.ballot = Some(Ballot::at(Era::FIRST, now.wall + lead));
+            }
             Operation::Watermark => success.ballot = Some(self.watermark),
             Operation::CheckRoom if self.is_full => return Err(NO_ROOM),
             Operation::CheckRoom => {}
@@ -342,10 +347,13 @@ impl Registers {
                 register.promise =
                     Ballot { writer: running.writer, ..Ballot::at(Era::FIRST, counter) };
                 register.turn_until = now.steady + turn.max(least_turn.unwrap_or(0).min(8 * turn));
-                match register.undecided.clone().filter(|_| shows_undecided) {
+                let offered = match register.undecided.clone().filter(|_| shows_undecided) {
                     Some(undecided) => offer(register.promise, undecided, false),
                     None => offer(register.promise, register.top.clone(), true),
-                }
+                };
+                let lead = self.leads.entry(running.writer).or_default();
+                *lead = (counter - now.wall).max(*lead);
+                offered
             }
             Stage::Offered(offer, woken) => {
                 let since = if woken.is_some() { offer.since } else { since };

@@ -201,7 +201,10 @@ async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<
     let next = Operation::Admitted(Box::new(Operation::NextBallot));
     let next = handle.start(status::id_of(handle, record), next).await?.ballot.unwrap_or_default();
     // An aborted entry holds nobody up, and its intents may be on their way until its limit.
-    stale.retain(|entry| entry.state != State::Aborted || entry.limit < next);
+    // But if its owner's clock was ahead, only a write of the record brings this client's ballots level.
+    stale.retain(|it| {
+        it.state != State::Aborted || it.limit < next || next.counter < it.serial.ballot.counter
+    });
     let aborts = stale.iter().map(|entry| status::edit(handle, record, Edit::Abort(entry.serial)));
     let Some(saved) = join_all(aborts).await.pop().transpose()? else { return Ok(()) };
     let mut cleanups = Cleanup::sweep(saved.certificate.key.namespace, record, &saved.copy, next);
