@@ -18,6 +18,7 @@ use quorate_protocol::time::{Micros, Now};
 use super::ceilings::Ceilings;
 use super::gets::{BATCH, Gets};
 use super::group::Group;
+use super::suspects::Suspects;
 use super::{ChangesError, Cursor, Event, Item, Spooled};
 use crate::client::Direct;
 use crate::driver::client_event;
@@ -180,11 +181,14 @@ impl Follower<'_> {
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         groups.iter().flat_map(Group::members).for_each(|it| endpoint.connect(it, &map.nodes[&it]));
         let mut ceilings = Ceilings::new(map, self.client.namespace());
+        let mut suspects = Suspects::new(self.goal == Goal::Stream);
         while !self.outlet.is_closed() {
             let now = Now::read().steady;
             if next_review <= now {
                 next_review = now + REVIEW_INTERVAL;
-                self.review(now, &mut groups, &mut ceilings)?;
+                let failure = suspects.poll(now, self.client, &mut groups).err();
+                self.unsent.extend(failure.map(delay).transpose()?);
+                self.review(now, &mut groups, &mut ceilings, &suspects)?;
                 ceilings.pass_on(Now::read(), &mut endpoint);
                 if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
                     return Ok(None);
@@ -238,6 +242,7 @@ impl Follower<'_> {
         now: Micros,
         groups: &mut [Group],
         ceilings: &mut Ceilings,
+        suspects: &Suspects,
     ) -> Result<(), ChangesError> {
         groups.iter_mut().for_each(|group| group.review(now));
         let recovered = groups.iter().filter_map(Group::last_recovery).max();
@@ -251,6 +256,7 @@ impl Follower<'_> {
         }
         self.cursor.ballots = groups.iter().flat_map(Group::ballots).collect();
         let catches_up = !self.has_caught_up
+            && suspects.are_known()
             && groups.iter().all(|it| it.tracker.has_caught_up())
             && !ceilings.are_awaited(Now::read(), groups);
         if (catches_up || self.unsent.len() < BATCH)

@@ -8,7 +8,8 @@ use quorate_protocol::client::Event;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::listing::{Ending, Listing, Page, Pass};
-use quorate_protocol::map::{GroupId, Map, NodeId, SLOTS, SlotSet};
+use quorate_protocol::map::{GroupId, Map, NodeId, SLOTS, SlotSet, slot};
+use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::Reply;
@@ -90,6 +91,12 @@ impl Group {
     /// The counter below which an honest member may have dropped keys.
     pub(super) fn ripe_horizon(&self, faults: Faults) -> Option<Micros> {
         faults.reached_by_honest(self.horizons.clone())
+    }
+
+    /// Gives its tracker those of the suspects that are its own.
+    pub(super) fn suspect(&mut self, ids: &[Id]) {
+        let own = ids.iter().filter(|id| self.slots.contains(slot(id)));
+        own.for_each(|id| self.tracker.suspect(*id));
     }
 
     pub(super) fn hear(&mut self, now: Micros, event: Event) {

@@ -4,6 +4,7 @@ mod ceilings;
 mod follower;
 mod gets;
 mod group;
+mod suspects;
 
 use std::future::poll_fn;
 use std::pin::Pin;

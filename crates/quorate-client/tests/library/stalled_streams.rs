@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -14,10 +15,14 @@ use quorate_client::{Client, Options, Tuning};
 use quorate_protocol::composite::Declared;
 use quorate_protocol::envelope::Content;
 use quorate_protocol::map::GroupId;
+use quorate_protocol::record::Id;
+use quorate_protocol::replica::{self, Machine, Output};
+use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
+use quorate_replica::Replica;
 
 use crate::long_lists::lines;
-use crate::support::{Meddled, PATIENCE, TestCluster};
+use crate::support::{Meddled, Meddler, PATIENCE, TestCluster};
 use crate::undecided_commits::committed_record;
 use crate::unknown::Loses;
 
@@ -140,4 +145,77 @@ fn follow_a_backlog_of_lists(busy: usize, limit: Duration) {
             Err(error) => panic!("{error}"),
         }
     }
+}
+
+/// Follows the stream until it has caught up. Gives its cursor, and the last value that it gave for `a`.
+fn catch_up(reader: &Client, mut cursor: Option<Cursor>) -> (Option<Cursor>, Vec<u8>) {
+    let (mut stream, mut value) = (reader.changes(cursor.clone()), Vec::new());
+    loop {
+        match stream.wait_next().unwrap() {
+            Ok(Event::CaughtUp) => return (cursor, value),
+            Ok(Event::Cursor(next)) => cursor = Some(next),
+            Ok(Event::Written(entry)) if entry.name == b"a" => value = entry.value,
+            Ok(_) | Err(ChangesError::Delayed(_)) => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+/// Holds back the commit of a transaction on `keys`, and loses its tidying.
+struct LateCommit {
+    keys: [Id; 2],
+    may_commit: Arc<AtomicBool>,
+    /// Present once the commit has come.
+    held: Option<Vec<replica::Event>>,
+}
+
+impl Meddler for LateCommit {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: replica::Event) {
+        if let replica::Event::Request(_, request @ Request::Write { batch, .. }) = &event {
+            if committed_record(request, &self.keys).is_some() {
+                return self.held.get_or_insert_default().push(event);
+            } else if self.held.is_some() && batch.writes.iter().any(|it| self.keys.contains(&it.0))
+            {
+                return;
+            }
+        }
+        replica.handle(now, event);
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        if let Some(held) = self.held.as_mut().filter(|_| self.may_commit.load(SeqCst)) {
+            held.drain(..).for_each(|event| replica.handle(now, event));
+        }
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn a_stream_gives_a_commit_whose_lock_is_older_than_its_first_cursor() {
+    let mut cluster = TestCluster::start(1);
+    cluster.client().put("a", "old").wait().unwrap();
+    let keys = ["a", "b"].map(|name| cluster.client().id(name));
+    let may_commit = Arc::new(AtomicBool::new(false));
+    for server in &mut cluster.servers {
+        let may_commit = may_commit.clone();
+        server.start(move |replica| {
+            Meddled(replica, LateCommit { keys, may_commit: may_commit.clone(), held: None })
+        });
+    }
+    cluster.wait_until_voting();
+    let (owner, other) = (cluster.client().with_timeout(2 * PATIENCE), cluster.client());
+    let both = ["a", "b"].map(|it| Declared { name: it.into(), may_write: true, required: None });
+    let transaction =
+        owner.transact_declared(both.into(), |it| it.fill(Some(Content::string("new".into()))));
+    // These take the watermark past the locks.
+    for second in 0..20 {
+        other.put(format!("tick-{second}"), "").wait().unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let reader = cluster.client_with(&cluster.owner.issue(Role::Reader, None));
+    let (cursor, value) = catch_up(&reader, None);
+    assert_eq!(value, b"old");
+    may_commit.store(true, SeqCst);
+    transaction.wait().unwrap().unwrap();
+    assert_eq!(catch_up(&reader, cursor).1, b"new", "the stream has missed the commit");
 }

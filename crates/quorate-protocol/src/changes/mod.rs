@@ -7,12 +7,15 @@
 //! or a later one. A member *vouches* for its watermark once its list has ended, and the stream has given
 //! each top in it. A key with another top in that list holds the member back to the ballot that was given.
 //! The cursor is what f+1 members vouch for.
+//!
+//! An intent can commit with no write of its key, and a first cursor may be above it. So the keys that
+//! unfinished transactions may have locked are [suspects](Tracker::suspect), whatever the lists say.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 
 use smallvec::SmallVec;
 
@@ -67,6 +70,8 @@ struct Mentioned {
     given: Option<Reading>,
     /// Whether a get is due or under way.
     is_busy: bool,
+    /// Whether it may hold an intent that no list shows.
+    is_suspect: bool,
     gets: u32,
     retry: Review,
 }
@@ -116,6 +121,7 @@ pub struct Tracker {
     members: Vec<Member>,
     mentioned: Table<Id, Mentioned>,
     due: VecDeque<Id>,
+    unread_suspects: BTreeSet<Id>,
     /// The newer readings and the older.
     given: [Table<Id, Reading>; 2],
     now: Review,
@@ -126,7 +132,16 @@ impl Tracker {
     pub fn new(faults: Faults, cursor: Ballot, seed: u64) -> Self {
         let (members, due) = (vec![Member::default(); 3 * faults.0 + 1], VecDeque::new());
         let (mentioned, given) = (table(seed), [table(seed), table(seed)]);
-        Self { faults, cursor, members, mentioned, due, given, now: 0 }
+        Self {
+            faults,
+            cursor,
+            members,
+            mentioned,
+            due,
+            unread_suspects: BTreeSet::new(),
+            given,
+            now: 0,
+        }
     }
 
     fn those(&self, test: impl Fn(&Member) -> bool) -> impl Iterator<Item = usize> {
@@ -145,7 +160,7 @@ impl Tracker {
 
     /// Whether it has given every write that was saved before it was made, or a later one.
     pub fn has_caught_up(&self) -> bool {
-        self.faults.is_quorum(self.those(|it| it.has_caught_up))
+        self.unread_suspects.is_empty() && self.faults.is_quorum(self.those(|it| it.has_caught_up))
     }
 
     /// Whether an honest member may have dropped a delete that the stream has not given.
@@ -180,6 +195,15 @@ impl Tracker {
         }
     }
 
+    /// Has a key read until it holds no intent.
+    pub fn suspect(&mut self, id: Id) {
+        let given = self.given.iter().find_map(|it| it.get(&id)).copied();
+        let key = self.mentioned.entry(id).or_insert(Mentioned { given, ..Mentioned::default() });
+        key.is_suspect = true;
+        self.unread_suspects.insert(id);
+        self.due.extend((!std::mem::replace(&mut key.is_busy, true)).then_some(id));
+    }
+
     /// The member's list has reached its end, under this watermark and this ripe horizon.
     pub fn reached(&mut self, member: usize, watermark: Ballot, dropped: Horizon) {
         let member = &mut self.members[member];
@@ -208,7 +232,9 @@ impl Tracker {
         let doublings = if reading.is_some_and(|it| it.is_intent) { 0 } else { key.gets.min(5) };
         (key.is_busy, key.gets, key.retry) = (false, key.gets + 1, self.now + (1 << doublings));
         let Some(reading) = reading else { return false };
-        let is_change = reading.rank.ballot >= self.cursor
+        key.is_suspect &= reading.is_intent;
+        self.unread_suspects.remove(&id);
+        let is_change = (reading.rank.ballot >= self.cursor || reading.is_intent)
             && key
                 .given
                 .is_none_or(|it| (it.stamp, it.is_live) != (reading.stamp, reading.is_live));
@@ -220,7 +246,7 @@ impl Tracker {
             !is_settled
         });
         self.due.extend(key.stir(self.faults).then_some(id));
-        if key.mentions.is_empty() {
+        if key.mentions.is_empty() && !key.is_suspect {
             self.mentioned.remove(&id);
         }
         if self.given[0].len() >= REMEMBERED {
@@ -247,7 +273,7 @@ impl Tracker {
         }
         self.mentioned.retain(|_, key| {
             key.mentions.retain(|it| !arrears[it.member].is_stuck);
-            key.is_busy || !key.mentions.is_empty()
+            key.is_busy || key.is_suspect || !key.mentions.is_empty()
         });
         let vouched = self.members.iter().map(|it| it.vouched).enumerate();
         let vouched = self.faults.reached_by_honest(vouched).flatten();
@@ -265,7 +291,7 @@ impl Tracker {
             let given = key.given.map_or(Ballot::ZERO, |it| it.rank.ballot);
             let is_attested = self.faults.include_honest(key.mentions.iter().map(|it| it.member));
             let has_failed = key.mentions.iter().any(|it| it.in_get.is_some());
-            let mut is_due = (is_attested || has_failed) && key.retry <= self.now;
+            let mut is_due = (is_attested || has_failed || key.is_suspect) && key.retry <= self.now;
             for mention in &key.mentions {
                 let (member, arrears) = (&self.members[mention.member], &mut all[mention.member]);
                 if !key.is_busy && !is_due && mention.unread.is_some_and(|it| it < self.now) {

@@ -33,6 +33,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
+use futures_util::future::join_all;
+
 use self::admission::Admission;
 pub use self::commitment::{Commitment, Consent};
 use self::groups::Groups;
@@ -54,7 +56,7 @@ use crate::client::Cause;
 use crate::envelope::{Content, Space};
 use crate::error::{Error, Reason};
 use crate::formats::ballot::Era;
-use crate::record::{MAX_NAME, Version};
+use crate::record::{Id, MAX_NAME, Version};
 use crate::rules::eras::Eras;
 use crate::time::{MILLISECOND, Micros};
 use crate::transactions::id::TransactionId;
@@ -255,6 +257,17 @@ impl Spawner {
         self.run((deadline, Error::NotApplied), async move |handle| {
             let stored = Stored::read(&handle, handle.id(Space::User, &name)).await?;
             Ok(!matches!(stored.body, Body::Plain(_)))
+        })
+    }
+
+    /// For each of these status records, the keys that its unfinished transactions may have locked.
+    pub fn listed_keys(
+        &self,
+        deadline: Micros,
+        records: Vec<u8>,
+    ) -> Spawned<Vec<Result<Vec<Id>, Error>>> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            Ok(join_all(records.into_iter().map(|it| status::listed_keys(&handle, it))).await)
         })
     }
 

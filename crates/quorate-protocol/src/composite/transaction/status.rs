@@ -11,7 +11,7 @@ use super::recovery::{self, housekeeping, in_background};
 use super::sharing::{by_deadline, share};
 use super::turn::{Event, Offer, Turn};
 use crate::certificate::Certificate;
-use crate::client::{Cause, Found, Growth, Operation, Write};
+use crate::client::{Cause, Found, Growth, Operation, Success, Write};
 use crate::composite::executor::Handle;
 use crate::envelope::Space;
 use crate::error::Error;
@@ -157,16 +157,28 @@ pub(super) async fn read(handle: &Handle, record: u8) -> Result<StatusCopy, Erro
             Err(error) if error.reason().is_unreadable_record() => Err(Cause::BadStatus)?,
             success => success?,
         };
-        let decode = |(plaintext, origin): (Vec<u8>, _)| {
-            let status = Status::decode(record, &plaintext.into(), origin).into();
-            StatusCopy { origin, status }
-        };
-        let found = success.found.zip(success.source.map(|source| source.origin));
-        let copy = found.map(decode).unwrap_or_default();
+        let copy = copy_of(record, success);
         handle.with(|it| it.statuses.copies.learn(record, &copy));
         Ok(copy)
     };
     share(handle, (|it| &mut it.reads, record), key, read).await
+}
+
+fn copy_of(record: u8, read: Success) -> StatusCopy {
+    let decode = |(plaintext, origin): (Vec<u8>, _)| {
+        let status = Status::decode(record, &plaintext.into(), origin).into();
+        StatusCopy { origin, status }
+    };
+    read.found.zip(read.source.map(|source| source.origin)).map(decode).unwrap_or_default()
+}
+
+/// The keys that a record's entries list. It never writes, and an unreadable record lists none.
+pub(super) async fn listed_keys(handle: &Handle, record: u8) -> Result<Vec<Id>, Error> {
+    let copy = match handle.start(id_of(handle, record), Operation::Peek).await {
+        Err(error) if error.reason().is_unreadable_record() => return Ok(Vec::new()),
+        read => copy_of(record, read?),
+    };
+    Ok(copy.status.entries().iter().flat_map(|entry| &entry.keys).copied().collect())
 }
 
 /// Has the record's next write make an edit. After an error it may still be made.
