@@ -148,13 +148,12 @@ fn a_merged_attempt_does_not_wait_for_its_clients_window() {
     calls.into_iter().for_each(|call| _ = world.wait(call).unwrap());
 }
 
-/// The record is an abort receipt, which counts towards the quota for 30 days.
-#[test]
-#[should_panic(expected = "the conflict has left a record")]
-fn known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees() {
+/// Puts a watched key, whose last write has this `age`, while a transaction saves its locks.
+fn count_records_after_a_race_with_a_watch(age: u64) -> usize {
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
     ["price", "rate"].into_iter().for_each(|name| world.put(name, vec![1]));
+    world.pass(age);
     let mut keys = declare("price rate");
     keys[1].may_write = false;
     keys[1].required = world.wait(client.watch(world.deadline(), "rate".into())).ok();
@@ -163,8 +162,21 @@ fn known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees(
     world.pass(20 * MILLISECOND);
     world.put("rate", vec![2]);
     world.heal();
-    assert!(world.wait(call).unwrap().is_none());
+    let has_overtaken = !world.is_putting("rate");
+    assert_eq!(world.wait(call).unwrap().is_none(), has_overtaken);
     world.pass(SECOND);
-    let records = world.registers.tops().filter(|(id, _)| !crate::world::is_status(*id));
-    assert_eq!(records.count(), 2, "the conflict has left a record");
+    world.registers.tops().filter(|(id, _)| !crate::world::is_status(*id)).count()
+}
+
+#[test]
+fn a_race_on_a_watched_key_that_keeps_changing_leaves_no_record() {
+    assert_eq!(count_records_after_a_race_with_a_watch(0), 2, "the conflict has left a record");
+}
+
+/// The record is an abort receipt, which counts towards the quota for 30 days.
+#[test]
+#[should_panic(expected = "the conflict has left a record")]
+fn known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees() {
+    let records = count_records_after_a_race_with_a_watch(2 * SECOND);
+    assert_eq!(records, 2, "the conflict has left a record");
 }

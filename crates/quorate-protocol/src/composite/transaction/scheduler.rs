@@ -25,7 +25,8 @@ use crate::record::{self, Id};
 use crate::table::{Table, table};
 use crate::time::{Micros, SECOND};
 use crate::transactions::seen::Seen;
-use crate::transactions::version::{Change, MAX_UNLOCKED, Stamp, Version};
+use crate::transactions::status::LIMIT_AHEAD;
+use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version};
 
 /// An attempt takes no further member that would give it more keys than this.
 pub(super) const MAX_MERGED_KEYS: usize = 1024;
@@ -72,6 +73,13 @@ impl Claim {
             required,
             first_found: None,
         }
+    }
+
+    /// Whether it requires a version that has only just been written, so that the next may be near.
+    fn watches_a_busy_key(&self, wall: Micros) -> bool {
+        let recent = wall.saturating_sub(CONTENDED)..wall + LIMIT_AHEAD;
+        let stamp = self.required.map(|version| Premise::of_public(self.id, version).stamp);
+        matches!(stamp, Some(Stamp::Written(ballot)) if recent.contains(&ballot.counter))
     }
 
     pub(super) fn need(&self, handle: &Handle) -> (GroupId, Need) {
@@ -291,7 +299,7 @@ impl Scheduler {
 /// Makes attempts at a transaction until one ends it, or the deadline does.
 pub(super) async fn submit(
     handle: &Handle,
-    claims: Vec<Claim>,
+    mut claims: Vec<Claim>,
     (function, terms): (Function, Terms),
     (seniority, commitment): (Seniority, Commitment),
 ) -> Result<Ending, Error> {
@@ -301,6 +309,8 @@ pub(super) async fn submit(
     let term @ Term { began, deadline } =
         Term { began: handle.now().steady, deadline: handle.deadline };
     let places = Places::take(handle, claims.len(), term, &commitment).await?;
+    // A change that only the validation finds would leave an abort receipt.
+    claims.iter_mut().for_each(|claim| claim.locks |= claim.watches_a_busy_key(handle.now().wall));
     let needs = Vec::from_iter(BTreeSet::from_iter(claims.iter().map(|claim| claim.need(handle))));
     let ((caller, ending), running_until) = (oneshot::channel(), Rc::<Cell<_>>::default());
     let member = Member {
