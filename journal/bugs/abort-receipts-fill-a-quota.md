@@ -6,7 +6,7 @@
 
 **Cause.** An attempt that aborts after its first intent leaves a receipt of at least 424 B for 30 days, and the quota counts it.
 
-**Why it is open.** A restore can bring back the intent without its status entry. Only the receipt then shows that the attempt aborted, and without it the intent counts as committed. These designs were thought through, and none was built.
+**Why it is open.** A restore can bring back the intent without its status entry. Only the receipt then shows that the attempt aborted, and without it the intent counts as committed. These designs for freeing a receipt were thought through, and none was built.
 
 | Idea | Why not |
 |---|---|
@@ -23,4 +23,15 @@ keep one bit for each attempt. Every design that frees it turns a full quota, wh
 
 A real fix must do without the receipt: for example, a client could decide each intent from before a restore's era by something else than the absence of a record.
 
-**Test.** `known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees` is expected to fail.
+## Two fixes that were built
+
+Both keep a receipt from being needed, since none can be freed. A watched key that is locked changes before any intent is sent, or not at all.
+
+- **Lock every watched key.** That is `LOCK_WATCHES` in [limits.patch](../../experiments/transactions/limits.patch). It passes the known issue's test. But 64 payers that watch one fee, on the model's registers at 20 ms, fell from 794 payments a second to 531 through one client, and to 129 through eight. It was taken out.
+- **Lock a watched key whose version is under a second old.** This stays. The version shows its age, so it costs no round, and a fee that seldom changes is not locked. Before, a busy key left a receipt each second, when the client forgot that it was contended. In one run of each, the tester's script ended with 1.2 MiB in use and `SET` refused before, and with 16 KiB after.
+
+**What is still open.** A watched key that changes less often than once a second can leave a receipt with each change. So can a key that is only read and not watched, and a crash. No delete frees those.
+
+**The cost.** For a second after each write of a key, the transactions that watch it take turns across clients. That lasts up to 11 s if the writer's ballots are ahead of the watcher's clock.
+
+**Tests.** `a_race_on_a_watched_key_that_keeps_changing_leaves_no_record` has the schedule that used to leave a receipt. `known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees` now lets the key rest for 2 s first, and is still expected to fail.

@@ -33,6 +33,9 @@ and it would no longer outrank an unknown put.
 What is left stays a limit. A deadline is inside the ciphertext, so it is fixed before the write is signed and sent, and any time may pass before that is saved. No choice of the moment can end that.
 The call's beginning is the bound that holds. `known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime` shows the slow clock.
 
+Always adding the time since the question was later built, as `ADD_ELAPSED` in [limits.patch](../../experiments/transactions/limits.patch). It ran in a gateway 100 ms from the servers, with right clocks, six times for each figure.
+A lifetime that an `EXEC` set had lost 145 to 165 ms by its reply, against 210 to 218. But a script's `TIME` was then 50 ms in the future, and `PTTL` 50 ms too short. That adds a wrong answer and removes a quarter of the loss, so it was taken out.
+
 ## Tests and cost
 
 crates/quorate-lab/tests/cluster/lifetimes.rs runs on real processes, and crates/quorate-gateway/src/tests/lifetimes.rs in virtual time. The mutant is `lifetime-from-the-reading`.

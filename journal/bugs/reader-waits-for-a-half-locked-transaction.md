@@ -30,4 +30,7 @@ Only a write of the status record decides it, which any gateway makes within sec
 | Let no commit pass the entry's limit, and have readers compare that with the watermark | A watermark follows the writers' ceilings, so it stands still in exactly the namespace that has no writer |
 | Let no commit use a ballot from after its validation | The reader would still wait 10 s for the minimum ballot, and every preempted status write would need a new validation |
 
+The first option was later built, as `LOCK_READS` in [limits.patch](../../experiments/transactions/limits.patch). The reader of the test below then gets its answer. But 64 payers that read one fee, on the model's registers at 20 ms, fell from 794 payments a second to 531 through one client, and to 129 through eight.
+Every healthy namespace would pay that, to spare a wait that needs a crash and no writer. It was taken out.
+
 `known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed` shows it.

@@ -73,6 +73,8 @@ With 16,000 connections that offered 3,113 a second and retried, all replicas we
 
 - **A client whose rounds take over 3 s can be aborted on every try,** if another wants its keys. Nobody can tell it from a client that has crashed, and those may hold a key for only 10 s. A sign of life would itself take three rounds.
   A patience that doubles without end would let a crash or a thief hold a key as long, and would not be enough, since a turn lasts 2 s at most. `known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try` shows it, with turns that never lapse.
+- **That patience was later built,** as `LONG_PATIENCE` in [limits.patch](../../experiments/transactions/limits.patch): eight doublings, up to 600 s. That test's client, whose rounds take 12 s, then commits, after asking others to wait for 20 s. A crash at that point would hold its keys as long, and waiters must grant any entry up to 600 s.
+  That trades a refusal of the slow client for a stall of all the others, past the 10 s that the manual promises. It was taken out.
 
 ## The figures of the fix that was undone
 
