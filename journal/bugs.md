@@ -29,6 +29,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Longer route | When the round trip to the servers grows by over 100 ms, a running client throttles itself for a second for each further millisecond. Wide `MGET`s then fail | [known_issue_a_route_that_grows_much_longer_throttles_its_client](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [crowds](crowds.md#a-route-that-grows-longer) |
 | Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [known_issue_a_crowd_of_large_gets_fails_a_small_put](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
 | Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-protocol/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
+| Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-protocol/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md) |

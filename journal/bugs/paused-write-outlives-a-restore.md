@@ -19,7 +19,7 @@ So the first gateway's ballots were 1.65 s ahead of the clock, and it took that 
 **The cause.** Each restart puts a busy client's ballots past the ceiling, up to two seconds further ahead. A member that restarts refuses all that it may have promised, since that lies under its ceiling. But the copy's ceiling was 40.000.
 The gateway sent its batch again in its new sessions, and the members took it with no promise. The design had assumed that a later write has a later ballot, which fails if a restore takes less time than a client's lead. A fast clock gives such a lead too.
 
-Marked copies are not affected, since the restore's era outranks the batch. A build that logged each such replacement never met the failure in over 29 runs, so the log of the failed run is the evidence.
+Marked copies are not affected, since the restore's era outranks the batch. A build that logged each such replacement never met the failure in 47 more runs. So the log of the failed run is the evidence, and a pass of that test proves little.
 
 ## The fix
 

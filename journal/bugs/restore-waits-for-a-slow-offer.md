@@ -10,6 +10,15 @@ And `status` picks its keys from listings, and took their refusal for a failed r
 
 **The fix.** Lookups stay as frequent during a restore as during a merge. `status` goes on to its reads if a member refuses a listing as catching up. A liar gains nothing by that, since it could send an empty list.
 
+On real processes, a reader's gets failed for 31 s after a gateway had started, in both runs. With the fix its first get ended within 4 s. Nobody knows whether that was the failure which the lead had seen.
+
 **Tests.** `a_restore_ends_soon_after_a_writer_connects_however_late_that_is` and `a_restored_group_that_waits_for_a_writer_is_not_called_unavailable`.
 
 **Cost.** Until a writer comes, a restored member looks its undecided keys up every two seconds.
+
+## Copies of two ages
+
+A tester, a model, restored a group in which one copy was newer than the other three. Listings failed for 45 s with 30,000 keys that differed, for 240 s with 200,000, and for over eight minutes with 600,000. Past 500,000, writes were refused for a minute too.
+A write that only one copy shows can't be decided by the servers, since that member may lie. So a writer repeats each, at about 800 a second on three busy cores. That stall is open.
+
+`status` named one key, and suggested an expired credential. It now also gives the number of undecided keys, and says to wait while that falls.

@@ -22,3 +22,13 @@ A client or a liar could already bring it back, and the list of bugs has what th
 
 **The test** is `an_owner_shuts_a_thief_out_between_a_salvage_and_the_end_of_a_restore`. The failed `cluster restore` was not run.
 `Rotator::latest` has the same comparison. It runs only once the groups serve, so it is right there.
+
+## Through a group that was added
+
+Another tester, a model, restored and marked one group, and salvaged a second that had been added since the copies. That one fetched its keys from the marked old owners, and served them to the thief at once.
+Since a group served, the owner's command withheld its charter, and the thief replaced 15 to 55 keys of the marked group too.
+
+Marked servers had made an exception for a salvage's fetches, because its era outranks the erased writes. That overlooked erased revocations. The exception is gone, so the salvaged group waits for the old owners' `cluster restore`.
+Holding the salvaged group like a copy lost, since it would need a `cluster restore` of its own.
+
+The test is `marked_old_owners_give_a_salvaged_group_its_keys_only_once_they_are_released`, and another runs the two groups' commands in the other order.

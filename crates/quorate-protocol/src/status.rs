@@ -127,6 +127,8 @@ pub struct Stuck {
     pub age: Micros,
     /// By what.
     pub cause: Cause,
+    /// How many of its keys are known to wait for a lookup or a writer.
+    pub keys: u64,
 }
 
 /// Why a namespace's merge, watermark or horizon does not move.

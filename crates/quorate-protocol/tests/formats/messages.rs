@@ -191,6 +191,7 @@ pub fn replies() -> Vec<(&'static str, Reply)> {
             namespace: NAMESPACE,
             age: 14,
             cause: Cause::Unclaimed(vec![NodeId(3)]),
+            keys: 16,
         }],
         records: Some(15),
         copied: true,

@@ -402,8 +402,7 @@ fn a_restore_keeps_a_saved_write_that_only_one_copy_shows() {
 }
 
 /// Every member has a copy. Either member 3's was made last, or that member lies and has kept its disk.
-#[test]
-fn a_restore_keeps_a_saved_write_that_only_the_latest_of_all_copies_shows() {
+fn restore_copies_of_two_ages() -> Group {
     let mut group = Group::new();
     save(&mut group, 0..4, 1, "old");
     group.run(LONG_AGO);
@@ -413,8 +412,23 @@ fn a_restore_keeps_a_saved_write_that_only_the_latest_of_all_copies_shows() {
     group.restore(copies, Origin::Restored);
     group.run(LONG_AGO);
     release(&mut group);
+    group
+}
+
+#[test]
+fn a_restore_keeps_a_saved_write_that_only_the_latest_of_all_copies_shows() {
+    let group = restore_copies_of_two_ages();
     let writer = group.writer(1);
     assert_eq!(Wired::join(group, &writer, 0).perform(1, Operation::Get), Some("saved".into()));
+}
+
+#[test]
+#[should_panic(expected = "it waits for a writer")]
+fn known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ() {
+    let mut group = restore_copies_of_two_ages();
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(60 * SECOND);
+    assert_eq!(surveyed_bounds(&mut group).horizon.ballot.era, Era(3), "it waits for a writer");
 }
 
 /// The liar shows a write only to the last member that merges, and then falls silent.

@@ -424,8 +424,12 @@ mod tests {
 
     #[test]
     fn a_stuck_watermark_names_its_member_or_key_and_each_reporter_once() {
-        let stuck =
-            |cause| Stuck { namespace: Namespace([1; 8]), age: 120_000 * MILLISECOND, cause };
+        let stuck = |cause| Stuck {
+            namespace: Namespace([1; 8]),
+            age: 120_000 * MILLISECOND,
+            cause,
+            keys: 9,
+        };
         let report = report(|statuses| {
             statuses[0].stuck = vec![stuck(Cause::Undecided(Id([2; 16]))); 1000];
             for status in &mut statuses[1..3] {
@@ -436,7 +440,11 @@ mod tests {
         let lines = Vec::from_iter(text.lines().filter(|line| line.contains("stuck for 2m")));
         let [member, key] = lines[..] else { panic!("{text}") };
         assert!(member.ends_with("reached by s0 (by the word of s1, s2)."), "{text}");
-        assert!(key.contains(&Id([2; 16]).to_string()) && key.ends_with("word of s0)."), "{text}");
+        assert!(
+            key.contains(&Id([2; 16]).to_string())
+                && key.contains("word of s0). Up to 9 keys are undecided"),
+            "{text}"
+        );
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub(super) struct StuckWatermark {
     cause: &'static str,
     /// The id of the key that needs a writer.
     key: Option<String>,
+    /// The most keys that any of them has left to decide.
+    keys_left: u64,
     /// The members that hold it back.
     servers: Vec<String>,
     reported_by: Vec<String>,
@@ -32,18 +34,20 @@ pub(super) fn collect(map: &Map, answers: &Answers<Status>) -> Vec<StuckWatermar
     let mut found = BTreeMap::new();
     for (id, node) in &map.nodes {
         let reported = answers.get(id).into_iter().flatten().flat_map(|status| &status.stuck);
-        for Stuck { namespace, age, cause } in reported.take(MAX_STUCK) {
+        for Stuck { namespace, age, cause, keys } in reported.take(MAX_STUCK) {
             let description = cause.describe(map);
             let stuck = found.entry((namespace, description.clone())).or_insert(StuckWatermark {
                 namespace: namespace.to_string(),
                 seconds: 0,
                 cause: cause.label(),
                 key: if let Cause::Undecided(id) = cause { Some(id.to_string()) } else { None },
+                keys_left: 0,
                 servers: cause.servers(map),
                 reported_by: Vec::new(),
                 description,
             });
             stuck.seconds = stuck.seconds.max(age / SECOND);
+            stuck.keys_left = stuck.keys_left.max(*keys);
             if !stuck.reported_by.contains(&node.name) {
                 stuck.reported_by.push(node.name.clone());
             }
@@ -56,8 +60,14 @@ pub(super) fn collect(map: &Map, answers: &Answers<Status>) -> Vec<StuckWatermar
 
 pub(super) fn text(all: &[StuckWatermark]) -> Option<String> {
     let line = |stuck: &StuckWatermark| {
+        let progress = match stuck.keys_left {
+            left @ 2.. if stuck.key.is_some() => format!(
+                " Up to {left} keys are undecided. While that number falls, a writer is deciding them, and you need only wait."
+            ),
+            _ => String::new(),
+        };
         format!(
-            "The watermark of namespace {} has been stuck for {}, because {} (by the word of {}).",
+            "The watermark of namespace {} has been stuck for {}, because {} (by the word of {}).{progress}",
             stuck.namespace,
             humantime::format_duration(Duration::from_secs(stuck.seconds)),
             stuck.description,

@@ -220,6 +220,40 @@ fn a_salvaged_group_gets_its_keys_back_from_their_restored_old_owners() {
     });
 }
 
+/// The added group has no marks, and would serve the keys to credentials whose revocations the copies lack.
+fn salvage_beside_marked_old_owners(restored: &[u16]) {
+    let mut dev = Dev::start("--gateways 0");
+    put_all(&dev, "copied");
+    await_records(&dev, KEYS);
+    copy_disks(&mut dev);
+    dev.run("dev grow --dir cluster").ok();
+    dev.stop();
+    let (old, new) = (group(&dev, 0), group(&dev, 1));
+    old.iter().for_each(restore_disk);
+    old.iter().for_each(|node| _ = mark(node).ok());
+    new.iter().for_each(|node| empty(&node.data_dir));
+    let _running = Vec::from_iter(old.iter().chain(&new).map(|node| dev.restart(node)));
+    let is = |node: &NodeEntry, state: &str| dev.status_of(&node.name)["state"] == state;
+    eventually("the old owners have merged", || old.iter().all(|it| is(it, "restored")));
+    eventually("it is salvaged", || dev.run("salvage --group 1 --accept-loss").code == 0);
+    std::thread::sleep(Duration::from_secs(8));
+    assert!(new.iter().all(|it| is(it, "lost")), "it votes before the restore has ended");
+    for id in restored {
+        dev.run(&format!("cluster restore --group {id} --timeout 10s")).ok();
+    }
+    assert_eq!(count(&dev, "copied"), KEYS);
+}
+
+#[test]
+fn marked_old_owners_give_a_salvaged_group_its_keys_only_once_they_are_released() {
+    salvage_beside_marked_old_owners(&[0]);
+}
+
+#[test]
+fn a_salvaged_group_that_is_restored_before_its_old_owners_still_gets_its_keys() {
+    salvage_beside_marked_old_owners(&[1, 0]);
+}
+
 /// Restores everything from before some servers were replaced and a group was added.
 fn salvage_beside_few_old_owners(replaced: usize) {
     let mut dev = Dev::start("--gateways 0");

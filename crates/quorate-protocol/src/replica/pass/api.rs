@@ -216,6 +216,6 @@ pub struct Progress {
     pub cause: Option<Cause>,
     /// If some members claim less than a voter's watermark, the lowest claim and who makes it.
     pub lowest_claim: Option<(Ballot, Vec<NodeId>)>,
-    /// How many keys wait for a lookup.
+    /// How many keys are known to wait for a lookup or a writer.
     pub unsettled_keys: usize,
 }

@@ -1,6 +1,5 @@
 //! What a replica gives the peers that follow it: fences, facts, and the answers of its passes.
 
-use super::duties::Role;
 use crate::crypto::Signed;
 use crate::fact::Topic;
 use crate::formats::bounds::Ceiling;
@@ -146,8 +145,8 @@ impl<S: Storage> Replica<S> {
             return Ok(());
         }
         let set = set.filter(|_| may_follow).ok_or(Refusal::Moved)?;
-        // Another group would serve a restored copy's keys too soon. A salvage begins its own era first.
-        if is_withheld && set.duty.role != Role::Donor {
+        // Another group would serve a restored copy's keys too soon.
+        if is_withheld {
             return Err(Refusal::CatchingUp.into());
         }
         let (latest, unanswered) = set.followers.entry(follower).or_insert((session, [].into()));

@@ -38,6 +38,7 @@ struct Holdup {
     cause: Cause,
     /// Whether it holds up a merge.
     is_merging: bool,
+    keys: u64,
 }
 
 #[derive(Default)]
@@ -114,7 +115,8 @@ impl<S: Storage> Replica<S> {
         holdups.retain(|it, _| all.contains(&it.0) && sets().any(|set| set.serial == it.1));
         for (set, &namespace) in sets().flat_map(|set| due.iter().map(move |it| (set, it))) {
             let Some(progress) = set.passes.progress(now, self, &namespace) else { continue };
-            let Progress { watermark, cause, lowest_claim, is_merging, .. } = progress;
+            let Progress { watermark, cause, lowest_claim, is_merging, unsettled_keys, .. } =
+                progress;
             let cause = cause.filter(|_| is_merging || set.duty.role == Role::Owner);
             let own =
                 cause.filter(|it| !matches!(it, Cause::Unclaimed(_))).map(|it| (watermark, it));
@@ -128,7 +130,8 @@ impl<S: Storage> Replica<S> {
                 let goal = if is_claim { watermark } else { ballot.next().unwrap_or(Ballot::MAX) };
                 let earlier = earlier.filter(|it| ballot < it.goal);
                 let (goal, since) = earlier.map_or((goal, now), |it| (it.goal, it.since));
-                holdups.insert(name, Holdup { goal, since, cause, is_merging });
+                let keys = unsettled_keys as u64;
+                holdups.insert(name, Holdup { goal, since, cause, is_merging, keys });
             }
         }
         self.peers.report.holdups = holdups;
@@ -137,7 +140,7 @@ impl<S: Storage> Replica<S> {
     fn stuck(&self, caller: Option<Namespace>) -> Vec<Stuck> {
         let least = STUCK_LAGS * self.tuning.passes.acceptor.minimum_lag;
         let shown = |(&(namespace, ..), holdup): (&(Namespace, _, _), &Holdup)| {
-            let Holdup { since, cause, is_merging, .. } = holdup;
+            let Holdup { since, cause, is_merging, keys, .. } = holdup;
             // A register has one key, which is never dropped. Its merge is part of its namespace's.
             let is_part = *is_merging && self.is_register(namespace);
             let namespace = if is_part { namespace.register() } else { namespace };
@@ -145,7 +148,8 @@ impl<S: Storage> Replica<S> {
             let is_shown = age >= least
                 && caller.is_none_or(|own| own == namespace)
                 && self.is_listed(namespace);
-            is_shown.then(|| (*is_merging, Stuck { namespace, age, cause: cause.clone() }))
+            is_shown
+                .then(|| (*is_merging, Stuck { namespace, age, cause: cause.clone(), keys: *keys }))
         };
         let mut stuck = Vec::from_iter(self.peers.report.holdups.iter().filter_map(shown));
         // Other holdups follow from a merge that waits, so its cause comes first.

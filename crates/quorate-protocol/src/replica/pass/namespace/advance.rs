@@ -416,7 +416,7 @@ impl Pass {
             moved_at: self.moved_at,
             cause: self.cause(cx),
             lowest_claim: self.lowest_claim(cx.view),
-            unsettled_keys: self.agenda.len(),
+            unsettled_keys: self.agenda.len().max(self.books.acceptor.open_writes()),
         }
     }
 
