@@ -8,9 +8,11 @@ use quorate_protocol::time::Micros;
 use super::group::Group;
 use crate::{Client, Error};
 
+type ListedKeys = Result<Vec<Id>, Error>;
+
 pub(super) struct Suspects {
     unread: Vec<u8>,
-    reads: Option<Spawned<Vec<Result<Vec<Id>, Error>>>>,
+    reads: Option<Spawned<Vec<ListedKeys>>>,
 }
 
 impl Suspects {
