@@ -14,6 +14,7 @@ mod rebuilds;
 mod restores;
 mod slips;
 mod stalls;
+mod switches;
 mod turns;
 mod unknown;
 
@@ -22,6 +23,7 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use self::Loss::{RolledBack, Wiped};
 use self::restores::Witness::{HoldsAnother, HoldsIt};
+use self::switches::Hitch;
 use super::env::Host;
 use super::user::Kind::{Compare, Get, Put, Update};
 use super::user::PATIENCE;
@@ -155,6 +157,10 @@ pub const SCHEDULES: &[Schedule] = &[
     on_four("wiped-while-switching", |world| lost_while_switching(world, Wiped)),
     on_four("rolled-back-while-switching", |world| lost_while_switching(world, RolledBack)),
     on_four("drained-into-a-stuck-group", |world| joins::drain_beside_an_undecided_key(world, 0)),
+    on_four("put-before-a-switch", |world| switches::last_put(world, Hitch::None)),
+    on_four("put-before-a-slow-merge", |world| switches::last_put(world, Hitch::SlowNewcomer)),
+    on_four("put-before-a-late-map", |world| switches::last_put(world, Hitch::LateLeaver)),
+    on_four("put-before-a-switch-and-restart", |world| switches::last_put(world, Hitch::Restart)),
     on_four("stuck-group-drained", |world| joins::drain_beside_an_undecided_key(world, 1)),
     on_four("swapped-twice", swapped_twice),
     on_four("swapped-and-wiped", swapped_and_wiped),

@@ -73,6 +73,9 @@ pub enum Request {
         /// peer gives exact ballots, even if it must read its disk.
         #[borsh(deserialize_with = "bounded::optional::<MAX_RUNS, _>")]
         expected: Option<Vec<Digest>>,
+        /// Whether it is put to the group that held the keys until a switch. A member then shows
+        /// its later accepts as copies.
+        is_for_old_group: bool,
     },
     /// Asks for these keys' writes.
     Fetch(Namespace, #[borsh(deserialize_with = "bounded::list::<MAX_ASKED, _>")] Vec<Id>),

@@ -121,7 +121,15 @@ pub fn requests() -> Vec<(&'static str, Request)> {
         ),
         ("open", pass(pass::Request::Open(slots()))),
         ("pull", pass(pass::Request::Pull { again, list, entries: 20 })),
-        ("tops", pass(pass::Request::Lookup { namespace, ids: vec![id], expected })),
+        (
+            "tops",
+            pass(pass::Request::Lookup {
+                namespace,
+                ids: vec![id],
+                expected,
+                is_for_old_group: false,
+            }),
+        ),
         ("fetch", pass(pass::Request::Fetch(namespace, vec![id]))),
         ("batches", pass(pass::Request::Batches(vec![(namespace, root)]))),
         ("status", Request::Status { request }),

@@ -109,7 +109,12 @@ fn a_peer_is_never_told_that_an_unreadable_key_is_absent() {
     let (peer, namespace) = (follow(&mut group, 1, 0), key.namespace);
     group.send(
         peer,
-        request(pass::Request::Lookup { namespace, ids: vec![key.id], expected: None }),
+        request(pass::Request::Lookup {
+            namespace,
+            ids: vec![key.id],
+            expected: None,
+            is_for_old_group: false,
+        }),
     );
     let mut answer = group.answers(peer).pop().unwrap();
     let Some(Body::Answers(runs, _)) = body(&mut answer) else { panic!("{answer:?}") };

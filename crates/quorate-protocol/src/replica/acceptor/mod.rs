@@ -548,6 +548,18 @@ impl Acceptor {
         open.inspect(|top| self.set_state(id, top.rank, State::Final)).is_some()
     }
 
+    /// The tops on its disk that it has accepted, and does not know to be final.
+    pub fn durable_accepts(&self) -> impl Iterator<Item = (Id, Fingerprint)> {
+        let landed = self
+            .tops
+            .in_state(State::Accepted)
+            .into_iter()
+            .filter_map(|id| Some((id, self.durable_top(&id)?)));
+        landed
+            .filter(|it| it.1.state == State::Accepted)
+            .map(|(id, top)| (id, top.rank.fingerprint))
+    }
+
     /// Turns every accepted top into a copy, for a merge. The disk may be old, so a promise that
     /// followed an accept may be lost, and a new vote could complete a quorum behind that promise's back.
     pub fn disown_accepts(&mut self) {

@@ -144,6 +144,7 @@ pub struct Group {
     /// The members and the slots. The replica is not among them while it takes the slots over.
     pub scope: Scope,
     /// The other scopes that have held these slots, or some of them beside others. Their horizons hold too.
+    /// The first is that of the group from which a change takes them.
     pub other_scopes: Vec<Scope>,
     /// How far the slots have moved.
     pub phase: Phase,

@@ -44,6 +44,8 @@ pub(super) struct Books {
     commits: (u64, u64),
     /// The keys whose tops it can't read. Each has the tightest bound on its ballot, once that is known.
     unreadable: BTreeMap<Id, Option<Rank>>,
+    /// During a switch, the tops that it had accepted before that.
+    old_accepts: BTreeMap<Id, Fingerprint>,
 }
 
 /// A top as a listing shows it. That bounds its own ballot, where the index bounds only its segment's.
@@ -60,7 +62,7 @@ impl Books {
         let (settings, faults) = (view.settings.acceptor, view.faults());
         certificates.0.retain(|it| it.horizon().ballot >= ledger.restored);
         certificates.prune(&view.group().scope.slots);
-        Self {
+        let mut books = Self {
             namespace,
             acceptor: Acceptor::new(settings, faults, view.seed, ledger.ceiling, open),
             // They may come from a set whose notes are being deleted.
@@ -77,6 +79,33 @@ impl Books {
             dead: Dead::default(),
             commits: (0, 0),
             unreadable: BTreeMap::new(),
+            old_accepts: BTreeMap::new(),
+        };
+        books.enter_group(view, &Vec::from_iter(books.accepted_in().iter().map(|it| it.0)));
+        books
+    }
+
+    /// Takes in a new group. The last one in which it may have accepted had the members `last`, if that is known.
+    pub(super) fn enter_group(&mut self, view: &View, last: &[NodeId]) {
+        if !view.has_switched() && view.is_old_group(view.nodes()) {
+            self.old_accepts.clear();
+        } else if view.is_old_group(last.iter().copied()) {
+            self.old_accepts = self.acceptor.durable_accepts().collect();
+        }
+    }
+
+    /// What it shows a merge from the old group. Accepts in two groups make a quorum of neither.
+    pub(super) fn for_old_group(&self, view: &View, id: Id, top: Top) -> Top {
+        // One that has left has no later accepts, unless it stayed at first and was then swapped out.
+        let last = self.accepted_in().iter().map(|it| it.0);
+        if view.has_switched() && (last.len() == 0 || view.is_old_group(last)) {
+            return top;
+        }
+        let is_old = self.old_accepts.get(&id) == Some(&top.rank.fingerprint);
+        if top.state == State::Accepted && !is_old {
+            Top { state: State::Copied, ..top }
+        } else {
+            top
         }
     }
 

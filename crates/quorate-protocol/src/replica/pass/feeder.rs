@@ -231,9 +231,11 @@ impl Feeder {
                 feed.begin(std::mem::take(again), std::mem::take(list));
                 feed.page(cx, namespaces, *entries as usize, &mut effort)
             }
-            Request::Lookup { namespace, ids, expected } => match namespaces.get(namespace) {
+            Request::Lookup { namespace, ids, expected, is_for_old_group } => match namespaces
+                .get(namespace)
+            {
                 Some(pass) if feed.wants(ids) => {
-                    feed.look_up(cx, pass, ids, expected.as_deref(), &mut effort)
+                    feed.look_up(cx, pass, ids, expected.as_deref(), *is_for_old_group, &mut effort)
                 }
                 None if feed.wants(ids) => {
                     let body = Body::absent(ids.len());
@@ -396,6 +398,7 @@ impl Feed {
         pass: &Pass,
         ids: &[Id],
         expected: Option<&[Digest]>,
+        is_for_old_group: bool,
         effort: &mut Micros,
     ) -> Served<(Vec<Report>, Body)> {
         let (books, store) = (pass.books(), cx.host.store());
@@ -421,7 +424,10 @@ impl Feed {
                 books.prefetch(store, ids[index..].iter().take(PREFETCHED).copied());
             }
             let entry = store.entry(&books.key(*id));
-            let top = books.top_over(*id, || Entry::rank(entry));
+            let mut top = books.top_over(*id, || Entry::rank(entry));
+            if is_for_old_group {
+                top = books.for_old_group(cx.view, *id, top);
+            }
             if let Some(listing) = &mut listing {
                 let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
                 shown.into_iter().for_each(|it| listing.note_shown(it.position));

@@ -465,8 +465,10 @@ impl Passes {
 
     /// Follows a map that is on disk. A replica outside the group merges again.
     pub fn regroup(&mut self, group: Group) {
+        let last = Vec::from_iter(self.view.nodes().filter(|_| !self.view.has_switched()));
         self.view.regroup(group);
         self.namespaces.for_each(Pass::forget_comparison);
+        self.namespaces.for_each(|pass| pass.books_mut().enter_group(&self.view, &last));
         self.start_over();
     }
 

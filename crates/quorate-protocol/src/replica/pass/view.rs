@@ -152,7 +152,14 @@ impl View {
         matches!(self.group.phase, Phase::Switched { .. })
     }
 
-    /// Whether the member's accepts may be those of the next group.
+    /// Whether these members held the slots before the change that is under way, or hold them if none is. A swap
+    /// brings in only new servers, so a switch that has left those members never returns to them.
+    pub(super) fn is_old_group(&self, nodes: impl Iterator<Item = NodeId>) -> bool {
+        let old = self.group.other_scopes.first().unwrap_or(&self.group.scope);
+        old.members.iter().map(|it| it.0).eq(nodes)
+    }
+
+    /// Whether the member's bounds may be those of the next group.
     pub(super) fn is_staying(&self, member: usize) -> bool {
         matches!(&self.group.phase, Phase::Switched { staying } if staying.contains(&self.node_of(member)))
     }

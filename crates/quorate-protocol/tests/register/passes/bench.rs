@@ -48,6 +48,8 @@ pub struct Puppet {
     pub cursor: Option<Cursor>,
     /// They show no lower bound.
     pub least_bound: Ballot,
+    /// Whether it has stayed through a switch, and knows none of its accepts to be older.
+    pub has_new_accepts: bool,
     /// Whether it tells lookups that every key is absent, and the state that it gives "absent".
     pub answers_absent: bool,
     pub absent_state: State,
@@ -97,12 +99,16 @@ impl Puppet {
                 }
                 (report(self), Body::Page(page))
             }
-            Request::Lookup { ids, .. } => {
+            Request::Lookup { ids, is_for_old_group, .. } => {
+                let show = |state| match state {
+                    State::Accepted if is_for_old_group && self.has_new_accepts => State::Copied,
+                    state => state,
+                };
                 let top = |id| {
                     self.tops
                         .get(id)
                         .filter(|_| !self.answers_absent)
-                        .map_or((Rank::ABSENT, self.absent_state), |it| (it.0.rank(), it.1))
+                        .map_or((Rank::ABSENT, self.absent_state), |it| (it.0.rank(), show(it.1)))
                 };
                 let runs = ids.chunks(RUN).map(|run| Some(run.iter().map(top).collect())).collect();
                 (report(self), Body::Answers(runs, self.accepted_in.clone()))
@@ -225,6 +231,7 @@ impl Bench {
             ends_listings: true,
             cursor: None,
             least_bound: Ballot::ZERO,
+            has_new_accepts: false,
             answers_absent: false,
             absent_state: State::Final,
             gives_writes: true,

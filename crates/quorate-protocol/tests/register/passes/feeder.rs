@@ -2,11 +2,11 @@
 
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::batch::Held;
-use quorate_protocol::formats::bounds::State::{Accepted, Final};
+use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
 use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, Wanted, run_digest};
 use quorate_protocol::map::{NodeId, SlotSet, slot};
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::pass::Settings;
+use quorate_protocol::replica::pass::{Group, Phase, Settings};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Cursor;
 
@@ -48,7 +48,12 @@ fn a_listing_has_moved_and_unreadable_tops_but_none_that_a_lookup_has_shown() {
     bench.member.disk.relocate(&key(4));
     bench.member.disk.unreadable.insert(key(5));
     let expected = Some(vec![run_digest(&[bench.member.top(&key(6)).rank.fingerprint])]);
-    let reply = bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(6).id], expected });
+    let reply = bench.ask(Request::Lookup {
+        namespace: NAMESPACE,
+        ids: vec![key(6).id],
+        expected,
+        is_for_old_group: false,
+    });
     assert_eq!(reply.body, Body::Answers(vec![None], Vec::new()));
     loop {
         let (_, page) = pull(&mut bench, false, true);
@@ -78,8 +83,12 @@ fn a_lookup_confirms_only_final_tops() {
     bench.send(&open);
     bench.run_for(5 * MILLISECOND);
     let expected = Some(vec![run_digest(&[open.writes()[0].rank().fingerprint])]);
-    let reply =
-        bench.ask(Request::Lookup { namespace: NAMESPACE, ids: vec![key(20).id], expected });
+    let reply = bench.ask(Request::Lookup {
+        namespace: NAMESPACE,
+        ids: vec![key(20).id],
+        expected,
+        is_for_old_group: false,
+    });
     let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
     assert_eq!(runs, [Some(vec![(open.writes()[0].rank(), Accepted)])]);
 }
@@ -156,4 +165,62 @@ fn a_follower_that_keeps_starting_again_waits_while_there_are_clients() {
     bench.run_for(4 * SECOND);
     assert_eq!((0..20).filter(|_| opens(&mut bench, false)).count(), 20);
     assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 1);
+}
+
+fn accept(bench: &mut Bench, names: [u8; 2], counter: u64) {
+    bench.send(&batch(names.map(|name| write(key(name), counter, &[], b"v"))));
+    bench.run_for(5 * MILLISECOND);
+}
+
+fn replace(bench: &mut Bench, old: &Group, epoch: u64, newcomer: u32) {
+    (1..4).for_each(|peer| bench.silence(peer));
+    let mut group = Group { epoch, other_scopes: vec![old.scope.clone()], ..old.clone() };
+    group.scope.members[3].0 = NodeId(newcomer);
+    bench.member.regroup(group);
+}
+
+fn shown(bench: &mut Bench, is_for_old_group: bool) -> Vec<State> {
+    bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+    let ids = (20..23).map(|name| key(name).id).collect();
+    let lookup = Request::Lookup { namespace: NAMESPACE, ids, expected: None, is_for_old_group };
+    let Body::Answers(runs, _) = bench.ask(lookup).body else { panic!("it gives no answer") };
+    Vec::from_iter(runs[0].iter().flatten().map(|(_, state)| *state))
+}
+
+#[test]
+fn a_member_that_stays_shows_the_old_group_only_its_accepts_from_before_the_switch() {
+    let mut bench = feeding(quick(), true);
+    let old = bench.member.group.clone();
+    accept(&mut bench, [20, 21], 10);
+    replace(&mut bench, &old, 2, 4);
+    accept(&mut bench, [21, 22], 20);
+    assert_eq!(shown(&mut bench, false), [Accepted; 3]);
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    replace(&mut bench, &old, 3, 5);
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    // It is swapped out, and then another is.
+    for epoch in [4, 5] {
+        let phase = Phase::Switched { staying: Vec::new() };
+        bench.member.regroup(Group {
+            epoch,
+            phase,
+            other_scopes: vec![old.scope.clone()],
+            ..old.clone()
+        });
+        assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    }
+    bench.start(None);
+    assert_eq!(shown(&mut bench, true)[1..], [Copied; 2]);
+}
+
+#[test]
+#[should_panic(expected = "its vote is lost")]
+fn known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts() {
+    let mut bench = feeding(quick(), true);
+    let old = bench.member.group.clone();
+    accept(&mut bench, [20, 21], 10);
+    replace(&mut bench, &old, 2, 4);
+    accept(&mut bench, [21, 22], 20);
+    bench.start(None);
+    assert_eq!(shown(&mut bench, true)[0], Accepted, "its vote is lost");
 }

@@ -348,7 +348,12 @@ pub(super) fn restore(bench: &mut Bench, floor: Ballot) -> Ballot {
 /// The state of key 1 that the member shows to a peer, and to a client.
 fn shown_states(bench: &mut Bench) -> (State, State) {
     bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
-    let lookup = Request::Lookup { namespace: NAMESPACE, ids: vec![key(1).id], expected: None };
+    let lookup = Request::Lookup {
+        namespace: NAMESPACE,
+        ids: vec![key(1).id],
+        expected: None,
+        is_for_old_group: false,
+    };
     let Body::Answers(runs, ..) = bench.ask(lookup).body else { panic!("it gives no answer") };
     (runs[0].as_ref().unwrap()[0].1, bench.top().1)
 }
@@ -434,6 +439,7 @@ fn a_newcomer_reaches_the_endorsements_and_its_watermark_stops_at_the_switch() {
     bench.each(PEERS, |peer| peer.hold(&put(40), Accepted));
     bench.each(PEERS, |peer| peer.stance.bounds.minimum = ballot(50));
     bench.each(PEERS, |peer| peer.ignores = |it| !matches!(it, Request::Open(_)));
+    bench.peer(3).has_new_accepts = true;
     enter(&mut bench, 3, Phase::Switched { staying: vec![NodeId(3)] });
     assert!(is_merging(&bench));
     bench.each(PEERS, |peer| peer.ignores = |_| false);

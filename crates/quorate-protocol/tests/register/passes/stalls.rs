@@ -247,6 +247,7 @@ fn a_newcomer_waits_for_no_writer_in_a_group_that_switched_during_its_restore() 
             shown.watermark = if is_complete { first } else { ballot(30) };
             (shown.ceiling, shown.horizon.ballot) = (first, shown.watermark);
         });
+        bench.peer(3).has_new_accepts = true;
         enter(&mut bench, 2, Phase::Switched { staying: vec![NodeId(3)] });
         bench.each(PEERS, |peer| peer.hold(&put(10), Accepted));
         bench.run_for(10_000 * MILLISECOND);

@@ -39,6 +39,7 @@ pub(super) struct Question {
     pub(super) ids: Vec<Id>,
     /// Absent if it wants exact ballots.
     expected: Option<Vec<Fingerprint>>,
+    is_for_old_group: bool,
     /// For each key, whether the lookup has found the expected write decided, and the replica has it.
     is_stored: Vec<AtomicBool>,
 }
@@ -63,7 +64,8 @@ impl Question {
     pub(super) fn request(&self) -> Request {
         let expected =
             self.expected.as_ref().map(|tops| tops.chunks(RUN).map(run_digest).collect());
-        Request::Lookup { namespace: self.namespace, ids: self.ids.clone(), expected }
+        let Self { namespace, is_for_old_group, .. } = *self;
+        Request::Lookup { namespace, ids: self.ids.clone(), expected, is_for_old_group }
     }
 
     /// The top of each key, unless the runs don't fit. A top that is only confirmed is below `ceiling`.
@@ -234,9 +236,10 @@ impl Lookup {
         let expected = (tries == 0).then(|| ids.iter().map(|id| pass.expected(cx, *id)).collect());
         let (namespace, is_stored) =
             (pass.books().namespace(), ids.iter().map(|_| false.into()).collect());
+        let is_for_old_group = cx.view.has_switched();
         Some(Self {
             keys: ids.iter().map(wanted).collect(),
-            question: Arc::new(Question { namespace, ids, expected, is_stored }),
+            question: Arc::new(Question { namespace, ids, expected, is_for_old_group, is_stored }),
             began: cx.now,
             patience: cx.view.settings.patience << tries.saturating_sub(1).min(6),
             asked: Vec::new(),
@@ -368,9 +371,14 @@ impl Lookup {
         let (view, is_late) = (cx.view, self.deadline() <= cx.now);
         let votes = |it: &Heard| (it.member, it.stance.condition == Condition::Voting);
         if pass.is_basis(view, self.heard.iter().map(votes)) {
-            self.last_call.get_or_insert(2 * cx.now - self.began + self.patience);
+            let extra = if view.has_switched() { view.settings.period } else { 0 };
+            self.last_call.get_or_insert(2 * cx.now - self.began + self.patience + extra);
         }
-        let is_awaited = |at| pass.would_ask(at) && self.heard.iter().all(|it| it.member != at);
+        // Nobody asks an old group's members again, and one of them may be a moment from entering the epoch.
+        let may_come = |at| view.has_switched() && cx.host.is_voting(view.node_of(at));
+        let is_awaited = |at| {
+            (pass.would_ask(at) || may_come(at)) && self.heard.iter().all(|it| it.member != at)
+        };
         let may_wait = !is_late && (0..view.size()).any(is_awaited);
         self.is_last |= !may_wait || self.last_call.is_some_and(|at| at <= cx.now);
         self.stale_at = Micros::MAX;
@@ -470,16 +478,12 @@ impl Lookup {
         let mut tally = Tally::new(view.faults());
         let conditions = Vec::from_iter(all.iter().map(|it| (it.0, it.1.condition)));
         let mut lost = Vec::new();
-        for (member, Stance { mut bounds, condition, .. }, _, (top, mut state)) in all {
+        for (member, Stance { mut bounds, condition, .. }, _, (top, state)) in all {
             lost.extend((condition == Condition::Lost).then_some(member));
             // A lost disk has its horizon from its peers, and lacks the key for another reason than a drop.
             // In a salvage, only the watermarks of f+1 members that lack a key show that it was dropped.
             if condition == Condition::Lost || view.allowances.is_salvage {
                 bounds.horizon = Horizon::default();
-            }
-            // Accepts in two groups make a quorum of neither.
-            if state == State::Accepted && view.is_staying(member) {
-                state = State::Copied;
             }
             tally.add(Answer { member, top: key.exact(own, top), state, bounds });
         }
@@ -504,9 +508,11 @@ impl Lookup {
         let known = cx.view.numbers_of_group(pass.books().accepted_in());
         let mine = cx.view.me().map(|me| (me, (own.top.rank, own.top.state), known.as_deref()));
         let peers = heard.map(|it| (it.member, it.tops[index], it.accepted_in.as_deref()));
-        let held = peers.chain(mine).map(|(member, (top, state), known)| {
-            let accepted_in = known.filter(|_| !cx.view.is_staying(member));
-            Holding { member, top: top.fingerprint, state, accepted_in }
+        let held = peers.chain(mine).map(|(member, (top, state), accepted_in)| Holding {
+            member,
+            top: top.fingerprint,
+            state,
+            accepted_in,
         });
         once_chosen(cx.view.faults(), &Vec::from_iter(held))
     }
