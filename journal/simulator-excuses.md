@@ -88,3 +88,34 @@ The usual run allows 20,000. That caught 331.
 | `report-outlives-a-restore`, `vouch-without-fence` | Neither another four minutes of seeds nor the protocol's unit and hostile tests caught them. Each [now has a test](final-check-simulator.md#mutants) |
 
 The run also showed that `edited_frames_are_refused_or_canonical` failed now and then with no mutant. A map's tables may come in any order, and the test knew that only of the messages named "map". A reservation's draft holds a map too.
+
+## A third pass
+
+A model that read the simulator listed what it still excuses. Five of those are now narrower.
+
+| Excuse | It used to apply | It now applies |
+|---|---|---|
+| Liars help their peers | To every liar, if any group was short or any liar gained keys. A member with any damage did not count | To the liars of a short group, and to those that gain keys. A voter counts if an honest peer can mend its damage |
+| Liars help a merge that begins in the calm | If the disk had ever been harmed, wiped or unmounted | If it has gone back to an older disk since it last merged as a lost one. The calm's own rebuild gets help until it has ended, and no longer |
+| A writer is connected | Throughout the calm | In half of the seeds with no upgrade and no eras, all clients stop as the calm begins. Once merges and changes have ended, a reader must get each key that nobody wrote, or whose last write has a certificate of honest, live and unharmed servers |
+| A call that overlaps a restore is not judged | To every key, and all keys began a new history | Other groups' keys keep their history. On marked copies, `Linearizable` judges each call that begins after the change of disks |
+| An outcome is forgotten | If any server had restarted or entered an epoch since 10 s before the call, and always with a short memory | If a higher write has passed the call's, and since that was sent a server of the key's group has done so, or the memory has run out, or its bounds are shrunk. Also if a ripe horizon has passed the call's ballot |
+
+### What the stricter forms showed
+
+| Form | Seeds | Failed | Verdict |
+|---|---|---|---|
+| The rival's write and the restart must both come during the call | 1,000 plain, about 1,000 with `--eras` | 2 and 3 | Too strict. Under a kept promise the rival may be older than the call. Two were traced. One had no short memory, and lacked the header of a top that had left the table, which another change has since kept |
+| The same from the rival's write on, with no clause for horizons | 2,600 plain, over 1,200 with `--eras` | 6 and 5 | Too strict. Two were traced, and all pass with the clause. A promise is kept for 4 s and the grace was shorter, so the write may have been applied, deleted and dropped. Promise 7 allows "outcome unknown" |
+| All five as above | 2,600 plain, 1,200 with `--eras` | 0 and 1 | Kept. The first readers got 3,553 keys, and 23 outcomes were excused |
+
+Three seeds with `--eras` stalled in a merge, each on one or two builds. By their last states, the old excuse would have given the same help, but none was run with it.
+Two were in the other namespace, after a swap during a switch. In the third a lost disk could not count two honest members after a restore, as in [the stalled seeds](stalled-seeds.md). None was traced to its cause.
+These counts are too small to show a rate of one in 20,000.
+
+### What is still excused
+
+- A group that lacks a quorum without its liars gets the help of all of them. Promise 5 lets it wait while f members are silent, so liars that never help would demand too much. At f = 2 one of two might do, which was not tried. Liars are still rebooted as the calm begins.
+- A merge that does not end within 8 s gets a writer, whether or not a key is undecided. Convergence is still demanded only beside a writer.
+- The first reader skips a write with a liar's vote, as promise 2 allows, and one with a lost vote, which is a known issue. Nobody has shown that random seeds find [the switch's discarded votes](bugs/switch-discards-votes.md). Schedules do.
+- On unmarked copies, calls on the restored keys are not judged, since the promises except those. The checks that look inside the cluster, and the bank's, still pause for every restore. An erased write may still surface once.

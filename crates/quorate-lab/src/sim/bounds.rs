@@ -284,9 +284,9 @@ impl World {
     pub fn demand_service(&mut self) {
         let was_strained = self.plan.abandonments > 0 || self.tenant.is_some();
         if (was_strained || self.env.chance(0.2)) && self.wipe_one() {
-            self.demand("a rebuild from an empty disk ends", Self::is_settled);
+            self.demand_settled("a rebuild from an empty disk ends");
+            self.expect(self.is_settled(), "one empty disk is too many");
             self.env.count("calm: rebuilt from an empty disk");
-            self.let_liars_help(false);
             self.run_for(self.time_for_news() + self.env.now / 8);
         }
         if was_strained && self.thief.is_some() {

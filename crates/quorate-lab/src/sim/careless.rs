@@ -48,7 +48,6 @@ impl World {
         server.unmounted =
             Some(Unmounted { image: server.store.image.take(), amnesia, ever_harmed });
         (server.amnesia, server.ever_harmed) = (Amnesia::Evident, true);
-        server.ever_unmounted = true;
     }
 
     /// Restarts a server on its real disk, unless it has rebuilt on the empty directory.
@@ -64,6 +63,7 @@ impl World {
         server.store.image.replace(image);
         server.marker.take_if(|_| reboots);
         (server.amnesia, server.ever_harmed) = (amnesia, ever_harmed);
+        server.has_gone_back = true;
         self.env.count("slip: real disk mounted again");
     }
 

@@ -1,5 +1,8 @@
-//! Gives each liar its script, every time that it starts.
+//! Gives each liar its script, every time that it starts, and says which must help their peers.
 
+use std::collections::BTreeSet;
+
+use quorate_protocol::map::NodeId;
 use quorate_protocol::replica::{Machine, Replica};
 use quorate_protocol::time::MILLISECOND;
 use rand::{RngExt, SeedableRng};
@@ -7,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::accomplice::Accomplice;
 use super::disk::Store;
 use super::env::Host;
+use super::server::Server;
 use super::world::World;
 use crate::attack::{AttackId, Clients, Liar, Plot, Script, Step};
 
@@ -33,7 +37,8 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
     }
     let mut script = nemesis.script.clone().unwrap_or(script);
     script.steps.retain(|_| nemesis.storming || nemesis.over);
-    script.steps.iter_mut().for_each(|step| step.peers = !nemesis.liars_help);
+    let helps = nemesis.helpers.contains(&index);
+    script.steps.iter_mut().for_each(|step| step.peers = !helps);
     let names: Vec<_> = script.steps.iter().map(|step| &step.attacks).collect();
     env.trace(Host::Server(index), format_args!("lies: {names:?}"));
     let seed = *nemesis.conspiracy.get_or_insert_with(|| env.rng.random());
@@ -43,7 +48,28 @@ pub fn corrupt(world: &mut World, index: usize, replica: Replica<Store>) -> Box<
     if thief.is_none() && !plan.is_upgraded {
         return Box::new(liar);
     }
-    let lies_to_peers = (nemesis.storming || nemesis.over) && !nemesis.liars_help;
+    let lies_to_peers = (nemesis.storming || nemesis.over) && !helps;
     let rng = SeedableRng::from_rng(&mut env.rng);
     Box::new(Accomplice::new(Box::new(liar), nemesis.hoard.clone(), lies_to_peers, rng))
+}
+
+impl World {
+    /// The liars of each group that has no quorum of sound members without them, and those that a change waits for.
+    /// A change needs every server that gains keys, so a real operator would list another.
+    pub fn needed_liars(&self) -> BTreeSet<usize> {
+        let (map, server) = (self.operator.map(), |it: &NodeId| &self.servers[&(it.0 as usize)]);
+        let counts =
+            |it: &&Server| !it.is_faulty() && it.votes() && (it.is_sound() || self.can_mend(it));
+        let groups = map.layouts().flat_map(|layout| layout.groups.values());
+        let short = groups.filter(|it| it.iter().map(server).filter(counts).count() < map.quorum());
+        let needed = short.flatten().chain(&self.operator.gainers);
+        needed.filter(|it| server(it).liar).map(|it| it.0 as usize).collect()
+    }
+
+    /// Has just these liars help their peers from now on.
+    pub fn let_help(&mut self, liars: BTreeSet<usize>) {
+        let before = std::mem::replace(&mut self.nemesis.helpers, liars.clone());
+        self.env.add("calm: a merge needed the liars", (!liars.is_subset(&before)).into());
+        liars.symmetric_difference(&before).for_each(|&liar| self.restart_server(liar, 0));
+    }
 }

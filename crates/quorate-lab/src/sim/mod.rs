@@ -22,6 +22,7 @@ mod oracle;
 mod orphans;
 mod owner;
 mod plan;
+mod readers;
 mod restore;
 mod run;
 mod server;

@@ -122,10 +122,10 @@ pub struct Nemesis {
     pub over: bool,
     /// When the calm began.
     pub ended_at: Micros,
-    /// Whether liars are honest with their peers, since a merge in the calm can't end without them.
-    pub liars_help: bool,
-    /// When an honest replica last stopped or entered an epoch, on the history's clock and in time.
-    pub last_upheaval: (u64, Micros),
+    /// The liars that are honest with their peers, since a merge in the calm can't end without them.
+    pub helpers: BTreeSet<usize>,
+    /// Whether only readers' clients may start.
+    pub keeps_writers_away: bool,
     /// The seed that the liars share.
     pub conspiracy: Option<u64>,
     /// What liars do, if a schedule says.
@@ -242,28 +242,6 @@ impl World {
         } else if self.listed(group).all(|server| server.is_faulty() || server.is_sound()) {
             self.nemesis.overwhelmed.remove(&group);
             self.nemesis.restored.remove(&group);
-        }
-    }
-
-    /// Whether a group has no quorum of sound members without its liars, or a change waits for a liar.
-    /// A change needs every server that gains keys, so a real operator would list another.
-    pub fn needs_liars(&self) -> bool {
-        let map = self.operator.map();
-        if self.operator.gainers.iter().any(|node| self.servers[&(node.0 as usize)].liar) {
-            return true;
-        }
-        map.layouts().flat_map(|layout| layout.groups.values()).any(|members| {
-            let members = members.iter().map(|node| &self.servers[&(node.0 as usize)]);
-            let sound = members.clone().filter(|server| !server.is_faulty() && server.is_sound());
-            sound.count() < map.quorum() && members.clone().any(|server| server.liar)
-        })
-    }
-
-    /// Has the liars help their peers from now on, or stop helping.
-    pub fn let_liars_help(&mut self, helps: bool) {
-        if std::mem::replace(&mut self.nemesis.liars_help, helps) != helps {
-            self.env.add("calm: a merge needed the liars", helps.into());
-            self.restart_liars();
         }
     }
 
@@ -542,5 +520,6 @@ impl World {
     pub fn roll_back(&mut self, index: usize, snapshot: usize) {
         let server = self.server(index);
         server.store.image.replace(server.snapshots[snapshot].0.clone());
+        server.has_gone_back = true;
     }
 }

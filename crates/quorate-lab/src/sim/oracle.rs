@@ -187,6 +187,7 @@ impl World {
                     self.env.add("request: identity write", is_identity.into());
                     self.env.add("request: write under a kept promise", (ballot.step > 0).into());
                     let write = HashedWrite::new(Key { id, ..self.keys[0] }, write);
+                    self.oracle.writes.note_sent(*write.key(), write.rank(), self.env.now);
                     if !self.oracle.writes.add(write, Author::Client) {
                         self.oracle.fail(Check::Descent, format!("two writes have {ballot:?}"));
                     }

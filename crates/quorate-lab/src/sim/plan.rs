@@ -166,12 +166,10 @@ impl Plan {
         self.replica.passes.grace < pass::Settings::default().grace
     }
 
-    /// Whether replicas may forget the headers that tell a preempted call its outcome, while that runs.
-    pub fn has_short_memory(&self) -> bool {
+    /// Whether replicas may forget the headers that tell a preempted call its outcome, within this time.
+    pub fn forgets_headers_within(&self, duration: Micros) -> bool {
         let (own, usual) = (self.replica.passes.acceptor, acceptor::Settings::default());
-        own.memory < usual.memory
-            || own.headers < usual.headers
-            || own.batch_bytes < usual.batch_bytes
+        own.memory <= duration || own.headers < usual.headers || own.batch_bytes < usual.batch_bytes
     }
 
     /// A coarse clock adds its grain to a ballot's lead each time that a client learns that.

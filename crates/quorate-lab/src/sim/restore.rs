@@ -107,16 +107,19 @@ impl World {
     /// Reboots every member onto its copy.
     pub fn restore_copies(&mut self) {
         self.env.trace(Host::Operator, format_args!("restores {:?}", self.restorer.target));
-        self.oracle.begin_restore(self.users.iter().flat_map(|user| user.unfinished()));
+        let is_marked = !self.plan.directed && self.env.chance(0.5);
+        let groups = self.keys.iter().map(|key| self.operator.map().layout.group_of(&key.id));
+        let spared = (0..).zip(groups).filter(|it| it.1 != self.restorer.target.0);
+        self.oracle.begin_restore(self.running(), spared.map(|it| it.0).collect(), is_marked);
         self.bank.begin_restore(&self.env);
         self.nemesis.restored.insert(self.restorer.target.0);
-        let is_marked = !self.plan.directed && self.env.chance(0.5);
         for index in self.restored_members() {
             let downtime = self.env.up_to(self.network.weather.worst);
             self.reboot(index, downtime);
             let image = self.restorer.copies[&index].0.clone();
             let server = self.server(index);
             server.store.image.replace(image);
+            server.has_gone_back = true;
             (server.amnesia, server.ever_harmed, server.unmounted) = (Amnesia::Hidden, true, None);
             server.origin = if is_marked && !server.liar { Origin::Restored } else { Origin::Own };
         }
@@ -219,7 +222,7 @@ impl World {
         };
         let keys = Vec::from_iter(self.keys.iter().map(copied_at));
         let (era, _) = self.owner.eras.last_restore(group).expect("it has been signed");
-        self.oracle.end_restore(Ballot::first_of(era), keys.into_iter());
+        self.oracle.end_restore(Ballot::first_of(era), &self.running(), keys.into_iter());
         self.bank.end_restore(&mut self.env, &self.oracle.writes, self.keys[0].namespace);
         if self.thief.as_ref().is_some_and(|thief| thief.is_void()) {
             self.ask_owner(Deed::Revoke);

@@ -24,9 +24,12 @@ const STOPS: usize = 3;
 impl World {
     /// Runs until `done` holds, which it must.
     pub fn demand(&mut self, what: &str, done: impl Fn(&Self) -> bool) {
-        if self.run_until(LONGEST_WAIT, done) {
-            return;
+        if !self.run_until(LONGEST_WAIT, done) {
+            self.give_up_on(what);
         }
+    }
+
+    fn give_up_on(&mut self, what: &str) {
         let mut detail = format!(
             "{what}: not by {} s, step {}, in {:?}",
             self.env.now / SECOND,
@@ -224,24 +227,39 @@ impl World {
         self.users.iter().all(User::is_idle)
     }
 
+    /// Runs until merges and changes have ended, or can't. Liars help only while they are needed.
+    pub fn settles_within(&mut self, most: Micros) -> bool {
+        let is_over = |world: &Self| world.is_settled() || !world.nemesis.overwhelmed.is_empty();
+        let limit = self.env.now + most;
+        while !is_over(self) {
+            let is_due = |it: &Self| is_over(it) || it.needed_liars() != it.nemesis.helpers;
+            if !self.run_until(limit.saturating_sub(self.env.now), is_due) {
+                return false;
+            }
+            self.let_help(self.needed_liars());
+        }
+        true
+    }
+
+    pub fn demand_settled(&mut self, what: &str) {
+        if !self.settles_within(LONGEST_WAIT) {
+            self.give_up_on(what);
+        }
+    }
+
     /// Checks that all comes right by itself, and that nothing saved is gone.
     pub fn recover(&mut self) {
-        let is_over = |world: &Self| world.is_settled() || !world.nemesis.overwhelmed.is_empty();
-        let limit = self.env.now + LONGEST_WAIT;
-        while !is_over(self) && self.oracle.finding.is_none() {
-            let helps = self.nemesis.liars_help;
-            self.demand("merges and map changes end", |w| is_over(w) || w.needs_liars() != helps);
-            self.let_liars_help(self.needs_liars());
-            if self.env.now > limit {
-                self.oracle.fail(Check::Liveness, "merges and map changes end too late".into());
-            }
+        let has_eras = self.plan.deeds + self.plan.restores > 0 || self.plan.is_upgraded;
+        if !self.plan.directed && !has_eras && self.env.chance(0.5) {
+            self.read_before_writers();
         }
+        self.demand_settled("merges and map changes end");
         if !self.is_settled() {
             self.env.count("run: more than f disks lost, safety only");
             (0..self.keys.len()).for_each(|key| self.submit(0, key, Kind::Get, self.plan.storm));
             return self.run_for(self.plan.storm);
         }
-        self.let_liars_help(false);
+        self.let_help(Default::default());
         self.give_last_orders();
         self.demand("commits that found no room are tried again", |world| {
             world.honest_members().all(|server| !server.awaits_room)
@@ -277,7 +295,10 @@ impl World {
         Vec::from_iter(self.servers.keys().copied())
             .into_iter()
             .for_each(|i| self.retire_machine(i));
-        self.oracle.judge_history();
+        // The history before a restore has been judged, and the next has no first values until that ends.
+        if !self.oracle.restores.is_under_way() {
+            self.oracle.judge_history();
+        }
         self.judge_bank();
     }
 }

@@ -72,7 +72,10 @@ pub struct Server {
     pub origin: Origin,
     /// Its real disk, while it runs on an empty directory.
     pub unmounted: Option<Unmounted>,
-    pub ever_unmounted: bool,
+    /// Whether it has gone back to an older disk since it last merged as a lost one.
+    pub has_gone_back: bool,
+    /// When it last stopped or entered an epoch, if it is honest.
+    pub last_upheaval: Micros,
     /// Whether its key and disk were those of a removed server.
     pub is_relisted: bool,
     /// Whether the operator has ever vouched for it, which lets it skip a merge.
@@ -122,7 +125,8 @@ impl Server {
             ever_harmed: false,
             origin: Origin::Own,
             unmounted: None,
-            ever_unmounted: false,
+            has_gone_back: false,
+            last_upheaval: 0,
             is_relisted: false,
             vouched: false,
             map,
@@ -149,12 +153,15 @@ impl Server {
         self.liar || self.fate == Fate::Dead
     }
 
-    /// Whether it votes, and has no damage.
-    pub fn is_sound(&self) -> bool {
+    pub fn votes(&self) -> bool {
         self.standing
             .as_ref()
             .is_some_and(|it| it.is_voting() && (it.adopting || !self.is_unmerged))
-            && !self.store.image.borrow().is_damaged()
+    }
+
+    /// Whether it votes, and has no damage.
+    pub fn is_sound(&self) -> bool {
+        self.votes() && !self.store.image.borrow().is_damaged()
     }
 
     /// The epoch in which it answers for all of its slots, if it does.
@@ -250,7 +257,7 @@ impl World {
         if self.servers[&index].liar {
             return;
         }
-        self.nemesis.last_upheaval = (self.oracle.tick(), self.env.now);
+        self.server(index).last_upheaval = self.env.now;
         let status = machine.status();
         self.env.add("replica: records repaired", status.counters.repaired);
         for feed in status.feeds {
@@ -380,12 +387,15 @@ impl World {
             return;
         }
         self.env.trace(Host::Server(index), format_args!("is {}", trace::standing(&standing)));
-        if !server.liar && server.standing.as_ref().is_none_or(|it| it.epoch != standing.epoch) {
-            self.nemesis.last_upheaval = (self.oracle.tick(), self.env.now);
+        if !server.liar && server.standing.as_ref().is_some_and(|it| it.epoch != standing.epoch) {
+            server.last_upheaval = self.env.now;
         }
         if let Some(before) = &server.standing {
             match (before.condition, standing.condition) {
-                (Condition::Lost, Condition::Voting) => self.env.count("merge: of a lost disk"),
+                (Condition::Lost, Condition::Voting) => {
+                    server.has_gone_back = false;
+                    self.env.count("merge: of a lost disk")
+                }
                 (Condition::Unproven, Condition::Voting) => self.env.count("merge: unproven disk"),
                 _ if before.adopting && !standing.adopting => self.env.count("merge: of new slots"),
                 _ => {}
@@ -403,12 +413,11 @@ impl World {
             server.amnesia = Amnesia::None;
         }
         let group = server.group;
-        // A liar may have kept an incarnation that this replica lost with a disk. Showing it forces
-        // one more merge, which needs the liars again.
-        let has_forgotten = server.ever_harmed || server.ever_unmounted;
-        let must_merge = !server.liar && has_forgotten && server.serves().is_none();
-        if must_merge && self.nemesis.over && self.needs_liars() {
-            self.let_liars_help(true);
+        // A liar may have kept an incarnation that an old disk lacks. Showing it forces one more merge, which
+        // needs the liars again. A disk that was known to be lost has leapt past all of those.
+        let must_merge = !server.liar && server.has_gone_back && server.serves().is_none();
+        if must_merge && self.nemesis.over {
+            self.let_help(&self.needed_liars() | &self.nemesis.helpers);
         }
         self.count_losses(group);
         self.check_all_tops();

@@ -11,6 +11,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         "bank: transaction committed",
         "bank: transaction unknown",
         "bank: values have deadlines",
+        "calm: read before any writer",
         "calm: rebuilt from an empty disk",
         "change: dead newcomer swapped",
         "change: drain",

@@ -62,6 +62,7 @@ struct Running {
     kind: Kind,
     /// The highest ballot at which a client had written its key when it began.
     prepared: Ballot,
+    began: Micros,
 }
 
 impl Running {
@@ -171,7 +172,8 @@ impl World {
     }
 
     pub fn start_user(&mut self, index: usize) {
-        if self.users[index].client.is_some() {
+        let user = &self.users[index];
+        if user.client.is_some() || user.may_write() && self.nemesis.keeps_writers_away {
             return;
         }
         let maps = self.operator.maps.iter().filter(|map| self.leads_to_the_cluster(map));
@@ -218,6 +220,11 @@ impl World {
         for (node, reputation) in client.reputations() {
             self.judge_accusation(host, node, (reputation.lies, reputation.last_offence));
         }
+    }
+
+    /// The calls that have yet to end.
+    pub fn running(&self) -> Vec<Entry> {
+        self.users.iter().flat_map(User::unfinished).collect()
     }
 
     pub fn submit_any(&mut self, index: usize) {
@@ -285,7 +292,9 @@ impl World {
         let entry = Entry { client: index as u32, key: key as u64, action, start, end: 0, outcome };
         let (must_succeed, prepared) =
             (patience == PATIENCE, self.oracle.writes.prepared(&self.keys[key]));
-        user.running.insert(token, Running { entry, last_call, must_succeed, kind, prepared });
+        let began = self.env.now;
+        let running = Running { entry, last_call, must_succeed, kind, prepared, began };
+        user.running.insert(token, running);
         let deadline = now.steady + patience;
         client.submit(now, token, id, operation, deadline);
         self.poll_soon(host);
@@ -476,18 +485,29 @@ impl World {
         }
     }
 
+    /// Whether higher writes have passed a call's, and the key's servers may have lost their headers since. Those are
+    /// lost in a restart, stay behind in a move, and have bounds. Under a kept promise, they may be older than the call.
+    fn may_be_forgotten(&self, running: &Running) -> bool {
+        let key = &self.keys[running.entry.key as usize];
+        let mut sent = self.oracle.writes.sent_since(key, running.began);
+        // Below a ripe horizon, its write may have been applied, deleted and dropped.
+        let is_ripe = sent.next().is_some_and(|(own, _)| own.ballot < self.oracle.horizons.ripest);
+        is_ripe
+            || sent.map(|(_, at)| *at).min().is_some_and(|since| {
+                let mut members = self.members(self.operator.map().layout.group_of(&key.id));
+                members.any(|it| it.last_upheaval >= since)
+                    || self.plan.forgets_headers_within(self.env.now - since)
+            })
+    }
+
     fn fall_short(&mut self, host: Host, running: Running, failure: Failure) {
         let token = running.entry.start;
         self.env.trace(host, format_args!("fails {token}: {failure:?}"));
-        // Replaced headers are lost in a restart, and stay behind in a move. A kept promise may be older.
-        let (tick, time) = self.nemesis.last_upheaval;
-        let is_recent = self.env.now < time + self.plan.replica.passes.acceptor.memory;
-        let may_forget =
-            self.plan.has_short_memory() || token < tick || is_recent && !self.plan.directed;
-        let excused = failure.cause == Cause::Forgotten && may_forget;
+        let excused = failure.cause == Cause::Forgotten && self.may_be_forgotten(&running);
         if running.must_succeed && !excused {
             self.oracle.fail(Check::Liveness, format!("operation {token}: {}", failure.cause));
         }
+        self.env.add("calm: an outcome was forgotten", (running.must_succeed && excused).into());
         let outcome = match failure.cause {
             Cause::Deadline { .. } => "failure: deadline",
             Cause::Unavailable { .. } => "failure: unavailable",

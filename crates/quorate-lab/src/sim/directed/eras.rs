@@ -253,7 +253,7 @@ pub fn leftover_record(world: &mut World, is_rolled_back: bool) {
     world.turn_liar(L, "stale");
     let snapshot = world.snapshot(B);
     world.part(C, &[A, B, L]);
-    world.let_liars_help(true);
+    world.let_help([L].into());
     world.ask_owner(Deed::Rotate);
     world.let_owner_finish(&[C]);
 

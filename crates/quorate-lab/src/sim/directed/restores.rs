@@ -13,9 +13,10 @@ impl World {
     /// Makes the last f servers liars that show a thief's writes to every client, and are true to their peers.
     fn stage_theft(&mut self) {
         self.enter_thief();
-        (self.nemesis.hoard.borrow_mut().is_insistent, self.nemesis.liars_help) = (true, true);
-        let all = Vec::from_iter(self.servers.keys().copied());
-        all.iter().rev().take(self.plan.faults.into()).for_each(|&it| self.turn_liar(it, "stale"));
+        self.nemesis.hoard.borrow_mut().is_insistent = true;
+        self.nemesis.helpers =
+            self.servers.keys().rev().take(self.plan.faults.into()).copied().collect();
+        self.nemesis.helpers.clone().into_iter().rev().for_each(|it| self.turn_liar(it, "stale"));
     }
 
     fn copy_disks(&mut self) {

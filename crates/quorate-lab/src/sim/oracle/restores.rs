@@ -1,15 +1,17 @@
 //! What the checks allow after a restore of a whole group.
 //!
 //! A restore ends one history and begins another. In the new one, each restored key starts with what was
-//! decided before the oldest copy, and any higher write that was ever signed may take effect once.
+//! decided before the oldest copy, and any higher write that was ever signed may take effect once. Other
+//! groups' keys keep their history. On marked copies, every call that begins after the change of disks is in the new one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::Key;
 
 use super::{Oracle, written};
 use crate::history::{Action, Entry, Outcome, Value};
+use crate::sim::user::CALLS;
 
 #[derive(Default)]
 pub struct Restores {
@@ -19,6 +21,10 @@ pub struct Restores {
     pub first_ballot: Ballot,
     /// The values that had been signed by then.
     pub values: BTreeSet<Value>,
+    /// When the last one began, if its copies were marked.
+    marked: Option<u64>,
+    /// The keys that it left alone, each with the time at which its history began.
+    spared: BTreeMap<u64, u64>,
 }
 
 impl Restores {
@@ -30,16 +36,27 @@ impl Restores {
     pub fn overlap(&self, start: u64) -> bool {
         start < self.ended
     }
+
+    fn history_began(&self, key: u64) -> u64 {
+        self.spared.get(&key).copied().or(self.marked).unwrap_or(self.ended)
+    }
+
+    fn is_judged(&self, call: &Entry) -> bool {
+        call.start >= self.history_began(call.key)
+    }
 }
 
 impl Oracle {
-    /// Adds a call to the history. Of one that overlaps a restore, it keeps only what that may have written.
+    /// Adds a call to the history. Of one from before its key's history, it keeps only what that may have written.
     pub fn record(&mut self, entry: Entry) {
-        if !self.restores.overlap(entry.start) {
+        if self.restores.is_judged(&entry) {
             return self.history.push(entry);
         }
+        let is_new = |value| self.history.iter().all(|it| written(it.action) != Some(value));
         let action = match written(entry.action) {
-            Some(value) if self.restores.values.insert(value) => Action::Put { value },
+            Some(value) if self.restores.values.insert(value) && is_new(value) => {
+                Action::Put { value }
+            }
             None if entry.action == Action::Delete => Action::Delete,
             _ => return,
         };
@@ -47,28 +64,46 @@ impl Oracle {
     }
 
     /// The disks are about to be replaced. `running` are the calls that have yet to end.
-    pub fn begin_restore(&mut self, running: impl IntoIterator<Item = Entry>) {
+    pub fn begin_restore(&mut self, running: Vec<Entry>, spared: Vec<u64>, is_marked: bool) {
+        let (judged, running): (Vec<_>, Vec<_>) =
+            running.into_iter().partition(|it| self.restores.is_judged(it));
         // A running call may not have signed its value yet.
         let signed = self.restores.values.clone();
         running.into_iter().for_each(|entry| self.record(entry));
         self.restores.values = signed;
+        let kept = self.history.iter().copied().filter(|it| spared.contains(&it.key)).collect();
+        self.history.extend(judged);
         self.judge_history();
         // A write that an earlier restore left open may have died since, and its call may sign the value again.
         self.restores.values = self.writes.all_decided().flat_map(|it| it.values.clone()).collect();
-        (self.history, self.unknowns) = Default::default();
+        (self.history, self.unknowns) = (kept, Default::default());
+        self.restores.spared =
+            spared.into_iter().map(|key| (key, self.restores.history_began(key))).collect();
+        self.restores.marked = is_marked.then(|| self.tick());
         self.restores.ended = u64::MAX;
     }
 
     /// Every member has entered the era. Each key comes with the time of its oldest copy.
-    pub fn end_restore(&mut self, first_ballot: Ballot, keys: impl Iterator<Item = (Key, u64)>) {
-        let end = self.tick();
-        (self.restores.ended, self.restores.first_ballot) = (end, first_ballot);
-        self.history.clear();
-        for (index, (key, copied_at)) in (0..).zip(keys) {
+    pub fn end_restore(
+        &mut self,
+        first_ballot: Ballot,
+        running: &[Entry],
+        keys: impl Iterator<Item = (Key, u64)>,
+    ) {
+        (self.restores.ended, self.restores.first_ballot) = (self.tick(), first_ballot);
+        let spared = self.restores.spared.clone();
+        self.history.retain(|it| spared.contains_key(&it.key) || self.restores.is_judged(it));
+        let judged = self.history.iter().chain(running).filter(|it| self.restores.is_judged(it));
+        let judged = BTreeSet::from_iter(judged.map(|it| it.start).filter(|start| *start > 0));
+        for (index, (key, copied_at)) in (0..).zip(keys).filter(|it| !spared.contains_key(&it.0)) {
+            let end = self.restores.history_began(index);
             self.writes.forget_decided_since(&key, copied_at);
             let base = self.writes.last_decided(&key, |_, _| true);
             let mut entries = Vec::new();
             for signed in self.writes.signed_from(&key, base) {
+                if signed.values.last().is_some_and(|value| judged.contains(&(value / CALLS))) {
+                    continue;
+                }
                 let action =
                     signed.values.last().map_or(Action::Delete, |&value| Action::Put { value });
                 let outcome =

@@ -7,6 +7,7 @@ use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::HashedWrite;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::time::Micros;
 
 use crate::sim::values::{Lineage, exposed, lineage};
 
@@ -29,6 +30,8 @@ pub struct Signed {
 #[derive(Default)]
 struct OfKey {
     signed: BTreeSet<Rank>,
+    /// When a client first sent each.
+    sent: BTreeMap<Rank, Micros>,
     /// The ballots that clients have written at.
     prepared: BTreeSet<Ballot>,
     /// When each was first returned, called final, or in a state that a get could return.
@@ -64,6 +67,15 @@ impl Writes {
     /// The highest ballot at which a client has written the key.
     pub fn prepared(&self, key: &Key) -> Ballot {
         self.keys.get(key).and_then(|it| it.prepared.last().copied()).unwrap_or_default()
+    }
+
+    pub fn note_sent(&mut self, key: Key, write: Rank, now: Micros) {
+        self.keys.entry(key).or_default().sent.entry(write).or_insert(now);
+    }
+
+    /// The lowest write that clients have sent since `began`, and all above it. Each has the time at which it was sent.
+    pub fn sent_since(&self, key: &Key, began: Micros) -> impl Iterator<Item = (&Rank, &Micros)> {
+        self.keys.get(key).into_iter().flat_map(|it| &it.sent).skip_while(move |it| *it.1 < began)
     }
 
     /// The key's writes from this rank up.
