@@ -23,7 +23,11 @@ impl World {
                 .iter()
                 .flat_map(|it| it.votes.iter())
                 .map(|it| &self.servers[&(it.node.0 as usize)]);
-            voters.all(|it| !it.is_faulty() && !it.ever_harmed)
+            // A merge turns a vote into a copy, unless it can still show a whole certificate.
+            let is_after = |merge| {
+                self.oracle.writes.last_decided(key, |_, at| at >= merge) == last.write.rank()
+            };
+            voters.all(|it| !it.is_faulty() && !it.ever_harmed && is_after(it.merge_began))
         };
         let mut certificates = self.oracle.certificates.iter();
         certificates.any(|it| it.rank() == last.write.rank() && has_witnesses(it))
