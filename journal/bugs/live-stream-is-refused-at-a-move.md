@@ -30,5 +30,8 @@ A replica takes one only if its writer could bring it itself. The stream picks a
 A stream now says that it has caught up only once no group's cursor is an hour behind, or half of the grace that the horizons imply. It gives changes meanwhile, and waits at most 30 s, since servers may refuse the ceiling of a writer that has expired.
 Waiting for any lag lost: each run on a small namespace would take fifteen seconds. This way at most one run for each hour of writes does.
 
+A second tester, a model, found that a group which was under five seconds behind never followed once writes had stopped. So a ceiling that is five seconds old is now relayed in full, also by a stream that is about to end, and the wait has no least lag.
+`a_quiet_namespaces_cursor_holds_at_a_move_though_one_group_was_written_last` failed before that.
+
 **The tests** are `a_relayed_ceiling_counts_only_if_its_writer_could_bring_it`, and `a_fresh_cursor_holds_once_an_idle_groups_slots_join_a_busy_ones`, which was an expected failure.
 So was `a_short_streams_cursor_holds_once_an_idle_groups_slots_move`.

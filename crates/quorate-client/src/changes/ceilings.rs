@@ -21,7 +21,7 @@ use quorate_protocol::wire::{Reply, Request};
 
 use super::group::Group;
 
-/// How far a server's ceiling may lag.
+/// How far a server's ceiling may lag, until the highest is that old.
 const LAG: Micros = 5 * SECOND;
 /// How far a group's cursor may lag when the stream has caught up, unless half of the grace is less.
 const CURSOR_LAG: Micros = 3600 * SECOND;
@@ -88,24 +88,26 @@ impl Ceilings {
         let lead = cursors().fold(0, Micros::max).min(highest.body.counter);
         let horizons = groups.iter().filter_map(|it| it.ripe_horizon(Faults(self.map.faults())));
         let grace = lead.saturating_sub(horizons.fold(0, Micros::max));
-        let least = lead.saturating_sub((grace / 2).clamp(2 * LAG, CURSOR_LAG));
+        let least = lead.saturating_sub(CURSOR_LAG.min(grace / 2));
         cursors().any(|it| it < least)
             && now.steady < *self.awaited_since.get_or_insert(now.steady) + PATIENCE
     }
 
-    pub(super) fn pass_on(&mut self, now: Now, endpoint: &mut Endpoint) {
-        if now.steady < self.next_round || self.map.layout.groups.len() == 1 {
+    /// Does so once a second, and at once if the stream `may_end`.
+    pub(super) fn pass_on(&mut self, now: Now, endpoint: &mut Endpoint, may_end: bool) {
+        if now.steady < self.next_round && !may_end || self.map.layout.groups.len() == 1 {
             return;
         }
         self.next_round = now.steady + SECOND;
         let Some(highest) = self.highest(now.wall) else { return };
         let Ceiling { era, counter, .. } = highest.1.body;
-        let least = Ballot::at(era, counter.saturating_sub(LAG));
+        let least = Ballot::at(era, counter.min(counter.max(now.wall).saturating_sub(LAG)));
         let request = Request::Relay(highest.into());
         for node in &self.open {
             if self.shown.get(node).is_none_or(|it| it.body.ballot() < least) {
                 endpoint.send(*node, &request);
             }
         }
+        endpoint.flush();
     }
 }

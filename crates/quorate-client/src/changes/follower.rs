@@ -188,8 +188,9 @@ impl Follower<'_> {
                 next_review = now + REVIEW_INTERVAL;
                 let failure = suspects.poll(now, self.client, &mut groups).err();
                 self.unsent.extend(failure.map(delay).transpose()?);
+                let had_caught_up = self.has_caught_up;
                 self.review(now, &mut groups, &mut ceilings, &suspects)?;
-                ceilings.pass_on(Now::read(), &mut endpoint);
+                ceilings.pass_on(Now::read(), &mut endpoint, self.has_caught_up && !had_caught_up);
                 if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
                     return Ok(None);
                 } else if self.client.map().epoch() > map.epoch() {

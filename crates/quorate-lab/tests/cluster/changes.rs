@@ -198,3 +198,23 @@ fn resume_after_idle_slots_move(is_live: bool) {
         std::thread::sleep(Duration::from_millis(500));
     }
 }
+
+#[test]
+fn a_quiet_namespaces_cursor_holds_at_a_move_though_one_group_was_written_last() {
+    let mut cluster = Fixture::start(1, |args| {
+        args.dev.groups = Some(2);
+        args.dev.replica_tuning.push("grace_seconds=20".into());
+    });
+    put_all(&cluster.client(), 0..20, 0);
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.client().delete("last").wait().unwrap();
+    // That group's horizon passes the other's last ceiling, by only a few seconds.
+    std::thread::sleep(Duration::from_secs(50));
+    let mut copy = Copy::default();
+    drop(copy.catch_up(&cluster.client()));
+    assert!(grow(&mut cluster));
+    for _ in 0..15 {
+        drop(copy.catch_up(&cluster.client()));
+        std::thread::sleep(Duration::from_secs(1));
+    }
+}
