@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use quorate_protocol::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::era::Charter;
+use quorate_protocol::replica::Machine;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -221,4 +223,34 @@ fn a_recovery_lets_no_merge_copy_a_record_that_an_old_rotation_has_voided() {
         assert_eq!(held(&group, 2, 1), None);
     }
     assert_eq!(held(&group, 2, 0), Some(1), "it has copied the other key");
+}
+
+/// Member 0 has an unfinished record from before a rotation, which voided those below `records_from`.
+fn rebuilds_beside_a_lone_record(records_from: Era) -> bool {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.set_script(|_, _, _| NEVER);
+    let rotated = rotation(&group, 2, &[writer.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from, ..rotated });
+    order(&mut group, &Request::Era(rotated));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    group.disks[0].plant_as(writer.sign(item(id(1), ballot, "unfinished")), State::Accepted);
+    [0, 2, 3].into_iter().for_each(|member| group.reboot(member));
+    group.wipe(1);
+    group.set_script(|_, _, _| MILLISECOND);
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.run(30 * SECOND);
+    wired.group.is_voting(1) && wired.group.replicas[1].status().wait.is_none()
+}
+
+#[test]
+fn a_lone_record_from_before_a_rotation_stalls_no_rebuild() {
+    assert!(rebuilds_beside_a_lone_record(Era::FIRST));
+}
+
+#[test]
+#[should_panic(expected = "the rebuild has stalled")]
+fn known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild() {
+    assert!(rebuilds_beside_a_lone_record(Era(2)), "the rebuild has stalled");
 }

@@ -360,6 +360,42 @@ fn the_owner_goes_first(salvages: bool, has_record: bool) {
     assert_eq!(dev.run("get key").ok(), "before");
 }
 
+/// The owner goes first, and its command gets no further before the group serves.
+fn put_of_a_left_out_writer_after_a_restore(has_record: bool) -> Ran {
+    let mut dev = Dev::start("--gateways 0");
+    ["kept", "thief", "left-out"].iter().for_each(|it| drop(issue(&dev, it, "writer")));
+    dev.run("--config kept.toml put key before").ok();
+    with_each_disk(&mut dev, copy);
+    dev.run(&format!("namespace revoke thief {OWNER}")).ok();
+    dev.run(&format!("namespace rotate {OWNER} {KEEP}")).ok();
+    with_each_disk(&mut dev, |node| {
+        restore(node);
+        mark(node).ok();
+    });
+    if !has_record {
+        fs::remove_file(dev.path("cluster/client/dev.owner.rotation")).unwrap();
+    }
+    let repeat = format!("namespace rotate {OWNER} --disks-restored {KEEP}");
+    let waiting = Background::start(&mut dev.command(&repeat), &dev.path("rotate.log"));
+    eventually("the owner has gone first", || {
+        dev.run("--config thief.toml get key").stderr.contains("revoked")
+    });
+    waiting.kill();
+    end_restore(&dev, 0);
+    dev.run("--config left-out.toml put key after")
+}
+
+#[test]
+fn an_owner_shuts_a_left_out_writer_out_before_the_restored_group_serves() {
+    put_of_a_left_out_writer_after_a_restore(true).fails(2, "was not given it");
+}
+
+#[test]
+#[should_panic(expected = "it got in")]
+fn known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost() {
+    assert_ne!(put_of_a_left_out_writer_after_a_restore(false).code, 0, "it got in");
+}
+
 #[test]
 fn another_copys_charter_after_a_restore_undoes_no_revocation_and_no_rotation() {
     for rotates in [false, true] {
