@@ -13,5 +13,6 @@ If the servers have no room for them, it goes on, since the charter must still c
 
 **What is left.** If the record is lost, a credential that a rotation only left out gets in until the new charter is signed, which takes a few seconds. Nothing that the owner or the servers still have says that it was left out.
 Revoking all that `--keep` omits would close that, but could not be undone by `share`, and misses what other copies of the owner's file have issued.
+`known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost` shows it on real processes. It stops the owner's command once that has gone first, so that it needs no race. With the record, the same steps shut the writer out.
 
 **The test** is `an_owner_with_no_rotation_record_shuts_a_thief_out_before_the_restored_group_serves`, which failed before.
