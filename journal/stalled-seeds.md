@@ -103,12 +103,30 @@ Of the first 93,000 seeds from 10000000 on f9761dba, six failed, and ten of 23,0
 | 10061912, `Linearizable` | A put ran through two restores. The checker left it out of the last history, because a dead write of its value had been in the one before | Each restore starts only from the decided values, as the first always did | `put-outlives-two-restores` |
 | 10057149 | A lost disk and an unreadable top, beside a liar. `status` advised a salvage, which the simulated operator withheld | It salvages if an honest peer has each unreadable top, or a later one. That also makes "safety only" rarer | None. The seed passes by that salvage |
 | 10086823 | No member had the header of a rival's write that was 3 s old | [Probably fixed](bugs/header-leaves-with-its-top.md). The seed passes, but its schedule may have changed | `update-outlives-its-rivals` |
-| 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | **None.** `status` asks for a writer, which can't help | None |
-| 10092835 | When a drain settled, one member and a liar came to show a horizon that the two others never took. Their watermarks stayed stuck, as `unverified`. A guess, not traced: it was the old group's, taken on the word of f+1 members and so with no certificate | **None** | None |
-| 10112611, 10114791, 10111231 | Not traced. The first two missed a deadline with room for one open write, and the third stalled after a restore | They pass now, perhaps only by a changed schedule | None |
-| 10091610, 10096869 | Not traced. After a restore, an era was never complete in the first, and a merge never ended in the second | **None** | None |
+| 10080736 | One member was dead, another could not read a top, and a third had only a later, undecided write. That was 0.3 ms later, and an unreadable top's ballot is known only to about a second. So, by a reading of the code, no candidate is current | **None.** The damaged member's `status` now names the silent one. The others still ask for a writer, which can't help | `known_issue_an_unreadable_top_under_an_unfinished_write_blocks_its_key` |
+| 10092835 | Two members held a certificate whose horizon their ledgers lacked | [Fixed](bugs/certificate-outruns-its-ledger.md) | `a_certificate_that_is_ahead_of_its_ledger_raises_the_horizon` |
+| 10112611, 10114791 | Not traced. They missed a deadline with room for one open write | They pass now, perhaps only by a changed schedule | None |
+| 10096869 | A newcomer's own restore voided the old group's horizon | [Fixed](bugs/restore-voids-the-old-groups-horizon.md) | `a_restored_newcomer_merges_from_a_group_whose_horizon_is_older_than_the_restore` |
 
 With these fixes, 31000000..31003000 passed, and 30000000..30001000 with `--eras`. That is too few to show a lower rate.
+
+### The rest of that sweep
+
+It went on to 133,000 seeds, of which 12 failed, and 33,000 with `--eras`, of which 15 did. The seeds from 10180000 on ran on 99362791.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 10123345, 10124365, 10142384, `Durable` | The simulator's rollback to before its planted records, as in 10038550. On f9761dba each passes once those disks have the records too, with no other change | The same |
+| 10141825 with `--eras`, `Horizon` | Two of three honest copies counted as lost, so only one had a say in a restore's floor. `quorate restore` refuses a group in that state, and the simulated operator does not | The operator signs the lowest floor there, which `floor-of-the-only-copy` shows. The check is unchanged. Letting it take such a floor from members that don't vote was tried, and failed: a salvaged member votes below it. The command looks before it takes its inventory, so members that become lost in between are not ruled out |
+| 10091610 with `--eras` | Nothing stalled. The simulated owner re-encrypts one key at a time, and two rotations of 261 keys took over 50 s each | None |
+| 10111231 with `--eras` | Each member had room for two prepares, and each held different ones. Beside a silent liar every call needed all three | **None.** The real bound is 131,072 |
+| 10131719 with `--eras`, 10182446 | Not traced to the end. They missed a deadline with room for two prepares, and for one open write. In the first, promises were preempted for 30 s and nothing was written | **None** |
+| 10136473 with `--eras` | A group switched twice before its restore was complete. The first newcomers' watermarks stayed below the floor, so one honest watermark was left, and the liar disputed a key | **None.** It is [a dispute](#no-rule-can-end-a-dispute) that takes no lost disk |
+| 10147711 | No liar. A hostile owner's rival charter voided a ceiling's signer. One newcomer had that ceiling, probably on the word of f+1 old members, and no warrant for it. Its three peers were merging, and called it `unverified`. That may also explain 9231052 | **None.** To them it is a made-up ceiling, as in 6005654 |
+| 10141109 with `--eras` | A liar's ceiling in a hostile namespace, as in 6005654 | **None** |
+| 10164545, and 10181530 with `--eras` | Not traced. `status` calls only liars `unverified`, in the hostile namespace | **None** |
+| 10189113 | A member could not read a copy that only a liar had too. As in 10080736 no candidate was current, and here every `status` asks for a writer | **None** |
+| 10162702, and 10116667 with `--eras` | Not traced. An outcome was unknown, as in 10086823 | They pass now, perhaps only by a changed schedule |
 
 ### The other changes to the simulator
 

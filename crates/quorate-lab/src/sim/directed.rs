@@ -142,6 +142,7 @@ pub const SCHEDULES: &[Schedule] = &[
         stalls::ceiling_outlives_its_proof(world, false)
     }),
     on_four("one-copy-has-a-ripe-horizon", restores::one_copy_has_a_ripe_horizon),
+    on_four("floor-of-the-only-copy", restores::floor_of_the_only_copy),
     on_four("fast-servers-carry-a-lead", stalls::fast_servers_carry_a_lead),
     on_four("rollback-just-after-the-upgrade", slips::rollback_just_after_the_upgrade),
     on_four(

@@ -146,6 +146,11 @@ impl World {
             let reports = || heard.values().flatten().filter(|it| it.known.namespace == namespace);
             let bounds = || reports().filter_map(|report| report.bounds);
             let is_lowered = members.len() > heard.len() && self.env.chance(0.3);
+            // Where so many are lost, the real command has the group salvaged first, and then counts them too.
+            let is_kept = |it: &EraReport| it.known.namespace == namespace && it.bounds.is_some();
+            let honest = heard.iter().filter(|(index, _)| !self.servers[index].liar);
+            let kept = honest.filter(|(_, reports)| reports.iter().any(is_kept));
+            let is_lowered = is_lowered || kept.count() <= self.plan.faults.into();
             let floor = bounds().map(|it| it.watermark).min().filter(|_| !is_lowered);
             let floor = floor.unwrap_or_default();
             if certificates.is_empty() {

@@ -212,3 +212,29 @@ fn an_orphan_leaves_a_slot_that_its_replica_was_gaining() {
     let run = crate::sim::simulate(0, false, |env| crate::sim::plan::Plan::quiet(env, 1), play);
     assert_eq!(run.finding, None);
 }
+
+/// A can't read a saved write, B missed it, C has replaced it with an unfinished one, and D is down. A knows its
+/// top's ballot only roughly, so C's write does not count as the later one.
+#[test]
+#[should_panic(expected = "the key waits for D")]
+fn known_issue_an_unreadable_top_under_an_unfinished_write_blocks_its_key() {
+    super::passes(|world| {
+        world.part(B, ALL);
+        world.perform(0, Put, 0, &[A, C, D]);
+        world.sign_put(1, 0);
+        world.ask(1, &[C]);
+        world.perform(3, Update, 1, &[A, C, D]);
+        [0, 1, 3].into_iter().for_each(|user| world.stop_user(user));
+        world.run_for(2 * SECOND);
+        world.stop_server(D);
+        world.kill(&[A, C]);
+        world.damage_in_sight(A, 0);
+        world.kill(&[B]);
+        world.join(B, ALL);
+        world.with_passes(|world| {
+            world.perform(2, Get, 0, ALL);
+            world.run_for(10 * SECOND);
+            world.expect_idle(2, "the key waits for D");
+        });
+    });
+}

@@ -268,3 +268,21 @@ pub fn put_outlives_two_restores(world: &mut World) {
     world.expect_idle(0, "the put waits");
     world.expect_known_outcomes();
 }
+
+/// A's copy is from after its peers' reboots, so they count as lost. Nothing backs its watermark as a floor.
+pub fn floor_of_the_only_copy(world: &mut World) {
+    world.shorten_grace(3600 * SECOND);
+    world.perform(1, Put, 0, ALL);
+    world.copy_disks();
+    for server in [B, C, L] {
+        world.reboot(server, 0);
+        world.run_for(SECOND);
+    }
+    [A, B, C, L].into_iter().for_each(|server| world.deafen(&[B, C, L], server));
+    world.perform(1, Put, 0, ALL);
+    world.run_for(3 * SECOND);
+    world.copy_disk(A);
+    world.restore_copies();
+    world.run_for(SECOND);
+    world.announce_the_restore();
+}

@@ -205,3 +205,22 @@ pub fn liar_churns_under_slow_commits(world: &mut World) {
     world.turn_liar(D, "incarnation-churn");
     world.plan.fsync = 120 * MILLISECOND;
 }
+
+/// Each member has room for one prepare, and D is down. A and B hold different ones, and each call needs both.
+#[test]
+#[should_panic(expected = "the calls wait for each other")]
+fn known_issue_calls_that_fill_different_members_queues_wait_for_each_other() {
+    super::passes(|world| {
+        world.plan.replica.passes.acceptor.waiters = 1;
+        world.lengthen_turns();
+        world.pause();
+        world.stop_server(D);
+        for (user, first) in [(0, A), (1, B)] {
+            world.talk(user, &[]);
+            world.begin(user, crate::sim::user::Kind::Update, user);
+            world.ask(user, &[first]);
+        }
+        (0..2).for_each(|user| world.talk(user, ALL));
+        (0..2).for_each(|user| world.expect_idle(user, "the calls wait for each other"));
+    });
+}

@@ -58,16 +58,14 @@ fn listed(store: &dyn WriteStore, top: Entry) -> Option<Rank> {
 
 impl Books {
     pub(super) fn new(view: &View, namespace: Namespace, stored: Stored) -> Self {
-        let Stored { ledger, mut certificates, open } = stored;
+        let Stored { ledger, certificates, open } = stored;
         let (settings, faults) = (view.settings.acceptor, view.faults());
-        certificates.0.retain(|it| it.horizon().ballot >= ledger.restored);
-        certificates.prune(&view.group().scope.slots);
         let mut books = Self {
             namespace,
             acceptor: Acceptor::new(settings, faults, view.seed, ledger.ceiling, open),
             // They may come from a set whose notes are being deleted.
             has_new_certificates: !certificates.0.is_empty(),
-            certificates,
+            certificates: Certificates::default(),
             settling: Settling::new(&ledger),
             latest: ledger.clone(),
             in_flight: None,
@@ -82,6 +80,10 @@ impl Books {
             old_accepts: BTreeMap::new(),
         };
         books.enter_group(view, &Vec::from_iter(books.accepted_in().iter().map(|it| it.0)));
+        // A set may have ended before its ledger showed them, and a replica takes no certificate twice.
+        for certificate in &certificates.0 {
+            books.learn_certificate(view, certificate);
+        }
         books
     }
 
@@ -107,6 +109,7 @@ impl Books {
         } else {
             top
         }
+        books
     }
 
     pub(super) fn key(&self, id: Id) -> Key {

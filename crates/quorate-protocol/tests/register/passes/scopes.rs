@@ -108,3 +108,24 @@ fn a_former_group_certifies_only_the_slots_that_it_held() {
         assert_eq!(bench.member.bounds().horizon.ballot, horizon);
     }
 }
+
+/// Its last set of slots ended after it had taken the certificate, and before its ledger on disk showed that.
+#[test]
+fn a_certificate_that_is_ahead_of_its_ledger_raises_the_horizon() {
+    for slots in [vec![all()], vec![half(0), half(1)]] {
+        let mut bench = Bench::new();
+        bench.seal(PEERS, 20);
+        bench.run();
+        let (_, held) = bench.member.disk.ledgers.get_mut(&NAMESPACE).unwrap();
+        held.0.extend(slots.into_iter().map(|it| certificate([0, 1, 2, 3], it, 15)));
+        let held = held.clone();
+        bench.start(None);
+        bench.silence(3);
+        bench.show_horizon([1], ballot(15), 9);
+        bench.peer(1).evidence.certificates = held;
+        bench.seal(PEERS, 30);
+        bench.run_for(5 * SECOND);
+        assert_eq!(bench.watermark(), ballot(30), "{:?}", bench.cause());
+        assert_eq!(bench.member.bounds().horizon.ballot, ballot(15));
+    }
+}

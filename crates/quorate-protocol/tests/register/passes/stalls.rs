@@ -432,6 +432,64 @@ fn a_restored_newcomer_merges_from_a_group_that_was_not_restored() {
     }
 }
 
+/// The same, from a group that has dropped keys under a horizon from before that restore.
+fn restored_newcomer_below_a_horizon() -> Bench {
+    let (mut bench, first) = (Bench::with(4, quick()), Ballot::first_of(Era(2)));
+    let mut ledger = Ledger::new(Lost);
+    ledger.restore(Era(2), Ballot::ZERO);
+    bench.member.disk.ledgers.insert(NAMESPACE, (ledger, Default::default()));
+    bench.member.disk.store(Held::Batched(put(5), 0), Final);
+    bench.start(None);
+    bench.show_horizon(PEERS, ballot(15), 9);
+    bench.each(PEERS, |peer| {
+        (peer.stance.bounds.ceiling, peer.stance.bounds.minimum) = (first, first);
+    });
+    bench
+}
+
+#[test]
+fn a_restored_newcomer_merges_from_a_group_whose_horizon_is_older_than_the_restore() {
+    let mut bench = restored_newcomer_below_a_horizon();
+    enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    assert!(bench.member.passes.has_merged(), "{:?}", bench.cause());
+    assert!(bench.top().0.is_absent() && bench.watermark() >= ballot(15));
+}
+
+#[test]
+fn a_restored_newcomers_watermark_backs_the_horizon_that_it_cannot_take() {
+    let mut bench = restored_newcomer_below_a_horizon();
+    bench.each([2, 3], |peer| {
+        (peer.stance.bounds.horizon, peer.stance.bounds.ripe) = Default::default();
+    });
+    bench.peer(1).hold(&put(10), Final);
+    bench.peer(3).hold(&put(10), Copied);
+    bench.peer(3).stance.bounds.watermark = ballot(10);
+    enter(&mut bench, 2, Phase::Switched { staying: Vec::new() });
+    bench.run_for(10_000 * MILLISECOND);
+    assert_eq!((bench.member.passes.has_merged(), bench.watermark()), (false, ballot(10)));
+    bench.peer(3).hold(&put(10), Final);
+    bench.run_for(20_000 * MILLISECOND);
+    assert!(bench.member.passes.has_merged() && bench.watermark() >= ballot(15));
+}
+
+/// Peer 3 is down and has the only sound copy of the member's top. Peer 2 has an unfinished write, which may be older.
+fn unreadable_beside_a_silent_peer() -> Bench {
+    let mut bench = Bench::new();
+    bench.member.disk.store(Held::Batched(put(12), 0), Final);
+    bench.seal([], 20);
+    bench.silence(3);
+    bench.peer(2).hold(&put(11), Accepted);
+    bench.member.disk.unreadable.insert(key(1));
+    bench.seal(PEERS, 20);
+    bench.run_for(10_000 * MILLISECOND);
+    bench
+}
+
+#[test]
+fn a_member_that_cannot_read_an_undecided_key_names_the_silent_peer() {
+    assert_eq!(unreadable_beside_a_silent_peer().cause(), Some(Cause::Following(vec![NodeId(3)])));
+}
+
 /// A dead writer's last ceiling and write reached one member, whose damage has taken the ceiling.
 #[test]
 fn a_top_above_every_ceiling_stalls_no_merge_from_everyone() {

@@ -307,7 +307,8 @@ impl Pass {
         let is_in_vain = own.horizon.ballot < own.restored && self.is_stalled(now, view);
         let reach = reach.max(target(faults, Basis::Voters, covers).filter(|_| is_in_vain));
         let reach = own.watermark.max(reach.unwrap_or_default());
-        let is_backed = reach >= own.horizon.ballot.min(self.closed_below(view));
+        let is_backed = reach >= own.horizon.ballot.min(self.closed_below(view))
+            && own.watermark >= self.voided_horizon(view).min(self.closed_below(view));
         // A lost disk waits for a writer only if one has a quorum without it. Liars need never end their merges.
         let votes = |it: &&Cover| {
             it.condition == Condition::Voting && !view.allowances.declared.contains(&it.member)
@@ -340,6 +341,15 @@ impl Pass {
         if !self.books.is_merging() {
             self.comparison.note(self.books.acceptor.unlisted_bound());
         }
+    }
+
+    /// The highest horizon that a member shows and the replica's own restore voids. Its watermark must reach that
+    /// all the same, or a write that was dropped under it could return.
+    fn voided_horizon(&self, view: &View) -> Ballot {
+        let undeclared = (0..view.size()).filter(|at| !view.allowances.declared.contains(at));
+        let listed = undeclared.filter_map(|at| self.session(at).listed());
+        let voided = listed.filter(|it| self.shares_history(it) && self.voids_horizon_of(it));
+        voided.map(|it| it.bounds.horizon.ballot).max().unwrap_or_default()
     }
 
     /// Whether it is a newcomer that has been in the next group, and must merge from that anyway. Its bounds are
@@ -536,7 +546,12 @@ impl Pass {
                 nodes(&mut sides.iter().copied().filter(|it| view.me() != Some(*it))),
             )
         } else if let Some(id) = self.agenda.offered() {
-            Cause::Undecided(id)
+            // No writer can pass an unreadable top that is no older than any other, so it takes another copy.
+            let silent: Vec<_> = nodes(&mut undeclared().filter(|at| stance(*at).is_none()));
+            match self.is_unreadable(&id) && !silent.is_empty() {
+                true => Cause::Following(silent),
+                false => Cause::Undecided(id),
+            }
         } else if self.comparison.is_scanning() || self.unchecked.len() > 0 {
             Cause::Comparing
         } else {

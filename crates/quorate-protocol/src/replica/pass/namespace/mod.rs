@@ -222,7 +222,14 @@ impl Pass {
     pub(super) fn can_count(&self, view: &View, stance: &Stance) -> bool {
         let has_horizon = stance.bounds.horizon.ballot <= self.books.latest().horizon.ballot
             && self.books.explains_drops(stance.bounds.ripe_horizon());
-        self.shares_history(stance) && (has_horizon || view.allowances.is_salvage)
+        self.shares_history(stance)
+            && (has_horizon || view.allowances.is_salvage || self.voids_horizon_of(stance))
+    }
+
+    /// Whether a restore that the replica has brought from its own group voids a member's horizon. It can never
+    /// have that horizon, and would lose it anyway once the slots are its group's.
+    fn voids_horizon_of(&self, stance: &Stance) -> bool {
+        stance.restored.max(stance.bounds.horizon.ballot) < self.books.latest().restored
     }
 
     /// Whether no restore lies between the member and the replica. One that the member's horizon has passed
