@@ -109,7 +109,6 @@ impl Books {
         } else {
             top
         }
-        books
     }
 
     pub(super) fn key(&self, id: Id) -> Key {
