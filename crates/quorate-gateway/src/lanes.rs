@@ -64,7 +64,7 @@ pub(crate) struct Lanes<S: Store> {
     waker: Waker,
     /// Those of the updates that the store has yet to be handed.
     starting: Vec<Ticket>,
-    /// The first steps of the lanes that wait for another connection's write.
+    /// The first steps of the lanes that wait for another connection's write, or for an earlier reply.
     waiting: Vec<StepId>,
     unsettled: Arc<Unsettled>,
     /// The first step of each lane that has nothing in flight, in order.
@@ -236,6 +236,8 @@ impl<S: Store> Lanes<S> {
                 kept.push((tag, found));
                 continue;
             }
+            // A call may end its riders' steps, and looks for them only among the idle ones.
+            self.resume_waiting();
             let run = self.steps.take_run(id, |_| true);
             let took = run.as_ref().map(|run| now - run.began);
             let is_put_off = self.is_put_off(method, took, &found);
@@ -286,7 +288,7 @@ impl<S: Store> Lanes<S> {
     /// oldest command, and the peer is ready for its reply.
     pub(crate) fn start(&mut self, account: &Account, oldest_end: StepId) {
         self.window.synchronize();
-        std::mem::take(&mut self.waiting).into_iter().for_each(|id| self.resume(Some(id)));
+        self.resume_waiting();
         if self.idle.is_empty() {
             return;
         }
@@ -355,7 +357,8 @@ impl<S: Store> Lanes<S> {
 
     /// Notes that a call's step is first in its lane. Returns the call's first step if it should start.
     fn join(&mut self, id: StepId, hurried: Instant, room: usize) -> Option<StepId> {
-        let (&first, join) = self.joins.range_mut(..=id).next_back().expect("it has a call");
+        let own = self.joins.range_mut(..=id).next_back().filter(|(_, join)| id < join.end);
+        let (&first, join) = own.expect("it has a call");
         join.missing = join.missing.saturating_sub(1);
         if join.missing > 0 {
             return None;
@@ -683,6 +686,10 @@ impl<S: Store> Lanes<S> {
         if let Some(first) = first {
             self.idle.insert(self.idle.partition_point(|id| *id < first), first);
         }
+    }
+
+    fn resume_waiting(&mut self) {
+        std::mem::take(&mut self.waiting).into_iter().for_each(|id| self.resume(Some(id)));
     }
 
     /// Whether the alarm has rung. If so, it gives up the operations that are overdue: a client's

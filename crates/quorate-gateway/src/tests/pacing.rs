@@ -93,3 +93,30 @@ async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
     let saved = gateway.state().values.len();
     assert!((256..2000).contains(&saved), "two rounds have saved {saved} of 4,000");
 }
+
+/// Cy's payment rides on Ann's, and one of its steps is put aside until the slow reply.
+#[tokio::test(start_paused = true)]
+async fn a_slow_merged_call_in_a_long_pipeline_has_no_other_run_twice() {
+    let pay = |payer, payee| format!("MULTI\nDECR {payer}\nINCR {payee}\nEXEC\n");
+    for beside in [1, 1200, 1205] {
+        let gateway = Gateway::new();
+        gateway.script([Fate::After(1200)].into_iter().chain([Fate::After(beside); 200]));
+        let mut peer = gateway.connect();
+        let (ann, bob, cy) = (pay("ann", "shop"), pay("bob", "cafe"), pay("cy", "shop"));
+        peer.send([ann, each("INCR", 100), bob.clone(), cy, bob, each("INCR", 5000)].concat())
+            .await;
+        let lines = peer.first_lines(4 * 6 + 5100).await;
+        assert_eq!(lines.iter().find(|it| it.starts_with('-')), None);
+        peer.send("INCR bob\nINCR cafe\nINCR shop\n").await;
+        assert_eq!(peer.first_lines(3).await, [":-1", ":3", ":3"], "beside writes of {beside} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_mend_in_a_long_pipeline_answers_all_its_riders() {
+    let gateway = Gateway::new();
+    gateway.script([Fate::After(1), Fate::After(1), Fate::After(1200)]);
+    let mut peer = gateway.connect();
+    peer.send(each("MGET a", 3000)).await;
+    assert_eq!(peer.first_lines(9000).await, ["*2", "$-1", "$-1"].repeat(3000));
+}
