@@ -117,7 +117,7 @@ It went on to 133,000 seeds, of which 12 failed, and 33,000 with `--eras`, of wh
 | Seeds | Cause | Fix |
 |---|---|---|
 | 10123345, 10124365, 10142384, `Durable` | The simulator's rollback to before its planted records, as in 10038550. On f9761dba each passes once those disks have the records too, with no other change | The same |
-| 10141825 with `--eras`, `Horizon` | Two of three honest copies counted as lost, so only one had a say in a restore's floor. `quorate restore` refuses a group in that state, and the simulated operator does not | The operator signs the lowest floor there, which `floor-of-the-only-copy` shows. The check is unchanged. Letting it take such a floor from members that don't vote was tried, and failed: a salvaged member votes below it. The command looks before it takes its inventory, so members that become lost in between are not ruled out |
+| 10141825 with `--eras`, `Horizon`, and 10221021 on later code | Two of three honest copies counted as lost, so only one had a say in a restore's floor. `quorate restore` refuses a group in that state, and the simulated operator does not | The operator signs the lowest floor there, which `floor-of-the-only-copy` shows. The check is unchanged. Letting it take such a floor from members that don't vote was tried, and failed: a salvaged member votes below it. The command looks before it takes its inventory, so members that become lost in between are not ruled out |
 | 10091610 with `--eras` | Nothing stalled. The simulated owner re-encrypts one key at a time, and two rotations of 261 keys took over 50 s each | None |
 | 10111231 with `--eras` | Each member had room for two prepares, and each held different ones. Beside a silent liar every call needed all three | **None.** The real bound is 131,072 |
 | 10131719 with `--eras`, 10182446 | Not traced to the end. They missed a deadline with room for two prepares, and for one open write. In the first, promises were preempted for 30 s and nothing was written | **None** |
