@@ -11,6 +11,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Era ahead of its restore | If the servers' clocks were fast at a rotation or revocation that a restore erases, its era can outrank the restore's. Unless the owner goes first, a liar can then put an erased write over a later one that an honest member lacks | [known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-is-ahead-of-its-restore](bugs/erased-era-is-ahead-of-its-restore.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
+| Old rotations | In a restored group, or under an override, a merge can copy from a liar a record that a rotation before 0.4.0 had voided. Such a record can also make its key wait for a silent member | No test | [recovery-revives-voided-records](bugs/recovery-revives-voided-records.md) |
+| Old locks | A new change stream can miss a late commit whose locks 0.3.0 wrote | No test | [first-stream-misses-a-late-commit](bugs/first-stream-misses-a-late-commit.md) |
 | Lost rotation record | If a restore erases a rotation and the owner has lost its record, a credential that was left out but not revoked gets in for a few seconds, although the owner goes first | [known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost](../crates/quorate/tests/commands/rotation/restores.rs) | [unrecorded-revocation-comes-after-the-restore](bugs/unrecorded-revocation-comes-after-the-restore.md) |
 | K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-protocol/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
 | Script's time | A script's `TIME` is earlier than its write. A command that comes between the two, and changes nothing, misses that write | [known_issue_a_read_after_a_scripts_time_misses_its_write](../crates/quorate/tests/commands/gateway/clocks.rs) | [script-keeps-its-first-time](bugs/script-keeps-its-first-time.md) |
@@ -32,6 +34,9 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | [known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
 | Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-protocol/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
+| Void writes | Void writes from the eras of two recoveries can block a key. On unmarked copies, so can one write once a namespace has had over 8,192 writers | No test | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md), [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
+| Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | No test | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
+| Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-protocol/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
@@ -49,6 +54,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 ## Seen once or twice, with no script
 
 - On busy cores, three of nine bursts of 5,000 puts of one key failed up to 1,921 of them, where 0.4.0 failed none. [A quiet machine](cost-of-0.4.1.md) saved all.
+- Some commands took 2.8 to 3.4 s. [Documented waits](crowds.md#commands-that-outlast-their-timeout) probably explain it.
+- Crowds whose `ERASE` was carried still had 8 and 24 writes refused, which was not traced.
 - One of 33 recorded loads had a cycle in its order. It is [probably fixed](bugs/merged-script-overtakes-its-pipeline.md).
 - On busy cores, pipelined payments to one merchant failed in two of four runs with no fault, and in one of them some ended as unknown. After a salvage of disks of 0.1.0, gets failed for over a minute. [Testers' scripts](suites-after-the-fixes-of-0.4.1.md) showed both.
 
@@ -93,7 +100,12 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The mutant `bitmap-covers-later-erasures` [escaped twice](whole-run-of-mutants.md) on a busy machine.
 - Moved slots keep horizons of their own. Past 128 of those in a namespace, an undecided key may stall.
 - One recorded run stalled for about 25 s beside a mixed liar.
-- After many failed ballots, a call's [pause before a retry](stalled-seeds.md#slow-calls-under-tiny-tables) can pass its deadline, and hold up its client's next call of that key.
+- After a restore, one member's horizon can [end a doubt early](bugs/one-copys-horizon-hides-absent-keys.md).
+- One recorded load flagged a lost key at a `RENAME`. Its checker probably misjudged a copy that expired, but the record was not kept, and a rerun was clean.
+- A stream with a slow clock may relay no ceiling. `changes` once exited with 3 when a group was stalled at its start.
+- A bad summary beside damaged records that have been replaced may still cost the disk. After a rotation, `salvage` asked about deleted keys although none had been dropped.
+- In a full namespace, 3 of 500 pipelines had a pop refused that succeeds alone.
+- With `page_records = 16` beside a busy namespace, listings and backups ran for over 120 s. An import shortened a deadline past the year 500,000.
 - The stage `quotas` once ended with an honest replica that did not vote. That [has not recurred](suites-after-the-fixes-of-0.4.1.md) in 96 runs.
 - At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - `cluster restore` has no offline form.

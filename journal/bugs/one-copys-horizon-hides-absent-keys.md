@@ -6,7 +6,8 @@
 If the newest copy heard of the restore before it reached its peers, it stayed alone with them. A later ripe ballot takes all members and a whole grace, which is a day.
 
 **Fix.** A client counts every member as showing at least the restore's floor and its time. No copy can have kept a higher ballot, nor a later clock unless clocks were wrong.
-A higher horizon only makes a client say less: a watch fails, or an outcome is unknown. So this gives a liar no wrong answer. It can fail only a watch from before the floor, and hide only the outcome of a transaction that had expired before the restore.
+A higher horizon mostly makes a client say less: a watch fails, or an outcome is unknown. So this gives a liar no wrong answer. It can fail only a watch from before the floor, and hide only the outcome of a transaction that had expired before the restore.
+By a second reading, it also ends a doubt (`Doubts::may_replace`), even in a group that was not restored. An update that keeps an absent key may then leave its client's unknown write from below the floor alive, as the seventh promise allows.
 
 | Option that lost | Why |
 |---|---|

@@ -287,6 +287,7 @@ impl World {
             self.demand_settled("a rebuild from an empty disk ends");
             self.expect(self.is_settled(), "one empty disk is too many");
             self.env.count("calm: rebuilt from an empty disk");
+            self.let_help(Default::default());
             self.run_for(self.time_for_news() + self.env.now / 8);
         }
         if was_strained && self.thief.is_some() {
