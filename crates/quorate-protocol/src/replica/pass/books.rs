@@ -249,6 +249,19 @@ impl Books {
         Top { rank, state: if is_suspect { state.min(State::Accepted) } else { state } }
     }
 
+    /// What a follower's lookup is shown, given what the store shows.
+    ///
+    /// A listing reads the store, so it can name a top whose commit has yet to land. The follower would take the
+    /// older top as that one's successor, and forget its hint.
+    #[inline]
+    pub(super) fn for_followers(&self, id: Id, stored: Rank) -> Top {
+        let top = self.top_over(id, || stored);
+        let is_behind = top.rank.fingerprint != stored.fingerprint
+            && !stored.is_absent()
+            && self.may_be_staged(stored, id);
+        if is_behind { self.staged_top(stored) } else { top }
+    }
+
     /// What a client is shown of a top. Until a restore's era is complete, an erased write can replace any older
     /// one. So those count as copies, and a client that needs such a key must decide it in the new era.
     #[inline]
@@ -259,15 +272,24 @@ impl Books {
         if may_fall { Top { state: State::Copied, ..top } } else { top }
     }
 
+    /// Whether the store's top may be from a commit that has yet to land.
+    #[inline]
+    fn may_be_staged(&self, stored: Rank, id: Id) -> bool {
+        self.acceptor.latest_top(&id).is_some_and(|staged| {
+            staged.rank.fingerprint == stored.fingerprint || self.acceptor.staged_tops(&id) > 1
+        })
+    }
+
+    /// Nothing is known of such a top.
+    fn staged_top(&self, stored: Rank) -> Top {
+        let ballot = self.acceptor.staged_ceiling().previous();
+        Top { rank: Rank { ballot, ..stored }, state: State::Copied }
+    }
+
     #[inline]
     fn stored_top(&self, mut rank: Rank, id: Id) -> Top {
-        // The store may show a commit that has yet to land. Nothing is known of such a top.
-        let may_be_staged = self.acceptor.latest_top(&id).is_some_and(|staged| {
-            staged.rank.fingerprint == rank.fingerprint || self.acceptor.staged_tops(&id) > 1
-        });
-        if may_be_staged {
-            rank.ballot = self.acceptor.staged_ceiling().previous();
-            return Top { rank, state: State::Copied };
+        if self.may_be_staged(rank, id) {
+            return self.staged_top(rank);
         }
         rank.ballot = rank.ballot.min(self.acceptor.unlisted_bound().previous());
         if let Some(Some(tight)) = self.unreadable.get(&id)

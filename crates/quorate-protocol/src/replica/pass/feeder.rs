@@ -424,7 +424,7 @@ impl Feed {
                 books.prefetch(store, ids[index..].iter().take(PREFETCHED).copied());
             }
             let entry = store.entry(&books.key(*id));
-            let mut top = books.top_over(*id, || Entry::rank(entry));
+            let mut top = books.for_followers(*id, Entry::rank(entry));
             if is_for_old_group {
                 top = books.for_old_group(cx.view, *id, top);
             }

@@ -10,7 +10,7 @@ use quorate_protocol::replica::pass::{Group, Phase, Settings};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Cursor;
 
-use super::bench::Bench;
+use super::bench::{Bench, put, rank};
 use super::quick;
 use crate::samples::*;
 
@@ -91,6 +91,37 @@ fn a_lookup_confirms_only_final_tops() {
     });
     let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
     assert_eq!(runs, [Some(vec![(open.writes()[0].rank(), Accepted)])]);
+}
+
+/// A follower drops the hint of a listed write once the peer shows another top, and its cursor is past that write.
+#[test]
+fn a_lookup_never_takes_back_a_top_that_a_listing_has_shown() {
+    for expected in [None, Some(vec![run_digest(&[rank(&put(20)).fingerprint])])] {
+        let (mut bench, later) = (Bench::new(), put(20));
+        bench.raise_ceiling(ballot(30));
+        bench.send(&put(10));
+        bench.run_for(5 * MILLISECOND);
+        // The store shows the next commit before the member hears that it has landed.
+        bench.has_disk = false;
+        bench.send(&later);
+        bench.run_for(5 * MILLISECOND);
+        bench.member.write_commit();
+        assert_eq!(bench.member.top(&key(1)).rank, rank(&put(10)));
+
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+        let (_, page) = pull(&mut bench, true, true);
+        assert_eq!(page.entries[0].tops, [(key(1).id, rank(&later).fingerprint)]);
+        let reply = bench.ask(Request::Lookup {
+            namespace: NAMESPACE,
+            ids: vec![key(1).id],
+            expected,
+            is_for_old_group: false,
+        });
+        let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
+        let (top, state) = runs[0].as_ref().unwrap()[0];
+        assert_eq!((top.fingerprint, state), (rank(&later).fingerprint, Copied));
+        assert!(top.ballot >= rank(&later).ballot);
+    }
 }
 
 #[test]
