@@ -56,3 +56,23 @@ So these builds ran the second command above in turn, three times each.
 | The same, with the old allocator too | 5,901; 5,399; 6,130 | 4,540; 4,208; 4,399 |
 
 The nonces were all of it, and the other suspects show nothing. The fix had a mistake, which asked the kernel for each byte by itself.
+
+## With one call for each nonce
+
+`9351fa94` ran the first two commands, without the run through gateways in the first. No call failed.
+
+| A second | 0.4.0 | `9351fa94` | By the medians |
+|---|---|---|---|
+| Library gets | 481,024; 449,024; 458,752 | 427,776; 409,856; **378,112** | 11% fewer |
+| Library puts | 82,001; 78,387; 73,413 | 73,014; 75,422; **64,825** | 7% fewer |
+| Transfers | 5,918; 6,418; 6,031 | 5,929; 5,960; **5,749** | 2% fewer |
+| Payments to one merchant | 4,335; 4,526; 4,526 | 4,208; 4,208; **3,953** | 7% fewer |
+
+The loss in gets is not traced. The earlier `8e6c18b1` ran `bench/interfaces` and `bench/bulk`, with the settings in docs/performance.md. Most rows overlapped with 0.4.0's. These are the clearest that did not.
+
+| Keys a second | 0.4.0 | `8e6c18b1` |
+|---|---|---|
+| `restore` | 67,797; 73,801; 67,114 | 45,351; **41,841**; 48,309 |
+| `export`, whose ranges only just overlap | 111,111; 161,290; 129,870 | 106,952; 117,647; **103,093** |
+
+In those runs the script called the new build's records wrong, since it did not know that `export_end` is now a count. With that mended, a run of 5,000 keys passed.

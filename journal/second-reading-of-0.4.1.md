@@ -117,3 +117,22 @@ It accepted these looser forms.
 
 A third reading covered the changes up to `248c64e9`. It found those repairs made, and the checker of transactions as strict as before. It accepted marked copies in the test of repeated restores only on a condition that is not met yet:
 the unmarked form lost writes, so it must be traced, and kept as an expected failure. It also asks for a try at the record that a merging member may copy from a liar, which is still only a lead.
+
+## From `f9761dba` to `c3ae0873`
+
+Another model read these changes, and ran nothing. It found nothing that was loosened to get a pass.
+
+| Change | Verdict |
+|---|---|
+| The stages `no-fsync` and `damage` | As strict. The cause of the second's failure is inferred |
+| The stage `upgrade`, the checks `Ballots` and `Drained`, the upgrade's snapshots, and the history after a second restore | The old forms were wrong, or demanded too much |
+| The calm's pauses, and the refusal of credentials once a rotation begins | Stricter |
+| The simulated operator declares a disputed liar | A new excuse, for a listed bug that has a test |
+| The narrowed excuses | Narrower overall, but one is new. Liars no longer stopped helping after the rebuild, which has been put back. It did not match them to E1, E2, E3 and E6 |
+| Clients take one member's horizon up to a restore's floor | No promise is broken, but the argument was false and has been corrected |
+| Ended credentials | A better trade, but the time for planting has no bound while a member is down |
+| The throttle of long_pipelines.py counts CPU time | Acceptable, since the old one made an outage |
+| The test of workers, and a large script that is ten times shorter | The first's old case is now untested. The second keeps to the stated limit, but was not run again without its fix |
+| Scripts that name keys by the exact time can time out, and slow runs can be refused early | Weaker promises, acceptable as recorded costs |
+
+Nobody has read the later changes to the simulator: the floor that its operator signs when one honest copy is left, and a merged call's value at a restore.

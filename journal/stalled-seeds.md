@@ -154,3 +154,19 @@ In about 1,300 runs with room for one open write or two prepares, 15 had a wait 
 | A full table looked up its chosen writes too seldom | [Fixed](bugs/full-table-backs-off.md) |
 | A call in doubt had failed so often that its pause before a retry passed its deadline. The same client's next call of that key waited 20 s behind it | None. The pause doubles so that a liar's refusals can't beat a slow member |
 | A transaction's keys took turns in the table, while the horizon passed each attempt within a second | None. It takes a grace of under a second |
+
+## All the sweeps from seed 10000000
+
+| Code | Seeds | Failed | With `--eras` | Failed |
+|---|---|---|---|---|
+| f9761dba | 133,000 | 12 | 33,000 | 15 |
+| 99362791 | 28,000 | 2 | 8,000 | 1 |
+| a583df2d | 39,000 | 3 | 9,000 | 1 |
+| c3ae0873, with narrower excuses | 30,000 | 6 | 8,000 | 8 |
+
+Eleven of the 48 failed a check of safety. One was [a bug of the product](bugs/lookup-takes-back-a-listed-write.md). Nine were traced to the simulator, and 10281874 has the same message as two of those.
+
+Two excuses are new. Declaring a disputed liar hides the open bug "Stalled merges" from seeds. A call whose write is below a ripe horizon may end as forgotten, which covers the state in which `--eras` seed 968 failed on 0f8d406f.
+
+Nobody has traced 10202165 and 10205530 on a583df2d, or the stalls on c3ae0873. Those are 10252136, 10254185, 10262243, 10267558, 10274431 and 10279578, and with `--eras` 10271276, 10271337, 10271599, 10276714 and 10281924.
+In three of them an audit ran out of time behind other transactions, which may be a regression. In two a reader waited for a writer, which the simulator has only just begun to check.

@@ -61,4 +61,26 @@ Each had about 20 to 30 minutes. They found 15 bugs, and the fixes had caused 13
 | Gateways | Nine stalls or wrong refusals with no fault. Four came from the one change that shared out memory and threads | Three recorded loads, and memory, which peaked at 1.6 GiB |
 | Replicas and the operator's commands | Two from garbage that counted against a namespace's share, and a thief that got in after a salvage | Six recorded loads with about 127,000 successful calls, five of them beside three liars. 129 changes of the map, and 56 restores |
 
-The fixes that added a mechanism caused nearly all of these. No tester has tried the fixes that followed.
+The fixes that added a mechanism caused nearly all of these.
+
+## Three testers of `f9761dba`
+
+They found eleven bugs. None lost a saved write.
+
+| Part | Found | What held |
+|---|---|---|
+| The core | [A bad summary](bugs/bad-summary-costs-a-running-server-its-disk.md), and [a put at a switch](bugs/switch-discards-votes.md) | 28 recorded loads with up to three groups, beside scans, backups and streams. They did not check restores, overrides, upgrades, quotas, expired credentials, logins, limits or overload |
+| Gateways and clients | Five, among them [a script's time](bugs/script-keeps-its-first-time.md) and [starved transactions](bugs/plain-writes-starve-a-large-transaction.md) | About 37,000 operations replayed on Valkey, and 8,700 transactions with dropped futures |
+| The operator's tools | Four, among them [a shut-out reader](bugs/shut-out-credential-reads-during-a-rotation.md) and [a revoked thief](bugs/unrecorded-revocation-comes-after-the-restore.md) that got in after a restore | 49 random restores from five releases. Ten more raised alarms, which the tester explained, but it repeated only one. No run had a liar |
+
+## Three testers of their fixes
+
+Each had 20 to 25 minutes. They found eight bugs, of which one commit of the fixes had caused two.
+
+| Part | Found | What held |
+|---|---|---|
+| Credentials | A restore that dropped keys after a rotation of an old release, [a stalled rebuild](bugs/voided-record-stalls-a-rebuild.md), and a left-out thief that got in through a salvaged group | 83 of 84 runs with expired writers. The other met a documented wait |
+| The core and the store | [A quiet namespace's cursor](bugs/live-stream-is-refused-at-a-move.md) | Reboots under load, bad summaries, and copies of mixed ages |
+| Gateways | [Payments that ran twice](bugs/parked-rider-runs-a-payment-twice.md), two more cases of a script's old time, and a `SETTLE` that failed a `WATCH` | About 67,000 pipelined requests and 4,564 scripts, compared with Valkey |
+
+No tester has tried `043b8b8a`, or the fixes after `a583df2d`.

@@ -38,3 +38,5 @@ Notes got no such fix. A second copy in the frame would double every checkpoint,
 `known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk` shows it.
 
 **What is left.** A disk still counts as lost if the damage is in a frame's notes, which may have been about any key, in several parts of one frame, as a zeroed sector among small records is, or in a frame that 0.4.0 wrote.
+
+A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).

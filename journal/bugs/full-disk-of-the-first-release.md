@@ -50,3 +50,5 @@ Each restart of an upgraded store on a full disk may hand essential commits more
 ## Tests
 
 `space::upgraded` in the store's tests failed before the fix. A script in `tests/known-issues/by-hand` shows what is left.
+
+A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).

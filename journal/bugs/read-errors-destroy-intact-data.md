@@ -68,3 +68,5 @@ To do so at a later start was rejected: by then the store may have dropped those
 `system_calls::read_errors` in `crates/quorate/tests/commands` runs both triggers on real processes. `faults::read_errors` in the store's tests fails each
 read of an open in turn, and covers the rest of the store's part. `read_errors` in the protocol's hostile tests has the rule on refusals, with the mutant
 `refusal-counts-as-lacking`.
+
+A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).

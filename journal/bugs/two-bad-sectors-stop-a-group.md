@@ -33,3 +33,5 @@ an old answer. A member of 0.2.0 can't name its keys, so it counts as a lost dis
 ## Tests and cost
 
 `two_members_that_cannot_read_different_keys_recover` and `a_restart_or_reboot_does_not_make_two_members_lose_every_key` each failed before its fix. Four tests beside them check that the group still waits where it must, and one has the mutant `rolled-back-loss-is-partial`. The group has no quorum while the two merge.
+
+A later attempt is in [the store's unfinished fixes](../unfinished-fixes-of-the-store.md).
