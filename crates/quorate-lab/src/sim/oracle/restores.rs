@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::record::Key;
 
 use super::{Oracle, written};
@@ -25,6 +25,8 @@ pub struct Restores {
     marked: Option<u64>,
     /// The keys that it left alone, each with the time at which its history began.
     spared: BTreeMap<u64, u64>,
+    /// The writes of the calls that began before it and ended during it, unless they were not applied.
+    late: Vec<Entry>,
 }
 
 impl Restores {
@@ -60,7 +62,44 @@ impl Oracle {
             None if entry.action == Action::Delete => Action::Delete,
             _ => return,
         };
-        self.history.push(Entry { action, outcome: Outcome::Pending, ..entry });
+        let write = Entry { action, outcome: Outcome::Pending, ..entry };
+        if self.restores.is_under_way() && entry.outcome != Outcome::NotApplied {
+            self.restores.late.push(write);
+        }
+        self.history.push(write);
+    }
+
+    /// A client may merge a new call behind one from before the restore. The new call then reads a value with which
+    /// no write ends, so only the earlier call can stand for it.
+    fn add_merged_values(&mut self, index: u64, key: &Key, running: &[Entry]) {
+        let signed = || self.writes.signed_from(key, Rank::ABSENT);
+        let is_sent = |value| {
+            let first = signed().find(|it| it.values.contains(&value));
+            first.is_some_and(|it| it.write.rank().ballot >= self.restores.first_ballot)
+        };
+        let unfinished = running
+            .iter()
+            .filter(|it| !self.restores.is_judged(it) && written(it.action).is_some_and(is_sent))
+            .map(|it| Entry { end: self.restores.ended, ..*it });
+        let earlier = self.restores.late.iter().copied().chain(unfinished);
+        for call in earlier.filter(|it| it.key == index) {
+            let Some(value) = written(call.action) else { continue };
+            let is_behind = |it: &Entry| {
+                let (Action::Get { found: read } | Action::Update { read, .. }) = it.action else {
+                    return false;
+                };
+                (it.client, it.key, read) == (call.client, index, Some(value))
+                    && self.restores.is_judged(it)
+                    && it.start < call.end
+            };
+            if self.history.iter().chain(running).any(is_behind)
+                && self.history.iter().all(|it| written(it.action) != Some(value))
+                && signed().all(|it| it.values.last() != Some(&value))
+            {
+                let (action, outcome) = (Action::Put { value }, Outcome::Pending);
+                self.history.push(Entry { action, outcome, ..call });
+            }
+        }
     }
 
     /// The disks are about to be replaced. `running` are the calls that have yet to end.
@@ -81,6 +120,7 @@ impl Oracle {
             spared.into_iter().map(|key| (key, self.restores.history_began(key))).collect();
         self.restores.marked = is_marked.then(|| self.tick());
         self.restores.ended = u64::MAX;
+        self.restores.late.clear();
     }
 
     /// Every member has entered the era. Each key comes with the time of its oldest copy.
@@ -116,6 +156,48 @@ impl Oracle {
                 self.restores.values.extend(&signed.values);
             }
             self.history.extend(entries);
+            self.add_merged_values(index, &key, running);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EARLIER: Entry = Entry {
+        client: 0,
+        key: 0,
+        action: Action::Update { read: None, wrote: Some(1001) },
+        start: 1,
+        end: 4,
+        outcome: Outcome::Done,
+    };
+    const LATER: Entry = Entry {
+        action: Action::Update { read: Some(1001), wrote: Some(3001) },
+        start: 3,
+        end: 5,
+        ..EARLIER
+    };
+
+    /// Judges two calls that end during a restore onto marked copies, which begins at time 2.
+    fn passes(earlier: Entry, later: Entry) -> bool {
+        let mut oracle = Oracle { ticks: 1, ..Oracle::default() };
+        oracle.begin_restore(vec![], vec![], true);
+        oracle.record(earlier);
+        oracle.record(later);
+        oracle.ticks = 9;
+        let key = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        oracle.end_restore(Ballot::ZERO, &[], [(key, 0)].into_iter());
+        oracle.judge_history();
+        oracle.finding.is_none()
+    }
+
+    #[test]
+    fn only_a_merged_call_may_read_a_value_that_ends_no_write() {
+        assert!(passes(EARLIER, LATER));
+        assert!(!passes(Entry { outcome: Outcome::NotApplied, ..EARLIER }, LATER));
+        assert!(!passes(EARLIER, Entry { client: 1, ..LATER }));
+        assert!(!passes(EARLIER, Entry { start: 5, end: 6, ..LATER }));
     }
 }
