@@ -7,6 +7,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era, Form};
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::era::Charter;
 use quorate_protocol::replica::Machine;
+use quorate_protocol::replica::Origin;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use quorate_protocol::wire::Request;
 
@@ -191,6 +192,25 @@ fn a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers() {
     group.run(SECOND);
     eras::tell(&mut group, 0..1, &restore);
     assert!(store(&mut group, &writer, 0..1, "taken"));
+}
+
+/// The rotation was made before 0.4.0, and arrives before the members have merged.
+#[test]
+fn a_restore_keeps_a_record_of_its_newest_copy_that_an_erased_rotation_voided() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    let rotated = rotation(&group, 2, &[writer.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from: Era(2), ..rotated });
+    group.set_script(|_, _, _| NEVER);
+    order(&mut group, &Request::Era(rotated));
+    group.disks[3].plant(writer.sign(item(id(1), ballot, "saved")));
+    group.restore(group.disks.clone(), Origin::Restored);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    assert!((0..4).all(|member| group.is_voting(member)));
+    assert!((0..4).all(|member| held(&group, member, 1).is_some()), "the record was dropped");
 }
 
 /// The rotation was made before 0.4.0. Member 0 lies, and the restore is another group's.

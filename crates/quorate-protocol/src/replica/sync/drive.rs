@@ -54,8 +54,10 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn could_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
-        self.is_warranted(Holder { namespace: *namespace, key: *signer }, era)
+        let writer = Holder { namespace: *namespace, key: *signer };
+        self.is_warranted(writer, era)
             || self.may_sign(namespace, signer, era)
+            || self.could_sign_on_copies(writer, era)
     }
 
     fn ending(&self, writer: &Holder) -> Option<Ending> {
@@ -72,7 +74,8 @@ impl<S: Storage> Host for Replica<S> {
     }
 
     fn is_left_behind(&self, namespace: &Namespace, ballot: Ballot) -> bool {
-        self.verifier.eras(namespace).is_some_and(|eras| eras.is_left_behind(ballot))
+        !self.is_marked()
+            && self.verifier.eras(namespace).is_some_and(|eras| eras.is_left_behind(ballot))
     }
 
     fn is_voting(&self, peer: NodeId) -> bool {

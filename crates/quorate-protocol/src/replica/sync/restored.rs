@@ -4,6 +4,8 @@
 //! ones. The copies' map may be outdated too. Only the operator's restore puts both right.
 
 use super::peers::{Follower, Listing};
+use crate::credential::Holder;
+use crate::formats::ballot::Era;
 use crate::incarnation::Condition;
 use crate::map::{Epoch, NodeId};
 use crate::replica::state::Name;
@@ -60,6 +62,21 @@ impl<S: Storage> Replica<S> {
             }
             _ => {}
         }
+    }
+
+    /// Whether its whole group is being restored, which may have undone any rotation.
+    pub(super) fn is_marked(&self) -> bool {
+        self.sets.origin == Origin::Restored
+    }
+
+    /// Whether a signature that a rotation before 0.4.0 has voided will count again in the restore's era.
+    /// Marked copies merge before that era begins.
+    pub(super) fn could_sign_on_copies(&self, writer: Holder, era: Era) -> bool {
+        self.is_marked()
+            && self.verifier.writer(&writer).is_some()
+            && self.verifier.charter(&writer.namespace).is_some_and(|it| {
+                era < it.records_from && (era <= Era::FIRST || it.allows(&writer.key, era))
+            })
     }
 
     /// Whether it is lost, or is a new server that is taking over its first slots.
