@@ -7,12 +7,14 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
+| Old time | A script that calls `TIME`, and is slow or names a key by it, commits at its old time if that key has been written and is absent again | [known_issue_a_slow_script_commits_at_a_time_before_its_keys_last_write](../crates/quorate/tests/commands/gateway/clocks.rs), [known_issue_a_script_takes_a_deleted_key_for_one_that_was_never_written](../crates/quorate/tests/commands/gateway/clocks.rs) | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
 | K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
 | Era ahead of its restore | If the servers' clocks were fast at a rotation or revocation that a restore erases, its era can outrank the restore's. Unless the owner goes first, a liar can then put an erased write over a later one that an honest member lacks | [known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-is-ahead-of-its-restore](bugs/erased-era-is-ahead-of-its-restore.md) |
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | Old rotations | In a restored group, or under an override, a merge can copy from a liar a record that a rotation before 0.4.0 had voided. Such a record can also make its key wait for a silent member | No test | [recovery-revives-voided-records](bugs/recovery-revives-voided-records.md) |
 | Old locks | A new change stream can miss a late commit whose locks 0.3.0 wrote | No test | [first-stream-misses-a-late-commit](bugs/first-stream-misses-a-late-commit.md) |
+| Salvaged group | After a restore, a credential that was left out gets in through an added group that is salvaged with no mark, although the owner goes first | No test | Nothing: [left-out-thief-enters-by-a-salvaged-group](bugs/left-out-thief-enters-by-a-salvaged-group.md) |
 | Lost rotation record | If a restore erases a rotation and the owner has lost its record, a credential that was left out but not revoked gets in for a few seconds, although the owner goes first | [known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost](../crates/quorate/tests/commands/rotation/restores.rs) | [unrecorded-revocation-comes-after-the-restore](bugs/unrecorded-revocation-comes-after-the-restore.md) |
 | K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-protocol/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
 | Script's time | A script's `TIME` is earlier than its write. A command that comes between the two, and changes nothing, misses that write | [known_issue_a_read_after_a_scripts_time_misses_its_write](../crates/quorate/tests/commands/gateway/clocks.rs) | [script-keeps-its-first-time](bugs/script-keeps-its-first-time.md) |
@@ -37,6 +39,8 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Void writes | Void writes from the eras of two recoveries can block a key. On unmarked copies, so can one write once a namespace has had over 8,192 writers | No test | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md), [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
 | Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | No test | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
 | Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
+| Carried settle | A `SETTLE` that a script or a transaction carries fails a `WATCH` of its key | No test | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
+| Untraced seeds | Eleven of 38,000 new seeds stalled | No test | [stalled-seeds](stalled-seeds.md#all-the-sweeps-from-seed-10000000) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-protocol/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |

@@ -68,7 +68,7 @@ The nonces were all of it, and the other suspects show nothing. The fix had a mi
 | Transfers | 5,918; 6,418; 6,031 | 5,929; 5,960; **5,749** | 2% fewer |
 | Payments to one merchant | 4,335; 4,526; 4,526 | 4,208; 4,208; **3,953** | 7% fewer |
 
-The loss in gets is not traced. The earlier `8e6c18b1` ran `bench/interfaces` and `bench/bulk`, with the settings in docs/performance.md. Most rows overlapped with 0.4.0's. These are the clearest that did not.
+The loss in gets is not traced. The earlier `8e6c18b1` ran `bench/interfaces` and `bench/bulk`, with the settings in docs/performance.md. Most rows overlapped with 0.4.0's. These differed most.
 
 | Keys a second | 0.4.0 | `8e6c18b1` |
 |---|---|---|

@@ -79,7 +79,7 @@ Each had 20 to 25 minutes. They found eight bugs, of which one commit of the fix
 
 | Part | Found | What held |
 |---|---|---|
-| Credentials | A restore that dropped keys after a rotation of an old release, [a stalled rebuild](bugs/voided-record-stalls-a-rebuild.md), and a left-out thief that got in through a salvaged group | 83 of 84 runs with expired writers. The other met a documented wait |
+| Credentials | [A restore that dropped keys](bugs/old-rotation-voids-restored-records.md), [a stalled rebuild](bugs/voided-record-stalls-a-rebuild.md), and a left-out thief that got in through a salvaged group | 83 of 84 runs with expired writers. The other met a documented wait |
 | The core and the store | [A quiet namespace's cursor](bugs/live-stream-is-refused-at-a-move.md) | Reboots under load, bad summaries, and copies of mixed ages |
 | Gateways | [Payments that ran twice](bugs/parked-rider-runs-a-payment-twice.md), two more cases of a script's old time, and a `SETTLE` that failed a `WATCH` | About 67,000 pipelined requests and 4,564 scripts, compared with Valkey |
 
