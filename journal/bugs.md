@@ -13,7 +13,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
 | Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | Old rotations | In a restored group, or under an override, a merge can copy from a liar a record that a rotation before 0.4.0 had voided. Such a record can also make its key wait for a silent member | No test | [recovery-revives-voided-records](bugs/recovery-revives-voided-records.md) |
-| Old locks | A new change stream can miss a late commit whose locks 0.3.0 wrote | No test | [first-stream-misses-a-late-commit](bugs/first-stream-misses-a-late-commit.md) |
 | Lost rotation record | If a restore erases a rotation and the owner has lost its record, a credential that was left out but not revoked gets in for a few seconds, although the owner goes first | [known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost](../crates/quorate/tests/commands/rotation/restores.rs) | [unrecorded-revocation-comes-after-the-restore](bugs/unrecorded-revocation-comes-after-the-restore.md) |
 | K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-protocol/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
 | Script's time | A script's `TIME` is earlier than its write. A command that comes between the two, and changes nothing, misses that write | [known_issue_a_read_after_a_scripts_time_misses_its_write](../crates/quorate/tests/commands/gateway/clocks.rs) | [script-keeps-its-first-time](bugs/script-keeps-its-first-time.md) |

@@ -12,4 +12,8 @@
 
 **Test.** `a_stream_gives_a_commit_whose_lock_is_older_than_its_first_cursor` failed before.
 
-**The cost** is 256 reads at each such start. A stream may take one more review, 200 ms, to say that it has caught up. Locks of 0.3.0 are not covered.
+**Locks of 0.3.0.** The first fix left those out. A commit of that release which only some members hold can surface when a writer settles its record, with no write of its keys. The stream took such a lock for a plain value, so it missed the commit until a sweep.
+It now reads the 256 old records too, and an old lock counts as an intent while its record lists it. Counting every old lock would have had the stream read a stray one for ever.
+`a_stream_gives_an_old_commit_that_surfaces_after_it_began` failed before. It runs on the model's registers, and this case was not shown on real processes.
+
+**The cost** is 512 reads at each such start. A stream may take one more review, 200 ms, to say that it has caught up.

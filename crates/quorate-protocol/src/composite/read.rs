@@ -72,7 +72,10 @@ async fn finish(handle: &Handle, id: Id, first: Success) -> Result<(Reading, Ans
     let (name, seen) = read_through(handle, id, first).await?;
     let name = name.map(|(space, name)| (space, Name::from_slice(&name)));
     let bare = Answer { name, bytes_read, ..Answer::default() };
-    let is_intent = matches!(seen.source, seen::Source::Intent(..));
+    let is_intent = matches!(
+        seen.source,
+        seen::Source::Intent(..) | seen::Source::OldIntent { has_entry: true }
+    );
     let reading = Reading { rank, is_intent, stamp: seen.version.stamp, is_live: seen.is_live };
     Ok((reading, answer(seen.version.kept(seen.is_live), seen.public(), bare)))
 }

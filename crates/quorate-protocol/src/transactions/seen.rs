@@ -23,6 +23,11 @@ pub enum Source {
     Plain(Ballot),
     /// It has this ballot, and is an intent of this attempt.
     Intent(Ballot, AttemptId),
+    /// It is an intent of 0.3.0, whose commit may surface at any time.
+    OldIntent {
+        /// Whether its status record still lists it. Otherwise it stands for its old version.
+        has_entry: bool,
+    },
 }
 
 /// The result of a get.

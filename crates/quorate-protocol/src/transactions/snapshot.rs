@@ -27,6 +27,7 @@ impl Outset {
             Source::Missing(horizon) => horizon.ballot <= watermark && horizon.clock <= self.time,
             Source::Plain(ballot) => ballot < watermark,
             Source::Intent(ballot, id) => ballot < watermark && self.copies.decision(id).is_some(),
+            Source::OldIntent { .. } => false,
         };
         is_old && (seen.is_live || seen.version.deadline().is_none_or(|it| it <= self.time))
     }

@@ -1,14 +1,17 @@
 //! The transactions that 0.3.0 left unfinished. Each locks `a` and `b`, and only reads `rate`.
 
+use quorate_protocol::changes::Tracker;
 use quorate_protocol::composite::{PATIENCE, Spawner};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::record::{Id, Version};
+use quorate_protocol::rules::quorum::Faults;
 use quorate_protocol::transactions::id::TransactionId;
 
 use crate::world::{World, id, names};
 
 const ID: [u8; 23] = [7; 23];
+const KEYS: [(&str, bool); 3] = [("a", true), ("b", true), ("rate", false)];
 const VERSION: Version = Version { generation: 1, counter: 5, tag: 5, step: 1 };
 
 /// Stores version 2 of the envelope.
@@ -23,16 +26,21 @@ fn plant(world: &mut World, (space, name): (Space, &[u8]), value: &[u8], is_lock
     );
 }
 
-fn left(has_committed: bool) -> (World, [Spawner; 2], TransactionId) {
-    let (mut world, user) = (World::new(), |name: &str| id(Space::User, name.as_bytes()));
-    let keys = [("a", true), ("b", true), ("rate", false)].map(|(name, is_locked)| {
-        plant(&mut world, (Space::User, name.as_bytes()), b"old", is_locked);
-        (user(name), is_locked, Some(VERSION))
-    });
+fn plant_status(world: &mut World, has_committed: bool) {
+    let user = |name: &str| id(Space::User, name.as_bytes());
+    let keys = KEYS.map(|(name, is_locked)| (user(name), is_locked, Some(VERSION)));
     let writes: Vec<(Id, _)> =
         ["a", "b"].map(|it| (user(it), Some(Content::string(b"new".to_vec())))).into();
     let entry = (ID, keys.to_vec(), has_committed.then_some(writes));
-    plant(&mut world, (Space::Status, &[7]), &encode(&(0u32, vec![entry])), false);
+    plant(world, (Space::Status, &[7]), &encode(&(0u32, vec![entry])), false);
+}
+
+fn left(has_committed: bool) -> (World, [Spawner; 2], TransactionId) {
+    let mut world = World::new();
+    for (name, is_locked) in KEYS {
+        plant(&mut world, (Space::User, name.as_bytes()), b"old", is_locked);
+    }
+    plant_status(&mut world, has_committed);
     let clients = [true, false].map(|may_write| world.client(may_write, PATIENCE));
     (world, clients, hex::encode(ID).parse().unwrap())
 }
@@ -81,4 +89,45 @@ fn a_get_passes_an_old_open_entry_whose_rate_has_changed_only_once_that_is_settl
     assert_eq!(is_new(&mut world, &writer, "a"), Some(false));
     assert!(world.top(id(Space::Status, &[7])).ballot > VERSION.into());
     assert_eq!(is_new(&mut world, &reader, "b"), Some(false));
+}
+
+/// The changes that a stream gives in one review, when no list names a key.
+fn changes(world: &mut World, reader: &Spawner, tracker: &mut Tracker) -> Vec<String> {
+    tracker.review();
+    let due = Vec::from_iter(std::iter::from_fn(|| tracker.next_get()).map(|it| it.0));
+    let reads = world.wait(reader.read_changes(world.deadline(), due.clone())).unwrap();
+    let reads = due.into_iter().zip(reads).map(|(id, (_, read))| (id, read.unwrap()));
+    reads
+        .filter(|(id, (reading, _))| tracker.got(*id, Some(*reading)))
+        .map(|(_, (_, answer))| String::from_utf8(answer.content.unwrap().bytes.to_vec()).unwrap())
+        .collect()
+}
+
+#[test]
+fn a_stream_gives_an_old_commit_that_surfaces_after_it_began() {
+    let (mut world, [writer, reader], _) = left(false);
+    let mut tracker = Tracker::new(Faults(1), Version { counter: 6, ..VERSION }.into(), 0);
+    let listed = world.wait(reader.listed_keys(world.deadline(), vec![7])).unwrap();
+    listed.into_iter().flat_map(Result::unwrap).for_each(|id| tracker.suspect(id));
+    let mut follow = |world: &mut World| {
+        Vec::from_iter((0..3).flat_map(|_| changes(world, &reader, &mut tracker)))
+    };
+    assert!(follow(&mut world).iter().all(|it| it == "old"));
+    plant_status(&mut world, true);
+    assert_eq!(follow(&mut world), ["new", "new"]);
+    world.wait(writer.sweep(world.deadline())).unwrap();
+    assert_eq!(follow(&mut world), [""; 0]);
+    for _ in 0..100 {
+        tracker.review();
+        assert_eq!(tracker.next_get(), None);
+    }
+}
+
+#[test]
+fn an_old_intent_with_no_entry_holds_no_stream_back() {
+    let (mut world, [writer, reader], _) = left(false);
+    world.wait(writer.sweep(world.deadline())).unwrap();
+    plant(&mut world, (Space::User, b"c"), b"old", true);
+    let read = reader.read_changes(world.deadline(), vec![id(Space::User, b"c")]);
+    assert!(!world.wait(read).unwrap().remove(0).1.unwrap().0.is_intent);
 }

@@ -267,7 +267,11 @@ impl Spawner {
         records: Vec<u8>,
     ) -> Spawned<Vec<Result<Vec<Id>, Error>>> {
         self.run((deadline, Error::NotApplied), async move |handle| {
-            Ok(join_all(records.into_iter().map(|it| status::listed_keys(&handle, it))).await)
+            let read = async |record| {
+                let new = status::listed_keys(&handle, record).await?;
+                Ok([new, upgrade::listed_keys(&handle, record).await?].concat())
+            };
+            Ok(join_all(records.into_iter().map(read)).await)
         })
     }
 

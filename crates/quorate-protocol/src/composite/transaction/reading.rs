@@ -98,8 +98,7 @@ impl Stored {
         let source = match &body {
             Body::Plain(_) => Source::Plain(ballot),
             Body::Intent(intent) => Source::Intent(ballot, intent.id),
-            // Its commit may surface at any time, however old it is.
-            Body::OldIntent(..) => Source::Plain(Ballot::MAX),
+            Body::OldIntent(..) => Source::OldIntent { has_entry: true },
         };
         Ok(Self { name: Some((space, name)), body, origin, watermark, source })
     }
@@ -182,7 +181,7 @@ async fn glance(
         };
         let mut clock = Clock(read.times.map(|times| (times, handle.now())));
         let earlier = earlier.max(read.times.map_or(0, |times| times.earlier));
-        let Stored { name, body, origin, watermark, source } = Stored::of(read)?;
+        let Stored { name, body, origin, watermark, mut source } = Stored::of(read)?;
         let (version, judged) = match body {
             Body::Plain(version) => (version, None),
             Body::Intent(intent) => {
@@ -200,7 +199,10 @@ async fn glance(
                     _ => continue,
                 }
             }
-            Body::OldIntent(id, old) if unlisted == Some(id) => (old, None),
+            Body::OldIntent(id, old) if unlisted == Some(id) => {
+                source = Source::OldIntent { has_entry: false };
+                (old, None)
+            }
             Body::OldIntent(id, old) => {
                 let Some(status) = Box::pin(upgrade::look_up(handle, id)).await? else {
                     return Ok((Glance::Unsettled, Vec::new()));

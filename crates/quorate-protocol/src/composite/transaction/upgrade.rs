@@ -43,6 +43,16 @@ async fn read(handle: &Handle, record: u8, settles: bool) -> Result<Rc<OldStatus
     share(handle, (|it| &mut it.old_reads, (record, settles)), key, read).await
 }
 
+/// The keys that an old record's entries have locked. It never writes, and an unreadable record lists none.
+pub(super) async fn listed_keys(handle: &Handle, record: u8) -> Result<Vec<Id>, Error> {
+    let found = match handle.start(id_of(handle, record), Operation::Peek).await {
+        Err(error) if error.reason().is_unreadable_record() => None,
+        read => read?.found,
+    };
+    let status = OldStatus::decode(record, &found.unwrap_or_default().into());
+    Ok(status.unfinished().flat_map(|(_, keys, _)| keys).collect())
+}
+
 /// The record of an old transaction, once that has its lasting decision.
 async fn decided(handle: &Handle, id: OldId) -> Result<Rc<OldStatus>, Error> {
     let status = read(handle, id.status, false).await?;
