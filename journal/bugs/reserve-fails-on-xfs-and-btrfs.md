@@ -35,4 +35,10 @@ Once they started, a delete was refused in five of nine such runs, with 13 MiB o
 a few large ones. So a commit cut off ever more of the file, and gained nothing. The reserve is now allocated 256 KiB at a time, and six of six runs passed. That costs a call for each 256 KiB.
 `the_reserve_is_taken_in_small_extents` counts the calls. It was not run without the fix.
 
-**What is left.** A reserve that an earlier release made keeps its large extents, unless the file is deleted while the replica is stopped. And one replica exited when a commit found no space on Btrfs, probably since cutting its frame off found none either. That was not repeated or fixed.
+**What is left.** A reserve that an earlier release made keeps its large extents, unless the file is deleted while the replica is stopped.
+
+## A replica exited on a full Btrfs disk
+
+That happened once, in a commit that found no space. The likely cause is that cutting its frame off found none either, which was fatal. The cut is now repeated as the reserve makes way, at the last from compaction's part.
+Nothing is written or refused until the cut is synced. `a_commit_survives_if_cutting_it_off_finds_no_space_either` injects both errors, and failed before. The exit was not repeated on Btrfs itself, so its cause is not proven.
+A cut that finds no space with the whole reserve gone is still fatal, and so is a failed sync of the directory. The fix costs nothing on a disk with room.

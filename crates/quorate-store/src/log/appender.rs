@@ -470,8 +470,18 @@ impl Appender {
         bytes.resize((padded - start) as usize, 0);
         let growth = padded.saturating_sub(self.allocated);
         let (file, allocated) = (&self.active.file, &mut self.allocated);
-        // The outer error has changed nothing, and the inner one is fatal.
+        // After a failure the page cache may show a frame that the disk lacks, and another sync would do nothing
+        // about it. Cutting the frame off makes the two agree again. On Btrfs even that needs space.
+        let (cut, mut owes_cut) = (|| file.set_len(start).and_then(|()| file.sync_all()), false);
+        // The outer error changes nothing but for that cut, and the inner one is fatal.
         let attempt = |_| {
+            if owes_cut {
+                match cut() {
+                    Err(error) if !room::is_no_space(&error) => return Ok(Err(error)),
+                    result => result?,
+                }
+                owes_cut = false;
+            }
             if padded > *allocated {
                 room::allocate(file, *allocated, padded)?;
                 *allocated = padded;
@@ -479,16 +489,22 @@ impl Appender {
             let Err(error) = file.write_all_at(bytes, start).and_then(|()| file.sync_data()) else {
                 return Ok(Ok(()));
             };
-            // The page cache may now show a frame that the disk lacks, and another sync would do nothing
-            // about it. Cutting the frame off makes the two agree again.
             *allocated = start;
-            match file.set_len(start).and_then(|()| file.sync_all()) {
+            match cut() {
+                Err(cause) if room::is_no_space(&error) && room::is_no_space(&cause) => {
+                    owes_cut = true;
+                    Err(error)
+                }
                 // Btrfs needs new space to overwrite a page, whatever has been allocated.
                 Ok(()) if room::is_no_space(&error) => Err(error),
                 _ => Ok(Err(error)),
             }
         };
-        self.room.spend(claim, growth, attempt).map_err(|error| self.refusal(error))??;
+        let written = self.room.spend(claim, growth, attempt);
+        if owes_cut && written.is_err() {
+            self.room.spend(Claim::Compaction, PAGE, |_| cut())?;
+        }
+        written.map_err(|error| self.refusal(error))??;
         self.room.free = self.room.free.saturating_sub(growth);
         Ok(())
     }

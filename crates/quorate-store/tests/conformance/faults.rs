@@ -98,6 +98,35 @@ fn an_essential_write_that_finds_no_space_draws_on_the_reserve() {
     }
 }
 
+/// Btrfs needs space even to cut a file.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn a_commit_survives_if_cutting_it_off_finds_no_space_either() {
+    let Some(dir) = child_dir() else {
+        for is_essential in [false, true] {
+            let (dir, segment) = empty_store();
+            is_essential.then(|| fs::write(dir.path().join("essential"), "").unwrap());
+            let fault = "fdatasync,ftruncate:error=ENOSPC:when=1";
+            assert!(matches!(inject(dir.path(), Some(&segment), fault), (true, 2..)));
+            check(dir.path(), &commits());
+        }
+        return;
+    };
+    let (mut store, is_essential) = (open(&dir), dir.join("essential").exists());
+    // This thread's calls are counted apart from those of the open.
+    let commit = move || {
+        let first = store.writer.commit(&Commit { is_essential, ..commits().remove(0) }, || Ok(()));
+        assert!(
+            matches!((is_essential, &first), (true, Ok(())) | (false, Err(CommitError::Full))),
+            "{first:?}"
+        );
+        for commit in &commits()[usize::from(is_essential)..] {
+            store.writer.commit(commit, || Ok(())).unwrap();
+        }
+    };
+    std::thread::spawn(commit).join().unwrap();
+}
+
 /// An open writes the last frame again, for which Btrfs needs new space too.
 #[test]
 #[ignore = "needs strace; tests/run runs it"]
