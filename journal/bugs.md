@@ -39,7 +39,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
 | Carried settle | A `SETTLE` that a script or a transaction carries fails a `WATCH` of its key | No test | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
 | Untraced seeds | Eleven of 38,000 new seeds stalled | No test | [stalled-seeds](stalled-seeds.md#all-the-sweeps-from-seed-10000000) |
-| Gets on full disks | With two of four disks full, a get was once refused with `DiskFull` | [reads_go_on_with_most_disks_full_and_after_a_reboot](../crates/quorate/tests/commands/space.rs) failed in one of six runs. No test is expected to fail | Not traced. It may be [this bug](bugs/burst-spends-a-lone-overdraft.md) again, or come from [this fix](bugs/garbage-takes-a-neighbours-room.md) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-protocol/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
@@ -112,5 +111,4 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 - The stage `quotas` once ended with an honest replica that did not vote. That [has not recurred](suites-after-the-fixes-of-0.4.1.md) in 96 runs.
 - At 16 Mbit/s, an import of lists of 900 KB failed after one or two lists.
 - `cluster restore` has no offline form.
-- A replica once exited when a commit found no space on a full Btrfs disk.
 - A new client's 600 reads of a list of 100 kB, at a round trip of 500 ms, took over 20 s.

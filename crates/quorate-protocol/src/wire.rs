@@ -330,7 +330,8 @@ pub enum Reply {
     },
     /// To a peer, before any reply that lacks the evicted namespace's records.
     Evicted(Signed<Order>),
-    /// To a writer, ahead of a promise, when it has changed: whether the namespace is short of room.
+    /// Whether the namespace is short of room, if that has changed. A writer gets it with its greeting, and
+    /// ahead of a promise or a refusal for lack of room.
     Shortage(Option<Shortage>),
     Usage {
         request: RequestId,

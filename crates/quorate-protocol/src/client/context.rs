@@ -223,6 +223,16 @@ impl<C: Cipher> Context<C> {
         Some(Shortage { why, left })
     }
 
+    /// Whether some members are short of room, and more than f may be, counting those that have yet to greet it.
+    /// Liars alone can't bring that about.
+    pub(crate) fn suspects_shortage(&self, group: GroupId) -> bool {
+        let links = self.links.of(group).iter();
+        let short = links.clone().flat_map(|it| &it.session).filter(|it| it.shortage.is_some());
+        let unheard = links.filter(|it| it.standing().is_none() && it.trouble.is_none());
+        let short = short.filter(|it| it.standing.is_some()).count();
+        short > 0 && short + unheard.count() > self.faults()
+    }
+
     /// Why a group has no quorum, if more than f of its members are known to be no help.
     /// `refusal` gives what the member at a place last said to the round in question.
     pub(crate) fn blockage(

@@ -3,6 +3,7 @@
 mod peers;
 mod shares;
 mod tenants;
+mod warnings;
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -96,7 +96,7 @@ impl<S: Storage> Replica<S> {
     }
 
     /// Tells a writer whether its namespace is short of room, if that is news to its session.
-    pub(super) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
+    pub(crate) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
         let shortage = self.occupancy(namespace).warning();
         if let Some(open) = self.sessions.get(session)
             && std::mem::replace(&mut open.told.shortage, shortage) != shortage

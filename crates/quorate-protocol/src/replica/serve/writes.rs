@@ -169,6 +169,10 @@ impl<S: Storage> Replica<S> {
         }
         let mut voters = self.sets.voters(&namespace, writes.iter().map(|write| write.key().id));
         self.admit_batch(&batch, essential, &mut voters)?;
+        // The writer's next prepare may have its quorum before this member answers.
+        if voters.iter().any(|it| it.is_err_and(Refusal::is_for_lack_of_room)) {
+            self.tell_shortage(session, namespace);
+        }
         let (now, mut stored) = (self.now.steady, 0);
         for set in self.sets.ids() {
             let wanted = Bitmap::from_iter((0..writes.len()).filter(|at| voters[*at] == Ok(set)));

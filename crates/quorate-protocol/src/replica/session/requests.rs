@@ -110,12 +110,15 @@ impl<S: Storage> Replica<S> {
         open.grant = credential.as_ref().map(|credential| credential.grant.body.clone());
         open.credential = credential.map(Arc::new);
         open.epoch = Some(epoch);
-        if let Some(holder) = open.grant.as_ref().map(|grant| grant.holder()) {
+        if let Some((holder, role)) = open.grant.as_ref().map(|it| (it.holder(), it.role)) {
             self.sessions.admit_client(session, holder);
             self.admit_guest(holder.namespace);
             self.tell_eras(session, holder.namespace);
             self.tell_revocations(session, holder.namespace);
             self.tell_bounds(Account { session, namespace: holder.namespace });
+            if role == Role::Writer {
+                self.tell_shortage(session, holder.namespace);
+            }
         }
         self.sessions.bring_up_to_date(session);
         Ok(())

@@ -285,7 +285,11 @@ impl Writes {
         scene.shortage =
             cx.shortage(group, 0).map(|it| (it.left, Cause::NoRoom { group, why: it.why }));
         // A member says that it has room again just before it answers a prepare.
-        if scene.shortage.is_some() && cx.shortage(group, began.steady).is_none() {
+        let is_unsure = match scene.shortage {
+            Some(_) => cx.shortage(group, began.steady).is_none(),
+            None => scene.parent.ballot.step == 0 && cx.suspects_shortage(group),
+        };
+        if is_unsure {
             let until = began.steady + 2 * cx.grace(group);
             if scene.parent.ballot.step > 0 {
                 self.begin_again(cx);
