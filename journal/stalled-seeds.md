@@ -168,5 +168,24 @@ Eleven of the 48 failed a check of safety. One was [a bug of the product](bugs/l
 
 Two excuses are new. Declaring a disputed liar hides the open bug "Stalled merges" from seeds. A call whose write is below a ripe horizon may end as forgotten, which covers the state in which `--eras` seed 968 failed on 0f8d406f.
 
-Nobody has traced 10202165 and 10205530 on a583df2d, or the stalls on c3ae0873. Those are 10252136, 10254185, 10262243, 10267558, 10274431 and 10279578, and with `--eras` 10271276, 10271337, 10271599, 10276714 and 10281924.
+Nobody has traced 10202165 and 10205530 on a583df2d. The stalls on c3ae0873 are partly traced below. Those are 10252136, 10254185, 10262243, 10267558, 10274431 and 10279578, and with `--eras` 10271276, 10271337, 10271599, 10276714 and 10281924.
 In three of them an audit ran out of time behind other transactions, which may be a regression. In two a reader waited for a writer, which the simulator has only just begun to check.
+
+## The sweep from seed 10300000
+
+Of 118,000 seeds 26 failed, and 10 of 30,000 with `--eras`. In 18 a merge did not end, and in 11 a reader waited for a writer. **No fix of a stall was attempted.**
+
+`--eras` seed 10311753 failed `AtMostOnce` on the value of a swap that had succeeded. Its client had merged it with later calls, so no write ended with it. The key's group was restored, which left such writes open.
+Then the other group was restored. The checker kept the key's history, but reset its open values to the decided ones, and so refused the value when a write that carried it was decided again. The fault is the checker's.
+
+The table has what the traces of some stalls show. Seeds below 10300000 ran on c3ae0873. No experiment has confirmed any of it.
+
+| Seeds | What the trace shows |
+|---|---|
+| 10254185 | Members had room for one open write. Two held one key's, and two held another's, so each pair refused the other key's prepares as busy. The live call's prepares were not urgent, and nothing was written for 45 s |
+| 10252136, 10279578 | Members had room for three open writes and two prepares, or for one open write. The audit's writes came up to 16 s apart. Whether that is a regression is not known |
+| 10262243, 10267558, 10300834, 10314495, 10317020, 10325507, 10350619 | A switch or a voter's merge came soon after the write, and left copies in place of votes. They look like [the lost vote](bugs/switch-discards-votes.md#what-stays-open), but the check is meant to excuse a voter's reboot. In 10267558 the third accept came after another voter had rebooted. In 10317020 a newcomer stored the write as final, and later as a copy |
+| 10337703, 10355973, and 10271276, 10276714 and 10281924 with `--eras` | `status` calls a liar `unverified` in the hostile namespace. In the last three its ceiling is in an era that honest members lack, and in 10271276 it alone is in a restore that the operator did sign |
+| 10380134 | Beside a dead member, newcomers call an old member `unverified` that is no liar. Why is not known |
+| 10274431, 10323953, 10355581, 10370401, and 10301346 with `--eras` | Merges around a switch wait for each other. `status` gives mostly `following` and `comparing`, which name no cause |
+| 10271337 and 10271599, with `--eras` | A copied top from before a restore stayed undecided, and `status` names its key. Why no writer decided it is not known |
