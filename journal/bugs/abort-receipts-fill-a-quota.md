@@ -35,3 +35,18 @@ Both keep a receipt from being needed, since none can be freed. A watched key th
 **The cost.** For a second after each write of a key, the transactions that watch it take turns across clients. That lasts up to 11 s if the writer's ballots are ahead of the watcher's clock.
 
 **Tests.** `a_race_on_a_watched_key_that_keeps_changing_leaves_no_record` has the schedule that used to leave a receipt. `known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees` now lets the key rest for 2 s first, and is still expected to fail.
+
+## A third fix, which was taken out
+
+Servers warn a writer once its namespace is within about 1 MiB of its quota. In this fix, a transaction that had such a warning started again and locked every key that it read. Locking is always safe, and namespaces with room paid nothing.
+Each run below had real processes, a quota of 1 MiB, 300 small keys and six callers, for 20 s. Each was run once.
+
+| Load | Without the fix | With it |
+|---|---|---|
+| Another gateway changes each watched key during `EXEC`, every 1.6 s | 1.38 MB in use, and `SET` is refused | 132 KB |
+| Each transaction watches a new absent key, with no conflict | 135 KB | 1.05 MB, and `SET` is refused |
+
+A lock on an absent key leaves a tombstone, so the fix filled the quota under a load that had been harmless. Locking only small keys that exist should avoid that, but was not built. It would keep only the last MiB of a quota from receipts, free none, and make readers of one key take turns there.
+
+One design would need no receipt for a failed validation. An attempt with unlocked keys saves *provisional* intents, validates, and saves them again as final before it commits. A provisional intent that outlives its entry is rolled back.
+It was not built. It changes the stored format, adds a write of every key to each such transaction, and crashes would still leave receipts.

@@ -8,7 +8,7 @@
 If a full member was the last to answer, the client knew of only one, and signed. Only the two members with room stored those writes, so gets had to repeat each on a full member, out of its [overdraft](spent-overdraft-stops-reads-and-merges.md).
 
 A log of every draw showed it. Nearly all runs that passed repeated 13 writes or fewer. In those that failed, both members had refused one burst for a second, and the client then signed another. The overdraft ended at 24 writes.
-Each new client runs the same race, so a loop of `quorate put` spends the overdraft too.
+Each new client runs the same race. Beside two full disks, 11 of 60 runs of `quorate put` signed their write, and 6 ended as unknown. With the fix, all 60 were refused as not applied.
 
 **The fix.**
 
@@ -24,6 +24,7 @@ Each new client runs the same race, so a loop of `quorate put` spends the overdr
 No safety rule changes: the client only refuses earlier, on the word of more than f members as before.
 
 **Tests.** `a_writer_that_two_full_members_have_refused_signs_no_more` and `a_new_writer_waits_to_hear_whether_a_second_member_is_full` failed before, on a virtual clock. The fault test is unchanged, and passed 160 of 160 runs under the same load.
+The 22 tests of space on real processes then passed 20 times each.
 
 **The cost.** Greeting a writer takes one look at the store's space. While a member is short of room and f others neither greet the client nor fail to connect, each write has that wait.
 
