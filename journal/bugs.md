@@ -8,13 +8,13 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Old time | A script that calls `TIME`, and is slow or names a key by it, commits at its old time if that key has been written and is absent again | [known_issue_a_slow_script_commits_at_a_time_before_its_keys_last_write](../crates/quorate/tests/commands/gateway/clocks.rs), [known_issue_a_script_takes_a_deleted_key_for_one_that_was_never_written](../crates/quorate/tests/commands/gateway/clocks.rs) | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
-| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-protocol/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
-| Era ahead of its restore | If the servers' clocks were fast at a rotation or revocation that a restore erases, its era can outrank the restore's. Unless the owner goes first, a liar can then put an erased write over a later one that an honest member lacks | [known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore](../crates/quorate-protocol/tests/hostile/restores.rs) | [erased-era-is-ahead-of-its-restore](bugs/erased-era-is-ahead-of-its-restore.md) |
-| Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-protocol/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
-| Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-protocol/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
+| K11 | After a restore, a liar can bring back an erased write of a key that nobody has read or written since. On unmarked snapshots that write can also replace a later one, and a change stream can miss writes | [The tests of restores](../crates/quorate-member/tests/hostile/restores.rs), [known_issue_an_erased_write_returns_on_an_untouched_key_of_marked_copies](../crates/quorate-member/tests/hostile/restores.rs) | [erased-era-outranks-later-writes](bugs/erased-era-outranks-later-writes.md), [cursor-outlasts-its-history](bugs/cursor-outlasts-its-history.md) |
+| Era ahead of its restore | If the servers' clocks were fast at a rotation or revocation that a restore erases, its era can outrank the restore's. Unless the owner goes first, a liar can then put an erased write over a later one that an honest member lacks | [known_issue_an_erased_era_that_fast_clocks_numbered_outranks_its_restore](../crates/quorate-member/tests/hostile/restores.rs) | [erased-era-is-ahead-of-its-restore](bugs/erased-era-is-ahead-of-its-restore.md) |
+| Salvage | A salvage can bring back a dropped key, if at most f honest members have a disk from after its delete. The command asks first if it can tell | [known_issue_a_salvage_brings_back_a_key_that_only_one_member_has_dropped](../crates/quorate-member/tests/register/passes/merges.rs) | [salvage-erases-the-last-copy](bugs/salvage-erases-the-last-copy.md), [salvage-revives-keys-unasked](bugs/salvage-revives-keys-unasked.md) |
+| Erased charter | After a restore, an erased charter can come back. An unfinished write of a credential that it shuts out then blocks its key while a member is down. Those of two credentials block it with no fault, if the charter has forgotten when they were left out | [known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down](../crates/quorate-member/tests/hostile/erased_charters.rs), [known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key](../crates/quorate-member/tests/hostile/erased_charters.rs) | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md) |
 | Old rotations | In a restored group, or under an override, a merge can copy from a liar a record that a rotation before 0.4.0 had voided. Such a record can also make its key wait for a silent member | No test | [recovery-revives-voided-records](bugs/recovery-revives-voided-records.md) |
 | Lost rotation record | If a restore erases a rotation and the owner has lost its record, a credential that was left out but not revoked gets in for a few seconds, although the owner goes first | [known_issue_a_left_out_writer_gets_in_after_a_restore_if_the_rotation_record_is_lost](../crates/quorate/tests/commands/rotation/restores.rs) | [unrecorded-revocation-comes-after-the-restore](bugs/unrecorded-revocation-comes-after-the-restore.md) |
-| K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-protocol/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
+| K19 | If a credential has only expired, or only its sessions were ended, a liar can plant its writes until every honest member has seen 2f+1 watermarks pass that end. It also can under an override, while several members merge, just after an upgrade, and during `revoke` or `rotate` | [known_issue_a_liar_plants_a_write_until_the_watermarks_pass_a_credentials_end](../crates/quorate-member/tests/hostile/ended_signers.rs) | [expired-writer-plants-through-a-liar](bugs/expired-writer-plants-through-a-liar.md#what-is-left), which argues that refusing would stall honest calls |
 | Script's time | A script's `TIME` is earlier than its write. A command that comes between the two, and changes nothing, misses that write | [known_issue_a_read_after_a_scripts_time_misses_its_write](../crates/quorate/tests/commands/gateway/clocks.rs) | [script-keeps-its-first-time](bugs/script-keeps-its-first-time.md) |
 
 ## Stalls and limits that don't hold
@@ -22,25 +22,25 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | | Bug | Shown by | Tried so far |
 |---|---|---|---|
 | Ended thieves | A write that a thief gave to one member with no prepare blocks its key once the credential has ended, while another member is down. Listings, exports and backups then fail, until `revoke` | [known_issue_an_expired_thiefs_unprepared_write_blocks_its_key_while_a_member_is_down](../crates/quorate-client/tests/library/rotation.rs) | [expired-writers-write-blocks-its-key](bugs/expired-writers-write-blocks-its-key.md) |
-| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-protocol/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
-| K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-protocol/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
+| Stalled merges | A liar can hold up a merge that needs every member, with a dead write or a made-up ceiling, until it is declared. So can a horizon whose proof 0.4.0 has lost, and after a move a ceiling whose signer a hostile owner has voided | [known_issue_a_liar_beside_a_lost_disk_stalls_a_merge_with_a_dead_write](../crates/quorate-member/tests/register/passes/stalls.rs), [known_issue_a_liar_stalls_a_merge_from_everyone_with_a_made_up_ceiling](../crates/quorate-member/tests/register/passes/stalls.rs) | [ceiling-outlives-its-proof](bugs/ceiling-outlives-its-proof.md). [No rule can end a dispute](stalled-seeds.md#no-rule-can-end-a-dispute) |
+| K36 | A rotation slows to a few hundred keys a second on overloaded servers. So the stages `storm` and `power-cuts` can outlast their 90 s on a busy machine | [known_issue_a_rotation_gets_ever_less_of_a_group_that_others_saturate](../crates/quorate-engine/src/composite/window.rs) | [rotation-outlasts-the-check](bugs/rotation-outlasts-the-check.md) |
 | Changes under load | With the default timeout on busy cores, adding a group failed 125 to 179 payments to one merchant, and replacing a server up to 16. On a quiet machine none failed | `bench/gateway-change`, [known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout](../crates/quorate-gateway/src/tests/crowds.rs) | [crowds](crowds.md), [shared-connection-never-catches-up](bugs/shared-connection-never-catches-up.md) |
 | Crowds of pushers | Through eight gateways, 5,000 pushers of one list can get under 80% of the rate of 500, and a push can end as unknown | `bench/crowds`, but no test | [crowds](crowds.md) |
 | Newest commits | A disk counts as lost if its newest segment is damaged in a commit's notes, or in several records of one commit. On more than f members that needs `salvage` | [known_issue_a_flipped_bit_in_a_note_of_the_newest_segment_costs_the_disk](../crates/quorate-store/tests/conformance/damage.rs) | [flipped-bits-in-newest-segments-stop-a-group](bugs/flipped-bits-in-newest-segments-stop-a-group.md) |
 | Workers | With 32 endless scripts on a gateway, other scripts that need over 10 ms wait and can time out | [known_issue_many_endless_scripts_keep_a_slow_one_waiting](../crates/quorate/tests/commands/gateway/fairness.rs) | [slow-scripts-take-every-worker](bugs/slow-scripts-take-every-worker.md) |
-| Longer route | When the round trip to the servers grows by over 100 ms, a running client throttles itself for a second for each further millisecond. Wide `MGET`s then fail | [known_issue_a_route_that_grows_much_longer_throttles_its_client](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [crowds](crowds.md#a-route-that-grows-longer) |
-| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [known_issue_a_crowd_of_large_gets_fails_a_small_put](../crates/quorate-protocol/tests/hostile/slow_clients.rs) | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
-| Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-protocol/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
-| Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | [known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild](../crates/quorate-protocol/tests/hostile/erased_charters.rs) | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
-| Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-protocol/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
+| Longer route | When the round trip to the servers grows by over 100 ms, a running client throttles itself for a second for each further millisecond. Wide `MGET`s then fail | [known_issue_a_route_that_grows_much_longer_throttles_its_client](../crates/quorate-member/tests/hostile/slow_clients.rs) | [crowds](crowds.md#a-route-that-grows-longer) |
+| Heavy connections | Beside 5,100 connections that each moved a megabyte, on three cores, 16 of 1,005 small `SET`s failed | [known_issue_a_crowd_of_large_gets_fails_a_small_put](../crates/quorate-member/tests/hostile/slow_clients.rs) | [searches-of-a-long-list-stall-a-gateway](bugs/searches-of-a-long-list-stall-a-gateway.md) |
+| Slow revocation | After an upgrade, with one member down and another behind, `revoke` takes as long as a writer needs to repeat the missed keys | [known_issue_a_revocation_waits_until_a_writer_repeats_each_record_that_a_member_missed](../crates/quorate-member/tests/hostile/revocations.rs) | [revoke-gives-up-on-a-backlog](bugs/revoke-gives-up-on-a-backlog.md) |
+| Voided record | If one member alone has a record that a rotation before 0.4.0 voided, and another is out at the upgrade, the rebuild or replacement of that other stalls. Calls on the key and listings fail | [known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild](../crates/quorate-member/tests/hostile/erased_charters.rs) | Nothing: [voided-record-stalls-a-rebuild](bugs/voided-record-stalls-a-rebuild.md) |
+| Copies of two ages | After a restore or a salvage, a writer must repeat each key on which the copies differ, at about 800 a second on three busy cores. After a restore, listings and readers wait for that, and past 500,000 keys writes are refused at first | [known_issue_a_restore_waits_until_a_writer_repeats_each_key_on_which_copies_differ](../crates/quorate-member/tests/hostile/restores.rs) | Nothing: [restore-waits-for-a-slow-offer](bugs/restore-waits-for-a-slow-offer.md#copies-of-two-ages) |
 | Large values | A `DEL` of over 128 MiB is refused. A stack of about 3 GiB can fill its head. The library's scans hold a list whole | [known_issue_a_del_of_over_128_mib_is_refused](../crates/quorate/tests/commands/gateway/memory.rs), [known_issue_a_stack_of_long_runs_fills_its_head](../crates/quorate-commands/src/list/tests.rs), [known_issue_a_scan_holds_all_of_a_long_list](../crates/quorate-client/tests/library/long_lists.rs) | Only designs: [del-of-large-values-is-refused](bugs/del-of-large-values-is-refused.md), [stack-fills-its-head](bugs/stack-fills-its-head.md), [long-list-fails-every-backup](bugs/long-list-fails-every-backup.md) |
 | Void writes | Void writes from the eras of two recoveries can block a key. On unmarked copies, so can one write once a namespace has had over 8,192 writers | No test | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md), [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
 | Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | No test | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
 | Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
 | Carried settle | A `SETTLE` that a script or a transaction carries fails a `WATCH` of its key | No test | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
 | Untraced seeds | Of 148,000 new seeds, 35 stalled. Few are traced to the end | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweep-from-seed-10300000) |
-| Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-protocol/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
-| Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-protocol/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-protocol/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
+| Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-member/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
+| Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-member/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-member/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |
 | Turns | A put that meets another client's write of its key waits for its turn, where 0.3.0's did not. | [known_issue_a_put_that_meets_another_takes_more_than_two_round_trips](../crates/quorate-lab/src/sim/trial/tests.rs), [known_issue_an_operation_takes_more_requests_than_with_puts_that_take_no_turns](../crates/quorate-lab/src/sim/trial/tests.rs) | [client-on-ballots](client-on-ballots.md) |
 | Lost before a move | An update ends as unknown if it loses a race just before its key moves, to writes that the new owners never saw | [known_issue_an_update_whose_rivals_the_new_owners_missed_does_not_learn_that_it_lost](../crates/quorate-lab/src/sim/directed.rs) | [header-leaves-with-its-top](bugs/header-leaves-with-its-top.md) |
 | Damage beside a fault | While f members are faulty, a damaged record on another can block its key if a write of that key is unfinished. `status` can then wrongly ask for a writer | [known_issue_an_unreadable_top_under_an_unfinished_write_blocks_its_key](../crates/quorate-lab/src/sim/directed/damage.rs) | Only its `status`: [stalled-seeds](stalled-seeds.md#a-larger-sweep) |
@@ -49,7 +49,7 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Fast clock | While f members are silent, a writer whose clock is ahead can make others' puts wait for two seconds. | [known_issue_a_put_waits_for_the_ballot_of_a_faster_clock](../crates/quorate-lab/src/sim/directed.rs) | [no-blind-puts](no-blind-puts.md#what-else-got-worse) |
 | Refused pipelines | In a full namespace, refused writes of one key that get ever smaller take two rounds each, and their connection's later replies wait | [known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies](../crates/quorate-gateway/src/tests/quotas.rs) | [refused-writes-hold-up-a-connection](bugs/refused-writes-hold-up-a-connection.md) |
 | Full 0.1.0 disks | Disks that 0.1.0 filled to their last 2 MiB can refuse deletes until they are given space. | [known_issue_a_released_store_that_filled_its_disk_has_no_room_for_deletes](../crates/quorate-store/tests/conformance/space/upgraded.rs), [full_disks_of_0_1_0_take_no_delete_after_the_upgrade](../tests/known-issues/by-hand/full_disks_of_0_1_0_take_no_delete_after_the_upgrade.py) | [full-disk-of-the-first-release](bugs/full-disk-of-the-first-release.md) |
-| Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-protocol/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
+| Abort receipts | The receipts of aborted transactions count toward a quota for 30 days, and no delete frees them | [known_issue_a_conflict_on_a_watched_key_leaves_a_record_that_no_delete_frees](../crates/quorate-engine/tests/transactions/merging.rs) | [abort-receipts-fill-a-quota](bugs/abort-receipts-fill-a-quota.md) |
 | Crowds on one key | With no fault, writes are refused if dozens of open callers pipeline `ERASE` or `SETTLE` with a transaction that can't carry it, such as one that is 16 keys behind it. | [known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 | Half-closed callers | A half-closed caller's write is refused if it has waited a quarter of the timeout and another gateway has replaced its key. That hits about 3% of a crowd's `MSET`s. | [known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed](../crates/quorate-gateway/src/tests/crowds.rs) | [given-up-writes](given-up-writes.md#carrying) |
 
@@ -69,24 +69,24 @@ mechanism or a feature, and none was built. They are open bugs all the same wher
 | | Limit | The argument |
 |---|---|---|
 | A6 | Read errors on the same pages for 10 s at a start pass for bad sectors. On more than f members, that needs `salvage` | [read-errors-destroy-intact-data](bugs/read-errors-destroy-intact-data.md), and [its test](../crates/quorate-store/tests/conformance/faults/read_errors.rs), [known_issue_records_do_not_return_when_errors_pass_after_a_rescue](../crates/quorate-store/tests/conformance/faults/read_errors.rs) |
-| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
+| D3 | Bad sectors need `salvage` if they hit the same key on more than f members, or lie beside f lost disks | [two-bad-sectors-stop-a-group](bugs/two-bad-sectors-stop-a-group.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
 | K14 | Liars, lost disks and old disks that together pass 2f can lose writes. So can a wrong override, and a wrong `--assume-newest` forks the map | [false-override-loses-writes](bugs/false-override-loses-writes.md), [known_issue_vouching_for_old_disks_loses_a_write](../crates/quorate/tests/commands/restored.rs), [known_issue_two_directories_that_reach_no_server_both_assume_the_newest_map](../crates/quorate/tests/commands/reserved_drafts.rs) |
 | K23 | A handshake flood from thousands of networks displaces new callers | [handshake-flood-displaces-callers](bugs/handshake-flood-displaces-callers.md). The test is [known_issue_a_flood_from_thousands_of_networks_displaces_an_honest_handshake](../crates/quorate-net/src/endpoint/shares.rs) |
-| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-protocol/tests/hostile/mutual_merges.rs), [known_issue_a_liar_forces_a_merge_and_then_ignores_it](../crates/quorate-protocol/tests/hostile/mutual_merges.rs) |
-| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-protocol/tests/hostile/credentials/merges.rs) shows it |
+| K30 | A liar can force one more merge on a replica that has rebooted onto an old disk which it can't detect. A replica that must merge can't while f others are silent | [forced-merge-is-stonewalled](bugs/forced-merge-is-stonewalled.md), and [its test](../crates/quorate-member/tests/hostile/mutual_merges.rs), [known_issue_a_liar_forces_a_merge_and_then_ignores_it](../crates/quorate-member/tests/hostile/mutual_merges.rs) |
+| K21 | An owner and a liar can fill the room that merges have for credentials. A merge may then wait until that namespace is rotated or evicted | [merge-takes-any-number-of-credentials](bugs/merge-takes-any-number-of-credentials.md). [a_merge_does_not_end_without_a_credential_that_it_had_no_room_for](../crates/quorate-member/tests/hostile/credentials/merges.rs) shows it |
 | E6 | Django's `set_many` is refused past a transaction's limits | [set-many-passes-a-transactions-limits](bugs/set-many-passes-a-transactions-limits.md), [test_set_many_past_a_transactions_limits_raises_and_stores_nothing](../tests/redis-clients/frameworks.py) |
 |  | phpredis 5 waits for its read timeout after an `EXEC` that was not applied | [long-error-shifts-phpredis-replies](bugs/long-error-shifts-phpredis-replies.md). The test is [phpredis_waits_after_an_exec_that_was_not_applied](../tests/known-issues/phpredis_waits_after_an_exec_that_was_not_applied.py) |
 |  | phpredis returns `false` for a failed `mget`. A failed `WATCH` aborts the next transaction of a pooled connection | [small-differences-from-redis](bugs/small-differences-from-redis.md) |
-| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-protocol/tests/hostile/slow_clients.rs), [known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknown](../crates/quorate-protocol/tests/hostile/slow_clients.rs) |
+| D12, K25 | Writes that are under way when the servers slow down can end as unknown | [overload-leaves-small-writes-unknown](bugs/overload-leaves-small-writes-unknown.md), and its [test](../crates/quorate-member/tests/hostile/slow_clients.rs), [known_issue_a_write_that_is_under_way_when_its_link_slows_down_ends_as_unknown](../crates/quorate-member/tests/hostile/slow_clients.rs) |
 |  | A Redis that is at its `maxmemory`, and has an eviction policy, evicts a few keys for the connection of `import --from` before that refuses it | Any connection does that |
 |  | `import` refuses 0.1.0's export of an empty namespace | [empty-export-of-the-first-release](bugs/empty-export-of-the-first-release.md). The test is [known_issue_the_first_releases_export_of_an_empty_namespace_is_refused](../crates/quorate/tests/commands/data.rs) |
 | K24 | Servers see a lasting id for each key, the credential, the kind of request, which write each one replaces, and roughly when a key is deleted or expires | [servers-see-more-than-sizes](bugs/servers-see-more-than-sizes.md) |
 | A3 | A lifetime counts from a moment between its call's beginning and its write, so a slow write shortens it | [lifetime-counts-from-an-old-reading](bugs/lifetime-counts-from-an-old-reading.md), [test](../crates/quorate-protocol/src/rules/clock.rs), [known_issue_a_slow_clock_and_a_slow_answer_shorten_a_lifetime](../crates/quorate-protocol/src/rules/clock.rs) |
-| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_namespace_that_changes_in_every_round_gets_no_copy](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_reader_holds_up_the_writes_of_its_own_namespace](../crates/quorate-protocol/tests/hostile/holds.rs) |
-| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md), [known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try](../crates/quorate-protocol/tests/transactions/limits.rs) |
-|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md), [known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed](../crates/quorate-protocol/tests/transactions/limits.rs) |
-| D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-protocol/tests/hostile/space.rs) shows it |
-| K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-protocol/tests/hostile/space.rs) |
+| B5 | A backup fails if writes outrun its reads. Its hold can make writes time out, and a stolen credential can ask for one. None of over five million records was run | [backup-holds-half-of-a-transaction](bugs/backup-holds-half-of-a-transaction.md), [test](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_namespace_that_changes_in_every_round_gets_no_copy](../crates/quorate-client/tests/library/snapshots.rs), [known_issue_a_reader_holds_up_the_writes_of_its_own_namespace](../crates/quorate-member/tests/hostile/holds.rs) |
+| K26 | A client whose rounds take over 3 s can be aborted on every try. | [transactions-time-out-together](bugs/transactions-time-out-together.md), [known_issue_a_client_that_needs_over_ten_seconds_to_commit_is_aborted_on_every_try](../crates/quorate-engine/tests/transactions/limits.rs) |
+|  | After a transaction has crashed, a reader's get of its keys waits for a writer, if a key that the transaction only read has changed or a value has expired | [reader-waits-for-a-half-locked-transaction](bugs/reader-waits-for-a-half-locked-transaction.md), [known_issue_a_reader_waits_for_a_crashed_transaction_whose_unlocked_key_has_changed](../crates/quorate-engine/tests/transactions/limits.rs) |
+| D8 | Writes that are under way when a namespace fills can take it past its quota, by as much as its overdraft | [full-namespace-cannot-finish-transactions](bugs/full-namespace-cannot-finish-transactions.md). [a_quota_takes_the_identity_writes_of_those_that_were_accepted_before_it](../crates/quorate-member/tests/hostile/space.rs) shows it |
+| K34 | Hostile writers with no quota can fill the replicas that have room, if they have several namespaces or the only one, or the disks are unequal, and block the others' merges until it is evicted. A namespace past its overdraft can't read keys on which replicas disagree | [spent-overdraft-stops-reads-and-merges](bugs/spent-overdraft-stops-reads-and-merges.md). The test is [known_issue_a_spent_overdraft_refuses_the_identity_write_of_a_read](../crates/quorate-member/tests/hostile/space.rs) |
 
 ## Leads that nobody has tried
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`quorate-protocol/tests/hostile` had 254 tests, each from a bug or a bound of the old core. Most built blind puts, proposals, write-backs or feeds by hand, and all of those went with the switch to [ballots](ballots.md).
+`quorate-member/tests/hostile` had 254 tests, each from a bug or a bound of the old core. Most built blind puts, proposals, write-backs or feeds by hand, and all of those went with the switch to [ballots](ballots.md).
 Deleting each test with its mechanism would have been quick. But the new modules had been tested only by themselves, and knew nothing of the floods and full disks that the old ones had been mended for.
 So each test kept its scenario and what it promises a user, and only its messages changed.
 

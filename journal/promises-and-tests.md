@@ -96,7 +96,7 @@ the upgrade. The rest of these have only their tests.
 | Promise | Limits | Tests |
 |---|---|---|
 | A liar can't hide a key from [a listing or backup](../docs/backup.md), and both resume | Not a snapshot | `Listed`, with the mutant `listing-drops-a-lone-id`; `client/scan.rs`: `a_liar_hides_nothing_and_blocks_nothing`; `cli/bulk.rs`: `an_interrupted_backup_resumes_and_restores_into_a_new_cluster` |
-| A listing takes one pass and bounded memory, whatever liars list, and holds up no other namespace | A new map starts the pass again. It fails if the quorum needs an endless list | `quorate-protocol/src/listing/tests.rs`: `an_endless_list_is_held_near_the_honest_ones_even_if_it_starts_again`; `quorate-client/src/roll.rs`: `it_acts_as_a_sorted_map_with_few_ids_in_memory_and_few_files`; `protocol/hostile/namespaces.rs`: `a_crowd_of_listings_holds_up_no_other_namespace` |
+| A listing takes one pass and bounded memory, whatever liars list, and holds up no other namespace | A new map starts the pass again. It fails if the quorum needs an endless list | `quorate-engine/src/listing/tests.rs`: `an_endless_list_is_held_near_the_honest_ones_even_if_it_starts_again`; `quorate-client/src/roll.rs`: `it_acts_as_a_sorted_map_with_few_ids_in_memory_and_few_files`; `protocol/hostile/namespaces.rs`: `a_crowd_of_listings_holds_up_no_other_namespace` |
 | An export resumes, and overwrites no file | | `cli/bulk.rs`: `an_interrupted_export_resumes_and_imports_elsewhere` |
 | A checkpoint holds no name or value, and confirms no guess of one | | `cli/bulk.rs`: `an_interrupted_export_resumes_and_imports_elsewhere`; `cli/bulk/resuming.rs`: `an_imports_checkpoint_is_private_and_confirms_no_guess` |
 | A resumed import or restore that succeeds has left every key in the namespace | A resumed import keeps values that were written since, and counts them | `cli/bulk/resuming.rs`: `an_import_that_succeeds_has_every_key_though_its_earlier_run_was_undone`, `an_earlier_restore_neither_stands_for_lost_keys_nor_permits_overwriting` |
@@ -148,7 +148,7 @@ the upgrade. The rest of these have only their tests.
 | Strangers can't crowd out a caller with a credential | They can spend bandwidth | `quorate-net/tests/sessions.rs`: `silent_callers_cannot_crowd_out_a_real_one`, `strangers_that_greet_cannot_crowd_out_a_real_caller` |
 | Liars can't use up a namespace's ballots, and a rotation undoes what a stolen writer did to ballots and counters | Liars can put ballots a minute ahead of the clock | `Ballots`; `protocol/hostile/rotations.rs`: `a_members_ceiling_from_a_closed_era_never_counts_again`, `a_writer_that_was_left_behind_gets_no_promise` |
 | What a liar can make a client keep is bounded | 128 MiB for each replica | `protocol/hostile/retention.rs`: `a_read_drops_the_values_of_a_member_whose_answers_stop_counting`, `all_reads_together_keep_a_bounded_amount_from_one_member` |
-| A liar's forged maps and standings cost clients, listings and replicas few checks | It can spend their bandwidth | `protocol/hostile/floods.rs`: `a_client_checks_few_of_a_liars_forgeries`, `a_replica_checks_few_of_a_liars_forgeries`; `quorate-protocol/src/listing/tests.rs`: `a_member_that_forged_a_map_has_no_other_checked_for_a_while` |
+| A liar's forged maps and standings cost clients, listings and replicas few checks | It can spend their bandwidth | `protocol/hostile/floods.rs`: `a_client_checks_few_of_a_liars_forgeries`, `a_replica_checks_few_of_a_liars_forgeries`; `quorate-engine/src/listing/tests.rs`: `a_member_that_forged_a_map_has_no_other_checked_for_a_while` |
 
 ## The whole check
 

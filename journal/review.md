@@ -3,7 +3,7 @@
 The simulator checks answers. It does not measure memory or CPU, its liars answer only when asked, and it has one
 namespace and an honest operator. So the code was read, by a model that wrote none of it, for what that leaves out, and
 against the documentation of the libraries that it uses. Every fix below has a test that failed first. Most are in
-`crates/quorate-protocol/tests/hostile`. The costs of the attacks were reasoned from the code, not measured.
+`crates/quorate-member/tests/hostile`. The costs of the attacks were reasoned from the code, not measured.
 
 ## Faults found and fixed
 

@@ -5,8 +5,8 @@
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use quorate_commands::{Cell, Data, Reply, SPECS, Value};
-use quorate_protocol::client::Times;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::client::Times;
+use quorate_engine::envelope::Kind;
 
 const KINDS: [Kind; 5] = [Kind::String, Kind::Hash, Kind::List, Kind::Set, Kind::SortedSet];
 const WORDS: &str = "k l 0 1 2 -1 -2 7 1.5 -inf inf (1 [a (b - + a b 9223372036854775807 \

@@ -2,9 +2,9 @@
 #![no_main]
 
 use bytes::Bytes;
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_engine::transactions::status::Status;
 use quorate_protocol::formats::ballot::{Ballot, Era, Form};
-use quorate_protocol::transactions::plaintext::Plaintext;
-use quorate_protocol::transactions::status::Status;
 
 libfuzzer_sys::fuzz_target!(|plaintext: &[u8]| {
     let (plaintext, later) = (Bytes::copy_from_slice(plaintext), Ballot::at(Era::FIRST, 2));

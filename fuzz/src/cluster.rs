@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_protocol::client::{self, Cipher, Client, Failure, Operation, Success};
+use quorate_engine::client::{self, Cipher, Client, Failure, Operation, Success};
+use quorate_member::{Disk, Event, Machine, Output, Replica};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::Key;
-use quorate_protocol::replica::{self, Disk, Event, Machine, Output, Replica};
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 
@@ -66,9 +66,9 @@ struct Cluster<'a> {
 impl Cluster<'_> {
     fn start(&mut self, index: usize, seed: u8) {
         let store = Store::default();
-        store.image.borrow_mut().apply(&replica::format(&KEYS[index].public(), None));
+        store.image.borrow_mut().apply(&quorate_member::format(&KEYS[index].public(), None));
         let (key, map, tuning) = (KEYS[index].clone(), MAP.clone(), Default::default());
-        let config = replica::Config { key, map, seed: [seed; 32], tuning };
+        let config = quorate_member::Config { key, map, seed: [seed; 32], tuning };
         let (replica, _) =
             Replica::start(self.now, config, store.clone(), Disk::default()).unwrap();
         self.replicas.push((replica, store));

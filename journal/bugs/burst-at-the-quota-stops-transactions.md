@@ -35,5 +35,5 @@ A batch is one byte longer. The overdraft as a whole is as large as before.
 
 ## Tests
 
-In [shares.rs](../../crates/quorate-protocol/tests/hostile/space/shares.rs), `a_burst_of_large_writes_leaves_room_for_a_status_record` failed before the fix.
+In [shares.rs](../../crates/quorate-member/tests/hostile/space/shares.rs), `a_burst_of_large_writes_leaves_room_for_a_status_record` failed before the fix.
 `a_burst_leaves_room_for_a_status_record_as_large_as_its_writes` fails without the second, which is the mutant `essential-writes-have-no-share`.

@@ -58,7 +58,7 @@ A get now also waits for a transaction that has *locked* another key which may h
 
 ## Tests
 
-crates/quorate-protocol/tests/transactions/deadlines.rs pauses a renewal at each of its writes in turn. `a_fast_clock_delays_no_read_of_a_live_key_beside_a_deleted_one` runs on real replicas.
+crates/quorate-engine/tests/transactions/deadlines.rs pauses a renewal at each of its writes in turn. `a_fast_clock_delays_no_read_of_a_live_key_beside_a_deleted_one` runs on real replicas.
 The mutants are `doubtful-key-is-alive`, `reader-trusts-its-clocks`, `renewal-is-an-update`, `renewal-by-early-clocks`, `reader-passes-a-renewal`, `expired-read-is-undisturbed`, `member-finds-an-expired-write`,
 `shared-deadline-unmarked` and `keys-expire-apart`.
 

@@ -42,7 +42,7 @@ The wire is unchanged, and nothing depends on who left the entries, so a namespa
 
 A replica knows a record's size only to 16 bytes. So the delete of a 0.1.0 record whose name has over 118 bytes, and whose value has under 14, may still count as growth there.
 The client of an update has the plaintext, so it now lets every delete of an existing record through, and replicas store that from the overdraft.
-`an_update_deletes_a_key_of_the_first_release_that_has_a_long_name` in crates/quorate-protocol/tests/hostile/space/shares.rs failed before that, and the check runs only for a record that grows.
+`an_update_deletes_a_key_of_the_first_release_that_has_a_long_name` in crates/quorate-member/tests/hostile/space/shares.rs failed before that, and the check runs only for a record that grows.
 
 A delete by a put, as from `quorate del`, is refused at its probe. Its client now reads the record, rewrites it with its padding from the overdraft, and repeats the put. That changes no value, and a record can grow so only once.
 Deleting by the update itself was rejected, since only a put outranks another process's unknown put. Probing with a false length would tell servers that it is a delete.
@@ -54,5 +54,5 @@ The 64 MiB by which accepted proposals can pass a quota stay as a limit. An acce
 
 ## Tests and cost
 
-See crates/quorate-protocol/tests/transactions/full.rs, the four tests after `over_quota` in crates/quorate-protocol/tests/hostile/space.rs, and crates/quorate/tests/commands/space/transactions.rs.
+See crates/quorate-engine/tests/transactions/full.rs, the four tests after `over_quota` in crates/quorate-member/tests/hostile/space.rs, and crates/quorate/tests/commands/space/transactions.rs.
 A transaction that grows a value asks its own client whether the group is full, which takes no round. In a full namespace, one with a new key takes two attempts to be refused.

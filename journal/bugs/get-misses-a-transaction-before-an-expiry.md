@@ -21,7 +21,7 @@ To count every such key as changed would be simpler. But a reader would then wai
 
 ## Test
 
-`a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read`, in [reads.rs](../../crates/quorate-protocol/tests/transactions/reads.rs), fails without the fix. It has a mutant.
+`a_slow_get_does_not_take_a_renewed_deadline_for_the_one_that_was_read`, in [reads.rs](../../crates/quorate-engine/tests/transactions/reads.rs), fails without the fix. It has a mutant.
 
 ## Cost
 

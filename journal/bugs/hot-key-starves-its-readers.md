@@ -31,7 +31,7 @@ So nothing can keep it from landing between a transaction's read and write, and 
 
 ## Tests
 
-See crates/quorate-protocol/tests/transactions/hot_reads.rs. Without the first fix its 900 transactions run 1,422 times, and with it 1,037. The mutants are `two-keys-may-change`,
+See crates/quorate-engine/tests/transactions/hot_reads.rs. Without the first fix its 900 transactions run 1,422 times, and with it 1,037. The mutants are `two-keys-may-change`,
 `last-read-lists-a-version` and `copy-ignores-the-last-read`. On real processes, the second load committed 2 of 9 before, and all of about 265 in each of four runs after.
 The first had 36 timeouts in 5,378 in one run before, which is under its tester's 1%. Four runs after had 0, 1, 20 and 2, in 7,000 to 11,000, on a busy machine. Those few were not traced.
 

@@ -78,7 +78,7 @@ The schedules `carry-offered-after-the-end` and `void-put-outlives-a-rotation`, 
 `late-carry-finished`, `void-put-forgotten` and `carries-unlisted`.
 
 For the sweep, the schedules are `carry-spreads-after-the-sweep`, `carry-beside-a-silent-server`, `carry-chosen-before-the-sweep` and `carry-proposed-after-the-sweep`. The tests are in
-crates/quorate-protocol/tests/hostile/rotations/sweeps.rs, and `a_rotation_that_stops_in_its_sweep_is_resumed` runs on real processes. The mutants' names begin with `sweep-`.
+crates/quorate-member/tests/hostile/rotations/sweeps.rs, and `a_rotation_that_stops_in_its_sweep_is_resumed` runs on real processes. The mutants' names begin with `sweep-`.
 Seven in ten rotating seeds sweep, and `Settled` allows no carry at all after that. The testers' two scripts failed before it, and passed three times each with it.
 
 ## Cost

@@ -33,7 +33,7 @@ timeout does nothing for a command that then exits. Judging a transaction with a
 
 ## Tests and cost
 
-crates/quorate-protocol/tests/transactions/locks.rs has a test for each of the four parts. In the testers' cases, the keys were free at most 4.4 s after the crash, and after 0.4 s of trying after the outage.
+crates/quorate-engine/tests/transactions/locks.rs has a test for each of the four parts. In the testers' cases, the keys were free at most 4.4 s after the crash, and after 0.4 s of trying after the outage.
 An attempt that times out makes the client's next one in that record start again once. [The rates](lifetime-counts-from-an-old-reading.md#tests-and-cost) did not measurably change.
 
 Since [transactions take three rounds](../commits.md), an entry is saved before any lock, and a rollback shuts out a late one. The least patience now goes to an entry that is past its limit.

@@ -26,7 +26,7 @@ median of a namespace's writers, so it may not show which namespace it is. Commi
 
 ## Tests
 
-They are in crates/quorate-protocol/tests/hostile/credentials/merges.rs. The mutants `merge-takes-every-credential` and `client-fills-a-merge` are the old code.
+They are in crates/quorate-member/tests/hostile/credentials/merges.rs. The mutants `merge-takes-every-credential` and `client-fills-a-merge` are the old code.
 
 ## Cost
 

@@ -41,7 +41,7 @@ See [slow clients and overload](transactions-time-out-together.md), and [a corru
 
 ## Tests and cost
 
-See merging.rs and groups.rs in crates/quorate-protocol/tests/transactions. The mutants are `expired-key-outlives-its-commit`, `watched-key-is-shared` and `refused-lock-stays-listed`.
+See merging.rs and groups.rs in crates/quorate-engine/tests/transactions. The mutants are `expired-key-outlives-its-commit`, `watched-key-is-shared` and `refused-lock-stays-listed`.
 The rate limiter now commits 480 of 480, and the watched payments 544 in 8 s with no error.
 
 These are transfers a second through the library, with four replicas on an idle machine of 32 cores, in three alternating runs of 3 s without LTO. The later build has the window, the overdraft and

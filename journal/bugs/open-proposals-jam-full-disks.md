@@ -58,7 +58,7 @@ and 3,563 keys of 10 KB on disks of 48 MiB.
 
 ## Tests
 
-The first three in [shares.rs](../../crates/quorate-protocol/tests/hostile/space/shares.rs), both in [essentials.rs](../../crates/quorate-store/tests/conformance/space/essentials.rs), and
+The first three in [shares.rs](../../crates/quorate-member/tests/hostile/space/shares.rs), both in [essentials.rs](../../crates/quorate-store/tests/conformance/space/essentials.rs), and
 `a_full_member_is_relied_on_only_in_a_full_group` in [full_disks.rs](../../crates/quorate/tests/commands/space/full_disks.rs). Each failed without its rule.
 A burst of large updates on real processes was tried as a test, and passed without the fix too. So only the tester's script showed the whole jam.
 The rotation's two rules have the last two tests in [rotation.rs](../../crates/quorate-client/tests/library/rotation.rs), each of which fails without its rule. A first test of the 128 KiB refused only large batches, and passed without it.

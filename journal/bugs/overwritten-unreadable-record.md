@@ -14,4 +14,4 @@ and that set decides only which keys are fetched again.
 
 ## Test
 
-[a_member_counts_in_merges_once_its_unreadable_top_is_overwritten](../../crates/quorate-protocol/tests/hostile/damage.rs) overwrites the record at six moments of a merge that needs its member. It passed with no change to the product.
+[a_member_counts_in_merges_once_its_unreadable_top_is_overwritten](../../crates/quorate-member/tests/hostile/damage.rs) overwrites the record at six moments of a merge that needs its member. It passed with no change to the product.

@@ -17,7 +17,7 @@ In that design the entry would have needed each key's version, which costs every
 
 ## Test and cost
 
-`no_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys` in crates/quorate-protocol/tests/transactions/limits.rs was expected to fail, and now passes. Such a get reads fewer keys than before.
+`no_reader_waits_for_a_crashed_transaction_that_has_locked_only_some_keys` in crates/quorate-engine/tests/transactions/limits.rs was expected to fail, and now passes. Such a get reads fewer keys than before.
 
 ## What is left
 

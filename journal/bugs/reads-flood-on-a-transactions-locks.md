@@ -35,5 +35,5 @@ With it the growth was 269 and 340 MiB, and with a window of 16 MiB as well it w
 
 ## Tests and cost
 
-See crates/quorate-protocol/tests/transactions/floods.rs, and crates/quorate-client/tests/library/waiting_transactions.rs. In the first case the gateway now reaches 81 MiB.
+See crates/quorate-engine/tests/transactions/floods.rs, and crates/quorate-client/tests/library/waiting_transactions.rs. In the first case the gateway now reaches 81 MiB.
 A call that meets a lock may wait one round longer, for the read before its own. A new client's first transaction on over 256 keys takes its locks in two waves. [The rates](one-member-starves-a-merged-transaction.md#tests-and-cost) were measured together.

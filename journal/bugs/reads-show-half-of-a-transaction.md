@@ -21,7 +21,7 @@ while all clocks agree to within a round.
 
 ## Tests and cost
 
-See crates/quorate-protocol/tests/transactions/reads.rs, and `exists_of_several_keys_is_mended_like_mget`. Its two mutants went when multi-gets began to compare versions in place of marks.
+See crates/quorate-engine/tests/transactions/reads.rs, and `exists_of_several_keys_is_mended_like_mget`. Its two mutants went when multi-gets began to compare versions in place of marks.
 The first version of the merged test passed without the fix: with instant gets, the multi-get settled between two commits and never locked. It now has one slow key.
 
 A call that finds both an absent and an expiring key of transactions takes a round for the time, and an `MGET` also reads its keys again. With a wrong clock it may wait up to two seconds near a deadline.

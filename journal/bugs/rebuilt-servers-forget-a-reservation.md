@@ -37,5 +37,5 @@ can still hand its map out, and if none did, `--assume-newest` goes on.
 
 ## Tests
 
-`rebuilt_servers_keep_a_reservation` in [forks.rs](../../crates/quorate/tests/commands/forks.rs) runs on real processes, and failed without the fix. [reservations.rs](../../crates/quorate-protocol/tests/hostile/reservations.rs) has the liars and the old disk.
+`rebuilt_servers_keep_a_reservation` in [forks.rs](../../crates/quorate/tests/commands/forks.rs) runs on real processes, and failed without the fix. [reservations.rs](../../crates/quorate-member/tests/hostile/reservations.rs) has the liars and the old disk.
 The mutants are `merge-forgets-a-reservation`, `merge-keeps-one-draft`, `merge-takes-a-forged-draft` and `merging-server-reserves`. An independent tester of the fix, a model, got no fork in 32 interrupted signings with wipes, old disks and blackouts, and 96 random changes of the map ended with their data intact. The simulator's operator has one directory and reserves nothing, so seeds show only that merges still work.

@@ -23,4 +23,4 @@ Nothing changes while a namespace has room. The other items of a refused batch w
 
 ## Test
 
-`a_key_that_has_no_room_fails_no_other_key_of_its_batch` in [shares.rs](../../crates/quorate-protocol/tests/hostile/space/shares.rs). In three runs of the tester's script, none of 9,808 deletes failed.
+`a_key_that_has_no_room_fails_no_other_key_of_its_batch` in [shares.rs](../../crates/quorate-member/tests/hostile/space/shares.rs). In three runs of the tester's script, none of 9,808 deletes failed.

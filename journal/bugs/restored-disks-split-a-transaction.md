@@ -29,4 +29,4 @@ One that was under way at the copy, or ran after it, can still be left in part, 
 
 ## Test and cost
 
-`restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_copy` in crates/quorate-protocol/tests/transactions/limits.rs was expected to fail, and now passes. It costs nothing.
+`restoring_one_groups_disks_keeps_a_transaction_that_was_answered_before_the_copy` in crates/quorate-engine/tests/transactions/limits.rs was expected to fail, and now passes. It costs nothing.

@@ -23,5 +23,5 @@ None.
 
 ## Tests
 
-In [space.rs](../../crates/quorate-protocol/tests/hostile/space.rs), `neither_writes_nor_identity_writes_nor_repair_take_a_namespace_far_past_its_quota` and
+In [space.rs](../../crates/quorate-member/tests/hostile/space.rs), `neither_writes_nor_identity_writes_nor_repair_take_a_namespace_far_past_its_quota` and
 `a_merge_that_lacks_room_does_not_end_until_an_eviction_gives_it_some` assert both behaviours.

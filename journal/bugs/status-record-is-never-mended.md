@@ -22,7 +22,7 @@ A thief can also write a record that is well formed and false, just as it can ov
 
 ## Test and cost
 
-`an_intent_whose_status_record_is_spoiled_gives_an_error_and_never_half_a_transaction` in crates/quorate-protocol/tests/transactions/limits.rs fails without the fix, as the mutants `lost-attempt-has-committed` and `spoiled-attempt-resolves` show.
+`an_intent_whose_status_record_is_spoiled_gives_an_error_and_never_half_a_transaction` in crates/quorate-engine/tests/transactions/limits.rs fails without the fix, as the mutants `lost-attempt-has-committed` and `spoiled-attempt-resolves` show.
 It replaces a test which required a committed intent to be read. Nothing can tell that from an uncommitted one.
 
 A status record has 29 more bytes once it has been corrupted, and is otherwise stored as in 0.4.0. A first version of this fix put the new field in the middle, so every record of 0.4.0 would have read as corrupted.

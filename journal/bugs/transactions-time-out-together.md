@@ -45,7 +45,7 @@ These are transfers a second with 16,000 in flight, on 8 cores with ten members 
 | The library | 0, 1, 0 | 3,759, 4,403, 6,139 | 3,297, 3,987, 4,082 |
 | Two gateways | 0, 0, 0 | 2,324, 2,452, 3,979 | 3,435, 4,048, 5,391 |
 
-**Tests.** [overload.rs](../../crates/quorate-protocol/tests/transactions/overload.rs) has a burst, ten times the capacity with a stall of 3 s, and the distances that undid the first fix.
+**Tests.** [overload.rs](../../crates/quorate-engine/tests/transactions/overload.rs) has a burst, ten times the capacity with a stall of 3 s, and the distances that undid the first fix.
 The mutants `every-transaction-begins` and `distance-is-overload` fail there.
 
 ## Two later fixes

@@ -17,5 +17,5 @@ Sharing the old progress with the gateway could report a committed transaction a
 
 ## Tests and cost
 
-See crates/quorate-protocol/tests/transactions/giving_up.rs, which gives up after each round, and `an_overdue_exec_is_answered_by_its_call_which_alone_has_its_id`. The mutants are `late-caller-commits` and
+See crates/quorate-engine/tests/transactions/giving_up.rs, which gives up after each round, and `an_overdue_exec_is_answered_by_its_call_which_alone_has_its_id`. The mutants are `late-caller-commits` and
 `given-up-without-a-receipt`. Each transaction takes an uncontended lock a few times.

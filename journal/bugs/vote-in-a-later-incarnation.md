@@ -13,4 +13,4 @@ A peer's later incarnation in a vote only voids more of that peer's old votes.
 
 ## Test
 
-[a_write_that_was_accepted_in_one_incarnation_gets_no_vote_in_the_next](../../crates/quorate-protocol/tests/hostile/commits.rs) passed with no change to the product. The rule's mutant is `votes-while-merging`.
+[a_write_that_was_accepted_in_one_incarnation_gets_no_vote_in_the_next](../../crates/quorate-member/tests/hostile/commits.rs) passed with no change to the product. The rule's mutant is `votes-while-merging`.

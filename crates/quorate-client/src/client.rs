@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_net::Traffic;
-use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Counters, Operation, Reputation};
-use quorate_protocol::composite::{
+use quorate_engine::client::{Counters, Operation, Reputation};
+use quorate_engine::composite::{
     self, Answer, Call, Mode, Purpose, Runtime, Spawner, Update, Verdict,
 };
-use quorate_protocol::envelope::{Content, Space};
+use quorate_engine::envelope::{Content, Space};
+use quorate_engine::transactions::writes::ANNOTATION_LIFE;
+use quorate_net::Traffic;
+use quorate_protocol::certificate::Certificate;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::transactions::writes::ANNOTATION_LIFE;
 
 use crate::collections::Combiner;
 use crate::config::{ClientConfig, Options};

@@ -4,7 +4,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate_protocol::client as machine;
+use quorate_engine::client as machine;
 use quorate_protocol::formats::batch::MAX_ITEMS;
 use quorate_protocol::map::Map;
 use serde::{Deserialize, Serialize};

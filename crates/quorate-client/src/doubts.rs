@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
-use quorate_protocol::client::Doubts;
+use quorate_engine::client::Doubts;
 use quorate_protocol::crypto::Cluster;
 use quorate_protocol::record::Namespace;
 

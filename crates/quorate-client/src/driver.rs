@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_engine::client::{Client as Machine, Config, Event, Output, Token};
+use quorate_engine::composite::{Answer, Executor, Jobs, PATIENCE, Setup};
 use quorate_net::Endpoint;
-use quorate_protocol::client::{Client as Machine, Config, Event, Output, Token};
-use quorate_protocol::composite::{Answer, Executor, Jobs, PATIENCE, Setup};
 use quorate_protocol::credential::Role;
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::rules::eras::Eras;

@@ -1,6 +1,6 @@
 //! Why an operation failed, or a client could not be opened.
 
-pub use quorate_protocol::error::{Error, ErrorKind, Reason};
+pub use quorate_engine::error::{Error, ErrorKind, Reason};
 
 /// Why a client could not be opened.
 #[derive(Debug, thiserror::Error)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_engine::client::{Operation, Times};
+use quorate_engine::composite::{Answer, Call, Mode, Update};
+use quorate_engine::envelope::Content;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{Operation, Times};
-use quorate_protocol::composite::{Answer, Call, Mode, Update};
-use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::lists::check_head;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::client::Event;
+use quorate_engine::client::Event;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};

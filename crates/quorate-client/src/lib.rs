@@ -87,19 +87,19 @@ pub use loader::Loader;
 pub use multi_get::MultiGet;
 pub use pending::{Pending, Updated};
 pub use queue::{Queue, Rewrite};
+pub use quorate_engine::client::{Cause, Counters, Obstacle, Reputation, Times};
+pub use quorate_engine::composite::{
+    Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction,
+};
+pub use quorate_engine::envelope::{Annotated, Content, Kind, MAX_ANNOTATION};
+pub use quorate_engine::transactions::id::TransactionId;
 pub use quorate_files::{Cause as FileCause, Error as FileError};
 pub use quorate_net::{Traffic, raise_file_limit};
 /// The formats behind maps, credentials and certificates.
 pub use quorate_protocol as protocol;
 pub use quorate_protocol::certificate::{Certificate, CertificateError};
-pub use quorate_protocol::client::{Cause, Counters, Obstacle, Reputation, Times};
-pub use quorate_protocol::composite::{
-    Committed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Provenance, Transaction,
-};
-pub use quorate_protocol::envelope::{Annotated, Content, Kind, MAX_ANNOTATION};
 pub use quorate_protocol::map::{Epoch, GroupId, Map, NodeId};
 pub use quorate_protocol::record::{Id, MAX_NAME, MAX_VALUE, Namespace};
-pub use quorate_protocol::transactions::id::TransactionId;
 pub use quorate_protocol::wire::{Denial, Refusal};
 pub use scan::{Entry, Scan, ScanPosition};
 pub use transaction::{Declared, Running};

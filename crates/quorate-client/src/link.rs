@@ -10,10 +10,10 @@ use std::task;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use quorate_engine::client::{Cause, Counters, Reputation};
+use quorate_engine::composite::{self, Answer, Call};
+use quorate_engine::envelope::Space;
 use quorate_net::{Traffic, Waker};
-use quorate_protocol::client::{Cause, Counters, Reputation};
-use quorate_protocol::composite::{self, Answer, Call};
-use quorate_protocol::envelope::Space;
 use quorate_protocol::map::{Epoch, Map, NodeId};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::eras::Eras;

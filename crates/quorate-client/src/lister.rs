@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use futures_channel::mpsc::{self, Receiver, Sender};
 use futures_util::future::poll_fn;
+use quorate_engine::client::Operation;
+use quorate_engine::composite::{Listed, Runtime};
+use quorate_engine::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_net::{Endpoint, Event};
-use quorate_protocol::client::Operation;
-use quorate_protocol::composite::{Listed, Runtime};
-use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::map::{Map, SLOTS};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_util::TryFutureExt;
 use quorate_commands::List;
-use quorate_protocol::composite::Window;
+use quorate_engine::composite::Window;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::lanes::Lanes;

@@ -5,7 +5,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use quorate_protocol::composite::{Keep, Seen, Spawned};
+use quorate_engine::composite::{Keep, Seen, Spawned};
 use quorate_protocol::time::Now;
 
 use crate::pending::Name;

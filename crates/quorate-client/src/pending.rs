@@ -4,10 +4,10 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures_channel::oneshot;
+use quorate_engine::composite::Answer;
+pub(crate) use quorate_engine::composite::Name;
+use quorate_engine::envelope::Content;
 use quorate_protocol::certificate::Certificate;
-use quorate_protocol::composite::Answer;
-pub(crate) use quorate_protocol::composite::Name;
-use quorate_protocol::envelope::Content;
 
 use crate::error::{Error, Reason};
 use crate::link::Completion;

@@ -5,10 +5,10 @@ use std::task::Waker;
 use std::time::Instant;
 
 use prefetch_index::prefetch_index;
-use quorate_protocol::composite::{Answer, Call, Mode, Update, Verdict};
-use quorate_protocol::envelope::{Annotated, Content};
+use quorate_engine::composite::{Answer, Call, Mode, Update, Verdict};
+use quorate_engine::envelope::{Annotated, Content};
+use quorate_engine::transactions::version::{Change, Version};
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::transactions::version::{Change, Version};
 use slab::Slab;
 
 use crate::client::{check_limits, micros, put};

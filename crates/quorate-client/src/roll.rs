@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use ahash::RandomState;
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::listing::Witnesses;
+use quorate_engine::listing::Witnesses;
 use quorate_protocol::record::Id;
 
 /// How many runs of one rank are merged into one of the next. It bounds open files, and repeats.

@@ -7,11 +7,11 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, TryFutureExt};
-use quorate_protocol::composite::{self, Commitment, Committed, Spawned, Spawner, Transaction};
+use quorate_engine::composite::{self, Commitment, Committed, Spawned, Spawner, Transaction};
+use quorate_engine::envelope::Content;
+use quorate_engine::transactions::id::TransactionId;
 use quorate_protocol::credential::Role;
-use quorate_protocol::envelope::Content;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::transactions::id::TransactionId;
 
 use crate::lists::check_head;
 use crate::{Client, Error, Id, Pager, Reason, Version};

@@ -1,9 +1,9 @@
 //! The versions that reads return, and that swaps compare.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::composite::Answer;
+use quorate_engine::composite::Answer;
+use quorate_engine::transactions::seen::{is_unchanged, was_written};
 use quorate_protocol::record;
-use quorate_protocol::transactions::seen::{is_unchanged, was_written};
 
 /// Names one state of one key. Every write gives the key another, even if the value stays the same, and so
 /// does its expiry. A [`settle`](crate::Client::settle) and a rotation of the data key don't.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use quorate_protocol::time::MILLISECOND;
 
 use crate::command::{LIST, SEARCH};
@@ -237,7 +237,7 @@ impl Answer {
 
 #[test]
 fn a_deadline_that_either_time_has_reached_counts_as_a_delete() {
-    let times = quorate_protocol::client::Times { earlier: 1_000_000, later: 2_000_000 };
+    let times = quorate_engine::client::Times { earlier: 1_000_000, later: 2_000_000 };
     for (millis, is_delete) in [(500, true), (1500, true), (2500, false)] {
         for is_present in [false, true] {
             let value = crate::Value { kind: Kind::String, deadline: None, bytes: Bytes::new() };

@@ -4,8 +4,8 @@ use std::cell::OnceCell;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use quorate_protocol::client::Times;
-use quorate_protocol::envelope::{Content, Kind};
+use quorate_engine::client::Times;
+use quorate_engine::envelope::{Content, Kind};
 use quorate_protocol::record::MAX_VALUE;
 use quorate_protocol::time::Micros;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_protocol::error::Reason;
+use quorate_engine::error::Reason;
 use quorate_protocol::record::MAX_NAME;
 
 use crate::{Action, Cell, Reply, find, lcs, members, quote};

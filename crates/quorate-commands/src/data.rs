@@ -1,6 +1,6 @@
 //! A key's whole value, for programs that copy or show it.
 
-use quorate_protocol::envelope::{Content, Kind};
+use quorate_engine::envelope::{Content, Kind};
 use quorate_protocol::record::MAX_VALUE;
 
 use crate::collection::{Collection, Entry, TooLarge};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use quorate_protocol::client::Times;
+use quorate_engine::client::Times;
 use quorate_protocol::time::{MILLISECOND, Micros};
 
 use crate::words::number;

@@ -1,7 +1,7 @@
 //! The commands on hashes.
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind::Hash;
+use quorate_engine::envelope::Kind::Hash;
 
 use crate::collection::Entry;
 use crate::command::{Outcome, Spec, VALUE, WRITE};

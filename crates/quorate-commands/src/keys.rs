@@ -1,7 +1,7 @@
 //! The commands on keys of any kind.
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 
 use crate::command::{COPY, Cells, Outcome, Spec, WRITE};
 use crate::expiry::{self, Unit};

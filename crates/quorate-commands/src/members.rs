@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 

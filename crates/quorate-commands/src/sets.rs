@@ -1,7 +1,7 @@
 //! The commands on sets.
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind::Set;
+use quorate_engine::envelope::Kind::Set;
 
 use crate::collection::{Collection, by_name};
 use crate::command::{COMBINE, Cells, INTERSECT, Outcome, STORE, SUBTRACT, Spec, VALUE, WRITE};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_commands::{Cell, Pattern, Reply, SPECS, Value, format_double, parse};
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use quorate_protocol::record::MAX_VALUE;
 
 /// Stores each key again after each command.

@@ -9,7 +9,7 @@ use futures_util::future::{join_all, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
 use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
-use quorate_protocol::composite::{Keep, Provenance};
+use quorate_engine::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::action::convert;

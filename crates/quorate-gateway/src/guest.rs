@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::FutureExt;
 use quorate_client::TransactionId;
-use quorate_protocol::composite::Consent;
+use quorate_engine::composite::Consent;
 use quorate_protocol::time::Micros;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::Provenance;
-use quorate_protocol::composite::MAX_BYTES;
+use quorate_engine::composite::MAX_BYTES;
 
 use crate::action::{Cell, KeyAction, Value};
 use crate::resp::Reply;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
 use quorate_client::{Client, Error};
-use quorate_protocol::client::Times;
+use quorate_engine::client::Times;
 use quorate_protocol::time::{Micros, Now};
 use tokio::time::Instant;
 

@@ -15,7 +15,8 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 
 const CATALOG: &str = "crates/quorate-lab/mutants";
-const PROTOCOL: &str = "quorate-protocol";
+/// The crates in which an edit is looked for, unless it names one.
+const MACHINES: [&str; 3] = ["quorate-protocol", "quorate-member", "quorate-engine"];
 const SKIPPED: [&str; 5] = [".git", "corpus", "node_modules", "scratch", "target"];
 const VARIABLE: &str = "QUORATE_MUTANT";
 
@@ -41,7 +42,7 @@ struct Mutant {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Edit {
-    /// The crate to edit, if that is not quorate-protocol.
+    /// The crate to edit, if that is none of [`MACHINES`].
     package: Option<String>,
     /// Text that occurs once under the crate's `src`, with the expression to break between `«` and `»`.
     /// Whitespace does not count.
@@ -139,17 +140,21 @@ fn mutated(root: &Path) -> anyhow::Result<BTreeMap<PathBuf, String>> {
     let mut crates = BTreeMap::new();
     for (name, mutant) in catalog(root)? {
         for edit in mutant.edits {
-            let package = edit.package.as_deref().unwrap_or(PROTOCOL);
-            let source = root.join("crates").join(package).join("src");
-            let library = source.join("lib.rs");
-            if !crates.contains_key(&source) {
-                crates.insert(source.clone(), sources(&source)?);
+            if !crates.contains_key(&edit.package) {
+                let mut found = Vec::new();
+                for package in edit.package.as_deref().map_or(MACHINES.to_vec(), |it| vec![it]) {
+                    found.extend(sources(&root.join("crates").join(package).join("src"))?);
+                }
+                crates.insert(edit.package.clone(), found);
             }
-            let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
-            let end = read(&library)?.len();
-            insertions.entry(library).or_default().extend([lenience, (end, 0, switch.clone())]);
+            let (file, start, end) = edit.locate(&crates[&edit.package]).context(name.clone())?;
 
-            let (file, start, end) = edit.locate(&crates[&source]).context(name.clone())?;
+            let source = file.ancestors().find(|folder| folder.ends_with("src"));
+            let library = source.expect("it was found there").join("lib.rs");
+            let lenience = (0, 0, "#![allow(unused_parens)]\n".into());
+            let last = read(&library)?.len();
+            insertions.entry(library).or_default().extend([lenience, (last, 0, switch.clone())]);
+
             let opening = format!("(if *crate::MUTANT == {name:?} {{ {} }} else {{ ", edit.broken);
             let closing = format!(" /* {name} */ }})");
             let pair = [(start, usize::MAX - end, opening), (end, 0, closing)];

@@ -11,7 +11,7 @@ use quorate_protocol::formats::batch::Batch;
 use quorate_protocol::formats::write::{self, Header};
 use quorate_protocol::map::{Node, NodeId};
 use quorate_protocol::record::{Id, Namespace};
-use quorate_protocol::replica::SessionId;
+use quorate_protocol::wire::SessionId;
 use quorate_protocol::wire::{Denial, MAX_FRAME, Reply, Request};
 
 const NODE: NodeId = NodeId(7);

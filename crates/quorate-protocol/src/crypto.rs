@@ -262,11 +262,16 @@ impl<T: Statement> Signed<T> {
     }
 }
 
-/// A value whose signatures have been checked. Only this crate can make one.
+/// A value whose signatures have been checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verified<T>(pub(crate) T);
 
 impl<T> Verified<T> {
+    /// Marks a value that the caller has checked itself: in a batch, or before it stored the value.
+    pub fn assume(value: T) -> Self {
+        Self(value)
+    }
+
     /// Gives up the mark.
     pub fn into_inner(self) -> T {
         self.0

@@ -115,7 +115,7 @@ impl Fact {
     }
 
     /// Its encoded length.
-    pub(crate) fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         borsh::object_length(self).unwrap_or(0) as u64
     }
 
@@ -130,7 +130,7 @@ impl Fact {
     }
 
     /// If it is a warrant, the last era in which that let its writer sign.
-    pub(crate) fn warranted(&self) -> Option<Era> {
+    pub fn warranted(&self) -> Option<Era> {
         let Self::Warrant(grant, signed) = self else { return None };
         signed.1.body.last_allowed(&grant.body.holder)
     }

@@ -28,7 +28,8 @@ pub const LEAP: u32 = 1000;
 const PROVISIONAL: u64 = 0xff_ffff << 40;
 
 impl Incarnation {
-    pub(crate) fn new(node: NodeId, number: u32, random: u64, provisional: bool) -> Self {
+    /// The incarnation with that number, whose nonce is made from `random`.
+    pub fn new(node: NodeId, number: u32, random: u64, provisional: bool) -> Self {
         let nonce = if provisional { random | PROVISIONAL } else { random & (u64::MAX >> 1) };
         Self { node, number, nonce }
     }
@@ -47,7 +48,7 @@ impl Incarnation {
     }
 
     /// Whether its nonce has the shorter mark of 0.2.0, which one in 256 of 0.1.0's has by chance.
-    pub(crate) fn may_be_provisional(&self) -> bool {
+    pub fn may_be_provisional(&self) -> bool {
         self.nonce.leading_ones() >= 8
     }
 }

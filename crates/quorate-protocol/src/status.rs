@@ -89,7 +89,7 @@ impl Status {
 }
 
 /// The numbers of this release.
-pub(crate) fn release() -> [u16; 3] {
+pub fn release() -> [u16; 3] {
     [
         env!("CARGO_PKG_VERSION_MAJOR"),
         env!("CARGO_PKG_VERSION_MINOR"),

@@ -10,11 +10,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use self::writes::{Update, WriteStore};
-use crate::envelope::padded;
 use crate::formats::batch::SignedWrite;
 use crate::formats::write::{Header, Write};
 use crate::map::SlotSet;
 use crate::merkle::MAX_DEPTH;
+use crate::padding::padded;
 use crate::record::{Fingerprint, Key, MAX_NAME, Namespace, Proof};
 
 /// A place in a store's change feed. The feed starts at 0.

@@ -5,24 +5,27 @@ use std::hash::{BuildHasherDefault, Hash, Hasher};
 
 use ahash::RandomState;
 
-pub(crate) type Table<K, V> = HashMap<K, V, RandomState>;
+/// A hash table with a seeded hasher.
+pub type Table<K, V> = HashMap<K, V, RandomState>;
 
 /// Every one of the hasher's keys depends on the secret seed.
-pub(crate) fn hasher(seed: u64) -> RandomState {
+pub fn hasher(seed: u64) -> RandomState {
     let key = |odd: u64| seed.wrapping_mul(odd).rotate_left(32);
     RandomState::with_seeds(seed, key(0x9e37_79b9), key(0x85eb_ca6b), key(0xc2b2_ae35))
 }
 
-pub(crate) fn table<K, V>(seed: u64) -> Table<K, V> {
+/// An empty table whose order depends only on `seed`.
+pub fn table<K, V>(seed: u64) -> Table<K, V> {
     HashMap::with_hasher(hasher(seed))
 }
 
 /// A table whose keys its owner counts up. Those made together lie together, so a burst of replies
 /// walks memory in order. No peer may choose a key that is inserted.
-pub(crate) type SerialTable<V> = HashMap<u64, V, BuildHasherDefault<Serial>>;
+pub type SerialTable<V> = HashMap<u64, V, BuildHasherDefault<Serial>>;
 
+/// The hasher of a [`SerialTable`].
 #[derive(Default)]
-pub(crate) struct Serial(u64);
+pub struct Serial(u64);
 
 impl Hasher for Serial {
     fn write(&mut self, _: &[u8]) {

@@ -21,14 +21,15 @@ const CHECKED_ROOTS: usize = 1 << 14;
 
 /// A signature to check, unless it has been checked lately.
 #[derive(Clone, Debug)]
-pub(crate) struct SignedStatement {
+pub struct SignedStatement {
     signer: PublicKey,
     message: Vec<u8>,
     signature: Signature,
 }
 
 impl SignedStatement {
-    pub(crate) fn new(
+    /// A statement whose signature is still to be checked.
+    pub fn new(
         cluster: &Cluster,
         signer: PublicKey,
         statement: &impl Statement,
@@ -54,7 +55,7 @@ pub struct Verifier {
     eras: BTreeMap<Namespace, Eras>,
     checked: RecentSet<Digest>,
     /// How many batches' and votes' signatures it has checked. One in a failed batch counts twice.
-    pub(crate) signatures: u64,
+    pub signatures: u64,
 }
 
 impl Verifier {
@@ -79,13 +80,15 @@ impl Verifier {
         self.writers.contains_key(&credential.holder())
     }
 
-    pub(crate) fn trust(&mut self, credential: Verified<Credential>) {
+    /// Accepts the signatures of this credential's holder from now on.
+    pub fn trust(&mut self, credential: Verified<Credential>) {
         if credential.grant.body.role == Role::Writer {
             self.writers.entry(credential.holder()).or_insert(credential);
         }
     }
 
-    pub(crate) fn forget_writer(&mut self, holder: &Holder) {
+    /// Stops accepting that holder's signatures.
+    pub fn forget_writer(&mut self, holder: &Holder) {
         self.writers.remove(holder);
     }
 
@@ -94,30 +97,34 @@ impl Verifier {
         self.writers.get(holder).map(|verified| &verified.0)
     }
 
-    pub(crate) fn learn_era(&mut self, certificate: Verified<EraCertificate>) {
+    /// Adds an era to its namespace's.
+    pub fn learn_era(&mut self, certificate: Verified<EraCertificate>) {
         let namespace = certificate.namespace();
         self.eras.entry(namespace).or_insert_with(|| Eras::new(namespace)).learn(certificate);
     }
 
-    pub(crate) fn forget_eras(&mut self, namespace: &Namespace) {
+    /// Forgets all eras of a namespace.
+    pub fn forget_eras(&mut self, namespace: &Namespace) {
         self.eras.remove(namespace);
     }
 
     /// A namespace's certificates, if it has any.
-    pub(crate) fn eras(&self, namespace: &Namespace) -> Option<&Eras> {
+    pub fn eras(&self, namespace: &Namespace) -> Option<&Eras> {
         self.eras.get(namespace)
     }
 
-    pub(crate) fn charter(&self, namespace: &Namespace) -> Option<&Charter> {
+    /// The namespace's charter, if one is known.
+    pub fn charter(&self, namespace: &Namespace) -> Option<&Charter> {
         self.eras(namespace).map(Eras::charter)
     }
 
-    pub(crate) fn latest_era(&self, namespace: &Namespace) -> Era {
+    /// The namespace's latest known era.
+    pub fn latest_era(&self, namespace: &Namespace) -> Era {
         self.eras(namespace).map_or(Era::FIRST, Eras::latest)
     }
 
     /// Whether `signer` is a known writer, `era` has begun, and the signer's signatures count in it.
-    pub(crate) fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
+    pub fn may_sign(&self, namespace: &Namespace, signer: &PublicKey, era: Era) -> bool {
         // Only stored records can be of an era whose records are void.
         let lowest = Ballot { era, ..Ballot::ZERO };
         self.writers.contains_key(&Holder { namespace: *namespace, key: *signer })
@@ -125,7 +132,7 @@ impl Verifier {
     }
 
     /// Whether `writer` may sign under `ids`. A register has one record, so it is no place for data.
-    pub(crate) fn reaches(&self, writer: &Holder, ids: impl IntoIterator<Item = Id>) -> bool {
+    pub fn reaches(&self, writer: &Holder, ids: impl IntoIterator<Item = Id>) -> bool {
         !self.writer(writer).is_some_and(Credential::is_for_register)
             || ids.into_iter().all(|id| id == REGISTER_ID)
     }
@@ -163,11 +170,7 @@ impl Verifier {
     }
 
     /// Checks many signatures at once, each distinct one only once.
-    pub(crate) fn check(
-        &mut self,
-        roots: &[SignedStatement],
-        rng: &mut impl CryptoRng,
-    ) -> Vec<bool> {
+    pub fn check(&mut self, roots: &[SignedStatement], rng: &mut impl CryptoRng) -> Vec<bool> {
         let keys: Vec<Digest> = roots.iter().map(SignedStatement::cache_key).collect();
         let mut unchecked: BTreeMap<Digest, &SignedStatement> = BTreeMap::new();
         unchecked

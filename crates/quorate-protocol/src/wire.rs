@@ -62,6 +62,9 @@ pub const MAX_PAGE_RECORDS: usize = 1 << 16;
 /// The most sets of slots in a [`Reply::Bounds`].
 const MAX_BOUNDS: usize = SLOTS + MAX_HEAD_STARTS;
 
+/// A replica's name for an accepted session. Never reused.
+pub type SessionId = u64;
+
 /// Pairs a reply with its request. The requester never reuses one for another question.
 pub type RequestId = u64;
 

@@ -6,8 +6,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope};
 
+use quorate_member::{Check, Checked};
 use quorate_net::Waker;
-use quorate_protocol::replica::{Check, Checked};
 
 /// More could check records faster than the event loop stages them.
 const MAX_THREADS: usize = 3;

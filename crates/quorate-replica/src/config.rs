@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use quorate_member::{acceptor, pass};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::pass::MAX_ASKED;
-use quorate_protocol::replica::{self, acceptor, pass};
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::MAX_FRAME;
 use quorate_protocol::wire::MAX_PAGE_RECORDS;
@@ -38,7 +38,7 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// Choices that affect speed only. See [`replica::Tuning`].
+/// Choices that affect speed only. See [`quorate_member::Tuning`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -135,7 +135,7 @@ impl Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let machine = replica::Tuning::default();
+        let machine = quorate_member::Tuning::default();
         Self {
             commit_interval_us: machine.commit_interval,
             pull_interval_us: machine.passes.period,
@@ -150,7 +150,7 @@ impl Default for Tuning {
     }
 }
 
-impl From<Tuning> for replica::Tuning {
+impl From<Tuning> for quorate_member::Tuning {
     fn from(tuning: Tuning) -> Self {
         Self {
             commit_interval: tuning.commit_interval_us,

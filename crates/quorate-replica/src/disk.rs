@@ -7,8 +7,8 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::Instant;
 
 use prometheus_client::metrics::histogram::Histogram;
+use quorate_member::Marker;
 use quorate_net::Waker;
-use quorate_protocol::replica::Marker;
 use quorate_protocol::storage::{Commit, DiskFull};
 use quorate_store::{CommitError, Writer};
 

@@ -6,11 +6,11 @@
 //! can stage this, since it takes the private key. Of the two, the copy that the map's address does
 //! not lead to exits.
 
+use quorate_member::Output;
 use quorate_net::{Endpoint, Event};
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::incarnation::Standing;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::replica::Output;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 

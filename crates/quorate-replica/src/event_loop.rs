@@ -4,8 +4,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use quorate_member::{Event, Machine, Output};
 use quorate_net::Endpoint;
-use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_store::Reader;

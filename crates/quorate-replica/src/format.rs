@@ -5,7 +5,6 @@
 
 use anyhow::{Context, ensure};
 use quorate_protocol::crypto::{Cluster, PublicKey};
-use quorate_protocol::replica;
 use quorate_protocol::storage::Storage;
 
 use crate::Config;
@@ -56,7 +55,7 @@ pub fn format(config: &Config) -> anyhow::Result<()> {
         );
         return Ok(());
     }
-    let formatted = store.writer.commit(&replica::format(&key, map.as_ref()), || Ok(()));
+    let formatted = store.writer.commit(&quorate_member::format(&key, map.as_ref()), || Ok(()));
     formatted.with_context(|| format!("can't format the store in {:?}", config.data_dir))?;
     record();
     Ok(())

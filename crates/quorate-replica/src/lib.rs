@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Context;
-use quorate_protocol::replica::{self, Machine};
+use quorate_member::Machine;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 pub use config::{Config, Tuning};
@@ -29,7 +29,7 @@ pub use origin::mark_restored;
 pub use server::serve_until;
 
 /// The real state machine, on the real store.
-pub type Replica = replica::Replica<quorate_store::Reader>;
+pub type Replica = quorate_member::Replica<quorate_store::Reader>;
 
 /// Runs a replica until SIGTERM or SIGINT, or until the map retires it.
 pub fn serve(config: &Config) -> anyhow::Result<()> {

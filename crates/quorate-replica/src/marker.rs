@@ -8,8 +8,8 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_files::Lock;
+use quorate_member::Marker;
 use quorate_protocol::crypto::{PublicKey, encode};
-use quorate_protocol::replica::Marker;
 use sha2::{Digest, Sha256};
 
 const NAME: &str = "marker";

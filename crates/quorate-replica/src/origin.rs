@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Context;
-use quorate_protocol::replica::Origin;
+use quorate_member::Origin;
 use quorate_store::{BIRTH_DRAFT, BIRTH_FILE, RESTORE_MARK};
 
 use crate::Config;

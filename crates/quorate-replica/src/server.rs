@@ -8,10 +8,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use quorate_member::{Disk, Machine, Origin, StartError};
 use quorate_net::{Endpoint, http};
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::Map;
-use quorate_protocol::replica::{self, Disk, Machine, Origin, StartError};
 use quorate_protocol::storage::Damaged;
 use quorate_protocol::time::Now;
 use tracing::{error, info, warn};
@@ -141,7 +141,7 @@ impl Server<'_> {
                  is not marked as restored also serves once it has merged from peers that are no copies"
             );
         }
-        let settings = replica::Config {
+        let settings = quorate_member::Config {
             key: key.clone(),
             map: map.clone(),
             seed: rand::random(),

@@ -8,9 +8,9 @@ use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 
 use cluster::{Meddled, Meddler, TestCluster};
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::map::Map;
 use quorate_protocol::placement;
-use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;

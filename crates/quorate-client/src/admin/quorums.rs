@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::{Cause, Obstacle};
+use quorate_engine::client::{Cause, Obstacle};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::wire::{Refusal, Reply, Request, RequestId};
 

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::{Event, Operation};
+use quorate_engine::client::{Event, Operation};
 use quorate_protocol::map::NodeId;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::wire::{Reply, Request, RequestId};

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::Operation;
+use quorate_engine::client::Operation;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::map::{Map, SLOTS};

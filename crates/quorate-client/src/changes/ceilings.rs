@@ -6,8 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_engine::client::Event;
 use quorate_net::Endpoint;
-use quorate_protocol::client::Event;
 use quorate_protocol::credential::{Credential, Holder};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::formats::ballot::Ballot;

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::changes::{Reading, Tracker};
-use quorate_protocol::composite::{Answer, Window};
-use quorate_protocol::envelope::Space;
+use quorate_engine::changes::{Reading, Tracker};
+use quorate_engine::composite::{Answer, Window};
+use quorate_engine::envelope::Space;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::Micros;
 

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_engine::changes::Tracker;
+use quorate_engine::client::Event;
+use quorate_engine::listing::{Ending, Listing, Page, Pass};
 use quorate_net::Endpoint;
-use quorate_protocol::changes::Tracker;
-use quorate_protocol::client::Event;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::bounds::Horizon;
-use quorate_protocol::listing::{Ending, Listing, Page, Pass};
 use quorate_protocol::map::{GroupId, Map, NodeId, SLOTS, SlotSet, slot};
 use quorate_protocol::record::Id;
 use quorate_protocol::rules::quorum::Faults;

@@ -1,7 +1,7 @@
 //! Reads each status record once, and tells the trackers which keys may be locked.
 
 use futures_util::FutureExt;
-use quorate_protocol::composite::Spawned;
+use quorate_engine::composite::Spawned;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
 

@@ -14,10 +14,10 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures_channel::oneshot;
 use futures_util::{FutureExt, future};
 use quorate_commands::{Cell, Value, convert};
-use quorate_protocol::client::Cause;
-use quorate_protocol::composite::{Budget, Mode, Update};
+use quorate_engine::client::Cause;
+use quorate_engine::composite::{Budget, Mode, Update};
+use quorate_engine::transactions::version::{Change, Version};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use quorate_protocol::transactions::version::{Change, Version};
 
 use crate::client::check_limits;
 use crate::pending::{Finish, Name};

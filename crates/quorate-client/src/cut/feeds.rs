@@ -8,10 +8,10 @@ use std::sync::mpsc::{channel, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{Builder, JoinHandle};
 
+use quorate_engine::client;
+use quorate_engine::listing::{Ending, Listing, Page, Pass, Witnesses};
 use quorate_net::{Endpoint, Event};
-use quorate_protocol::client;
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::listing::{Ending, Listing, Page, Pass, Witnesses};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request, RequestId};

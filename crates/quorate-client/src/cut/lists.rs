@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use quorate_commands::{List, PageId};
-use quorate_protocol::composite::Entry;
+use quorate_engine::composite::Entry;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::record::Id;
 

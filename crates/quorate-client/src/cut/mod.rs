@@ -20,8 +20,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::composite::Entry;
-use quorate_protocol::listing::Witnesses;
+use quorate_engine::composite::Entry;
+use quorate_engine::listing::Witnesses;
 use quorate_protocol::record::Id;
 
 use self::gets::Gets;

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::client::{Success, Times};
-use quorate_protocol::envelope::Space;
-use quorate_protocol::listing::{Pass, Witnesses};
+use quorate_engine::client::{Success, Times};
+use quorate_engine::envelope::Space;
+use quorate_engine::listing::{Pass, Witnesses};
+use quorate_engine::transactions::status::State;
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now};
-use quorate_protocol::transactions::status::State;
 
 use super::feeds::Feeds;
 use super::gets::Gets;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::listing::Witnesses;
+use quorate_engine::listing::Witnesses;
 use quorate_protocol::map::{GroupId, Map};
 use quorate_protocol::record::Id;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use pollster::block_on;
-use quorate_protocol::client::{Cause, Source, Success};
+use quorate_engine::client::{Cause, Source, Success};
 use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;

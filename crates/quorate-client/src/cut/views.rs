@@ -3,8 +3,8 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use quorate_engine::listing::Witnesses;
 use quorate_protocol::formats::ballot::{Ballot, Rank};
-use quorate_protocol::listing::Witnesses;
 use quorate_protocol::record::Fingerprint;
 use smallvec::{SmallVec, smallvec};
 

@@ -23,8 +23,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_commands::{List, PageId};
+use quorate_engine::envelope::{Content, Kind, Space};
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{Content, Kind, Space};
 use quorate_protocol::record::Id;
 
 pub(crate) use self::fetch::get_pages;

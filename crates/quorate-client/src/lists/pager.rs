@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use quorate_commands::{Cell, List, Pages, Value, convert};
-use quorate_protocol::client::Cause;
-use quorate_protocol::composite::{Commitment, Committed, Consent, Kept, Spawned};
+use quorate_engine::client::Cause;
+use quorate_engine::composite::{Commitment, Committed, Consent, Kept, Spawned};
 use quorate_protocol::time::{Micros, Now};
 use tokio::sync::OwnedSemaphorePermit;
 

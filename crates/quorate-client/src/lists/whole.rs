@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use quorate_commands::{List, Pages};
-use quorate_protocol::composite::{Answer, Call, Runtime};
+use quorate_engine::composite::{Answer, Call, Runtime};
 use quorate_protocol::time::{Micros, SECOND};
 
 use super::fetch::fetch;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use quorate_protocol::composite::Purpose;
+use quorate_engine::composite::Purpose;
 
 use super::{Era, RotationError, Rotator};
 use crate::{Cause, Error, Obstacle, Reason, Refusal, Scan, ScanPosition};

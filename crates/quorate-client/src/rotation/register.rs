@@ -5,7 +5,7 @@
 //! that loses gives nobody a key, and any copy can deliver the one that won.
 
 use bytes::Bytes;
-use quorate_protocol::client::Operation;
+use quorate_engine::client::Operation;
 use quorate_protocol::crypto::{Statement, encode};
 use quorate_protocol::formats::era::{Edition, Listing, REGISTER_ID};
 use quorate_protocol::rotation::Rotation;

@@ -11,9 +11,9 @@ use quorate_commands::{List, PageId, Pages};
 use super::elements::sections;
 use super::{DAMAGED, Elements, Head, MOST_IN_MEMORY, Whole, failed};
 use crate::lists::{LARGEST, Replacement, get_pages, join};
-use crate::protocol::composite::Answer;
 use crate::spool::{Place, Spool};
 use crate::{Client, Content, Entry, Error, MAX_VALUE};
+use quorate_engine::composite::Answer;
 
 /// [`Client::read_lists`] reads at most so many lists at once, and begins none past so many bytes.
 const LISTS_AT_ONCE: usize = 64;

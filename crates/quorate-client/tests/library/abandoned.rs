@@ -3,10 +3,10 @@
 use std::convert::identity;
 use std::time::Duration;
 
+use quorate_member::acceptor::Settings;
 use quorate_protocol::credential::Role;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::acceptor::Settings;
 use quorate_protocol::time::Now;
 
 use crate::support::TestCluster;

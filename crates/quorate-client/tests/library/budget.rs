@@ -8,7 +8,7 @@ use std::time::Instant;
 use futures_util::FutureExt;
 use quorate_client::keys::Role;
 use quorate_client::{Cause, Change, Client, Error, Options, Reason};
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_replica::Replica;
 

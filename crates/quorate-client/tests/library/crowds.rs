@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use quorate_client::collections::List;
 use quorate_client::{Client, Content, Declared, Pager};
 use quorate_commands::{Cell, convert, parse};
-use quorate_protocol::composite::Consent;
+use quorate_engine::composite::Consent;
 
 use crate::support::{PATIENCE, TestCluster};
 

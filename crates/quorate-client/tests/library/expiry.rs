@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorate_client::keys::Role;
 use quorate_client::{Change, Client, Content, Declared, Error, ErrorKind, Transaction};
-use quorate_protocol::replica::{Machine, Output};
+use quorate_member::{Machine, Output};
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::Reply;
 use quorate_replica::Replica;

@@ -10,7 +10,7 @@ use futures_util::future::{join_all, ready};
 use quorate_client::collections::{Command, Execute, List, Reply};
 use quorate_client::{Client, Content, Declared, Error, Kind, Pager, Reason, Transaction};
 use quorate_commands::{Cell, Pages, convert, parse};
-use quorate_protocol::composite::Consent;
+use quorate_engine::composite::Consent;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -2,7 +2,7 @@
 
 use quorate_client::Options;
 use quorate_client::rotation::Rotator;
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;

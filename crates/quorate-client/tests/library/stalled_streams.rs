@@ -12,11 +12,11 @@ use quorate_client::changes::{ChangesError, Cursor, Event};
 use quorate_client::collections::{Command, List};
 use quorate_client::keys::Role;
 use quorate_client::{Client, Options, Tuning};
-use quorate_protocol::composite::Declared;
-use quorate_protocol::envelope::Content;
+use quorate_engine::composite::Declared;
+use quorate_engine::envelope::Content;
+use quorate_member::{Machine, Output};
 use quorate_protocol::map::GroupId;
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::{self, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
@@ -166,12 +166,12 @@ struct LateCommit {
     keys: [Id; 2],
     may_commit: Arc<AtomicBool>,
     /// Present once the commit has come.
-    held: Option<Vec<replica::Event>>,
+    held: Option<Vec<quorate_member::Event>>,
 }
 
 impl Meddler for LateCommit {
-    fn handle(&mut self, replica: &mut Replica, now: Now, event: replica::Event) {
-        if let replica::Event::Request(_, request @ Request::Write { batch, .. }) = &event {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: quorate_member::Event) {
+        if let quorate_member::Event::Request(_, request @ Request::Write { batch, .. }) = &event {
             if committed_record(request, &self.keys).is_some() {
                 return self.held.get_or_insert_default().push(event);
             } else if self.held.is_some() && batch.writes.iter().any(|it| self.keys.contains(&it.0))

@@ -4,11 +4,11 @@ use std::sync::mpsc;
 
 use quorate_client::cut::{Cut, Settings};
 use quorate_client::keys::{Access, Role};
-use quorate_protocol::composite::Declared;
+use quorate_engine::composite::Declared;
+use quorate_engine::envelope::Content;
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::envelope::Content;
 use quorate_protocol::record::{Fingerprint, Id};
-use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorate_client::cut::{Cut, Settings, Unavailable};
 use quorate_client::keys::Role;
 use quorate_client::{Cause, Change, Client, Error, MAX_VALUE, Pending, Reason};
-use quorate_protocol::replica::{Event, Machine, Output};
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use quorate_client::keys::{Access, Role};
+use quorate_member::{Machine, Output};
 use quorate_net::{Endpoint, Event};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
@@ -12,7 +13,6 @@ use quorate_protocol::formats::batch::{HashedBatch, MAX_ITEMS};
 use quorate_protocol::formats::bounds::Ceiling;
 use quorate_protocol::formats::write::{HashedWrite, Header, Write};
 use quorate_protocol::record::{Id, Key};
-use quorate_protocol::replica::{self, Machine, Output};
 use quorate_protocol::time::{Now, SECOND};
 use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;
@@ -84,7 +84,7 @@ fn backdated(now: Now) -> Now {
 }
 
 impl Meddler for Backdated {
-    fn handle(&mut self, replica: &mut Replica, now: Now, event: replica::Event) {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: quorate_member::Event) {
         replica.handle(backdated(now), event);
     }
 

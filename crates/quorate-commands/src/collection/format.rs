@@ -14,7 +14,7 @@
 
 use std::cmp::Ordering;
 
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use unsigned_varint::{decode, encode};
 
 /// The layout in which all the entries are in the key's own record.

@@ -13,7 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use quorate_protocol::record::MAX_VALUE;
 
 pub(crate) use self::format::{Entry, Score, by_name};

@@ -7,8 +7,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use quorate_engine::envelope::{Content, Kind};
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{Content, Kind};
 
 use super::{Edition, List, Part};
 use crate::collection::Collection;

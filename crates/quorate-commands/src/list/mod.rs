@@ -15,7 +15,7 @@ mod tests;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 
 pub use self::anchor::Anchor;
 pub use self::edition::Edition;

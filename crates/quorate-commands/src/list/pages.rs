@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 
 use super::{Edition, List, Part, directed, overlap};
 use crate::Reply;

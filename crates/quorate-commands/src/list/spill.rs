@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 use quorate_protocol::record::MAX_VALUE;
 
 use super::{Anchor, Edition, List, PAGE, PageId, Pages, Part, Run, directed};

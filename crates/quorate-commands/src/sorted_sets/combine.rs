@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_protocol::envelope::Kind;
+use quorate_engine::envelope::Kind;
 
 use crate::collection::{Collection, Entry};
 use crate::command::{Cells, Outcome};

@@ -5,7 +5,7 @@ mod ranges;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_protocol::envelope::Kind::SortedSet;
+use quorate_engine::envelope::Kind::SortedSet;
 
 use self::combine::{Operation, SOURCES, TARGET_AND_SOURCES};
 use self::ranges::By;

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Kind::SortedSet;
+use quorate_engine::envelope::Kind::SortedSet;
 
 use crate::collection::{Collection, Entry};
 use crate::command::{Cells, Outcome};

@@ -16,8 +16,8 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use quorate_engine::transactions::writes::ANNOTATION_LIFE;
 use quorate_protocol::time::Micros;
-use quorate_protocol::transactions::writes::ANNOTATION_LIFE;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use tokio::time::Instant;

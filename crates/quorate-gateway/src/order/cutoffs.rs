@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::MAX_ANNOTATION;
-use quorate_protocol::client::{CLOCK_AGREEMENT, CLOCK_TOLERANCE};
+use quorate_engine::client::{CLOCK_AGREEMENT, CLOCK_TOLERANCE};
 use quorate_protocol::time::{Micros, SECOND};
 use smallvec::SmallVec;
 

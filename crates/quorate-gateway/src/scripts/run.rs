@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::Declared;
 use quorate_commands::{Cell, Pages, Spec, Value, check_keys, find, is, quote, too_distant};
-use quorate_protocol::client::Times;
+use quorate_engine::client::Times;
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use quorate_commands::Value;
-use quorate_protocol::client::Times;
+use quorate_engine::client::Times;
 use quorate_scripts::{Limits, Stop};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;

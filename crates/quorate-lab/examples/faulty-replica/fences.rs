@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use quorate_member::{Event, Output, SessionId};
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::messages::Tell;
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::replica::{Event, Output, SessionId};
 use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::{Reply, Request, RequestId};
 

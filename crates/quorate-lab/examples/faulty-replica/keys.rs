@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::iter::{repeat_n, repeat_with};
 
+use quorate_member::{Event, Output, SessionId};
 use quorate_protocol::credential::Credential;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::HashedBatch;
@@ -11,7 +12,6 @@ use quorate_protocol::formats::messages::{Ask, Body, MAX_LINKS, Shown, Tell, Ver
 use quorate_protocol::formats::write::{HashedWrite, Header, Write};
 use quorate_protocol::incarnation::Incarnation;
 use quorate_protocol::record::{Fingerprint, Id, Key, Proof};
-use quorate_protocol::replica::{Event, Output, SessionId};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Cell, Found, MAX_OFFER, OpenTop, Reply, Request};
 

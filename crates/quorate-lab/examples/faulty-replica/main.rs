@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Once;
 
 use anyhow::{Context, ensure};
+use quorate_member::{Event, Machine, Output, SessionId};
 use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::map::{Map, NodeId};
-use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now, SECOND};
 use quorate_protocol::wire::Request;

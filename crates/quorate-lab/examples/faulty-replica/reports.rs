@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use quorate_member::{Output, SessionId};
 use quorate_protocol::formats::era::EraCertificate;
-use quorate_protocol::replica::{Output, SessionId};
 use quorate_protocol::status::Wait;
 use quorate_protocol::wire::Reply;
 

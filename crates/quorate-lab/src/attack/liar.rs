@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use quorate_member::{Event, Machine, Output, SessionId};
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::{SecretKey, Signed};
 use quorate_protocol::formats::batch::SignedWrite;
@@ -11,7 +12,6 @@ use quorate_protocol::formats::messages::{Ask, Body, Round, Shown, Tell};
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{Map, NodeId};
 use quorate_protocol::record::Key;
-use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
 use quorate_protocol::wire::{Cell, Reply, Request, RequestId};

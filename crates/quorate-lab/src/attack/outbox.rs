@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use quorate_protocol::replica::{Output, SessionId};
+use quorate_member::{Output, SessionId};
 use quorate_protocol::time::Micros;
 
 /// Past this many, the next that is due goes early.

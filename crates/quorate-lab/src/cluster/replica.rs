@@ -10,8 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::map::Map;
-use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::write_frame;

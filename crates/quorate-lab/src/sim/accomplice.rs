@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use quorate_member::{Event, Machine, Output, SessionId};
 use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::Signed;
 use quorate_protocol::fact::Fact;
@@ -14,7 +15,6 @@ use quorate_protocol::formats::messages::{Body, Shown, Tell};
 use quorate_protocol::formats::pass::{self, Entries, RUN, Receipt};
 use quorate_protocol::map::Map;
 use quorate_protocol::record::{Id, Namespace};
-use quorate_protocol::replica::{Event, Machine, Output, SessionId};
 use quorate_protocol::status::Status;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{Cell, Found, Reply, Request, RequestId};

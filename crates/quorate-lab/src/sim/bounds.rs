@@ -6,12 +6,12 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use quorate_member::{acceptor, pass};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::limits::Limits;
 use quorate_protocol::map::{GroupId, NodeId};
 use quorate_protocol::record::{Id, Key};
-use quorate_protocol::replica::{acceptor, pass};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::Request;
 use rand::RngExt;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use quorate_member::{Machine, Replica};
 use quorate_protocol::map::NodeId;
-use quorate_protocol::replica::{Machine, Replica};
 use quorate_protocol::time::MILLISECOND;
 use rand::{RngExt, SeedableRng};
 

@@ -7,13 +7,13 @@ mod runtime;
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll, Waker};
 
-use quorate_protocol::client::{Event, Failure, Success, Token};
-use quorate_protocol::composite::{Decisions, Listed, Purpose, Scan, ScanPosition};
+use quorate_engine::client::{Event, Failure, Success, Token};
+use quorate_engine::composite::{Decisions, Listed, Purpose, Scan, ScanPosition};
+use quorate_engine::error::Error;
+use quorate_engine::error::Reason;
+use quorate_engine::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
-use quorate_protocol::error::Error;
-use quorate_protocol::error::Reason;
-use quorate_protocol::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_protocol::map::{Map, slot};
 use quorate_protocol::record::{Id, Key};
 

@@ -1,9 +1,9 @@
 //! The shape of one run. Each seed turns on its own few kinds of trouble, so that no kind hides
 //! another.
 
-use quorate_protocol::replica::{acceptor, pass};
+use quorate_engine::client;
+use quorate_member::{acceptor, pass};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
-use quorate_protocol::{client, replica};
 
 use super::bounds;
 use super::capacity::Capacity;
@@ -80,7 +80,7 @@ pub struct Plan {
     /// Whether voters' passes are held up, so that only merges spread writes.
     pub holds_passes: bool,
     pub client: client::Tuning,
-    pub replica: replica::Tuning,
+    pub replica: quorate_member::Tuning,
     /// Whether half of the puts are deletes.
     pub deletes: bool,
 }
@@ -156,7 +156,7 @@ impl Plan {
             operations: 32,
             strikes: env.one_of([self.strikes, self.strikes.min(2)]),
             holds_passes: false,
-            replica: replica::Tuning { passes, ..self.replica },
+            replica: quorate_member::Tuning { passes, ..self.replica },
             ..self
         }
     }
@@ -209,7 +209,10 @@ impl Plan {
             rewirings: env.one_of([3, 6, 12]),
             map_changes: env.one_of([0, 0, 1, 2]),
             holds_passes: env.chance(0.6),
-            replica: replica::Tuning { passes: draw_passes(env, latency, storm), ..self.replica },
+            replica: quorate_member::Tuning {
+                passes: draw_passes(env, latency, storm),
+                ..self.replica
+            },
             ..self
         }
     }
@@ -227,7 +230,7 @@ impl Plan {
             impatient: true,
             overrides_switches: false,
             feed_traps: env.one_of([0.0, 1.0]),
-            replica: replica::Tuning {
+            replica: quorate_member::Tuning {
                 passes: pass::Settings { page: 1, ..plan.replica.passes },
                 ..plan.replica
             },
@@ -251,7 +254,7 @@ impl Plan {
             weather: Weather { latency, worst: storm / 4, stragglers: env.one_of([0.0, 0.01]) },
             fsync: latency,
             menu: vec![Rollback, Pause, Break, env.one_of([Wipe, Blackout, Damage, ClientCrash])],
-            replica: replica::Tuning { passes, ..self.replica },
+            replica: quorate_member::Tuning { passes, ..self.replica },
             ..self
         }
     }
@@ -362,7 +365,7 @@ impl Plan {
                 large_lookup: env.one_of([1, 256]),
                 ..Default::default()
             },
-            replica: replica::Tuning {
+            replica: quorate_member::Tuning {
                 commit_interval: env.one_of([0, latency, MILLISECOND]),
                 page_records: env.one_of([1, 1, 2, 3, 2048]),
                 passes: draw_passes(env, latency, storm),
@@ -403,7 +406,7 @@ impl Plan {
             clock_grain: 1,
             short_turns: true,
             client: client::Tuning::default(),
-            replica: replica::Tuning { passes, ..Default::default() },
+            replica: quorate_member::Tuning { passes, ..Default::default() },
             ..Self::any(env, Some(faults))
         }
     }

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use quorate_member::Origin;
 use quorate_protocol::crypto::{Signed, encode};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::era::{EraCertificate, EraReport, Recovery, Remedy};
 use quorate_protocol::map::{Epoch, GroupId, Phase};
 use quorate_protocol::record::{Key, Namespace};
-use quorate_protocol::replica::Origin;
 use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::wire::{Request, RequestId};
 

@@ -1,12 +1,10 @@
 //! Drives a replica as the real server does: its sessions, its commits and its marker.
 
+use quorate_member::{Config, Disk, Event, Machine, Marker, Origin, Output, Replica};
 use quorate_protocol::crypto::{SecretKey, encode};
 use quorate_protocol::incarnation::{Condition, Incarnation, Standing};
 use quorate_protocol::map::{GroupId, Map, NodeId};
 use quorate_protocol::record::Key;
-use quorate_protocol::replica::{
-    self, Config, Disk, Event, Machine, Marker, Origin, Output, Replica,
-};
 use quorate_protocol::storage::{Commit, DiskFull, Storage};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_protocol::wire::{Reply, Request};
@@ -105,14 +103,14 @@ pub struct Server {
     pub in_flight: Option<InFlight>,
     /// How many commits it has begun.
     pub commits: u64,
-    checks: Vec<replica::Check>,
+    checks: Vec<quorate_member::Check>,
 }
 
 impl Server {
     /// A server with a newly formatted store.
     pub fn new(node: NodeId, group: GroupId, key: SecretKey, map: Map) -> Self {
         let mut image = Image::default();
-        image.apply(&replica::format(&key.public(), Some(&map)));
+        image.apply(&quorate_member::format(&key.public(), Some(&map)));
         let store = Store::default();
         store.image.replace(image.clone());
         Self {

@@ -1,10 +1,10 @@
 //! The moves that directed schedules are written in. Servers and users go by their indices.
 
+use quorate_member::acceptor::Settings;
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::incarnation::Remedy;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::placement;
-use quorate_protocol::replica::acceptor::Settings;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use super::env::Host::{self, Server, User};

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use quorate_member::stored_ledgers;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::messages::{Shown, Tell};
@@ -9,7 +10,6 @@ use quorate_protocol::formats::pass;
 use quorate_protocol::formats::write::Write;
 use quorate_protocol::incarnation::Standing;
 use quorate_protocol::record::Namespace;
-use quorate_protocol::replica::stored_ledgers;
 use quorate_protocol::storage::writes::Change;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::wire::{Reply, Request};

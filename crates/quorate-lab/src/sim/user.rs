@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use quorate_protocol::client::{
+use quorate_engine::client::{
     Cause, Client, Config, Decision, Event, Failure, Operation, Output, Replacement, Success,
     Token, Turn, Write,
 };
-use quorate_protocol::composite::Executor;
+use quorate_engine::composite::Executor;
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_engine::transactions::version::Body;
 use quorate_protocol::credential::{Credential, Role};
 use quorate_protocol::crypto::SecretKey;
 use quorate_protocol::formats::ballot::Ballot;
@@ -17,8 +19,6 @@ use quorate_protocol::formats::write::Flags;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{Goal, Purpose};
 use quorate_protocol::time::{Micros, SECOND};
-use quorate_protocol::transactions::plaintext::Plaintext;
-use quorate_protocol::transactions::version::Body;
 use quorate_protocol::wire::{Denial, Reply, Request};
 use rand::RngExt;
 

@@ -1,13 +1,13 @@
 //! The values that users write, and a cipher that hides nothing so that the checks can read them.
 
 use bytes::Bytes;
-use quorate_protocol::client::Cipher;
+use quorate_engine::client::Cipher;
+use quorate_engine::envelope::{Content, Space};
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_engine::transactions::version::{Body, Stamp, Version};
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::{Content, Space};
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{Id, Key};
-use quorate_protocol::transactions::plaintext::Plaintext;
-use quorate_protocol::transactions::version::{Body, Stamp, Version};
 
 use crate::history::Value;
 

@@ -1,8 +1,8 @@
 //! Sessions that bypass the network, for parties that have no state machine of their own.
 
+use quorate_member::Event;
 use quorate_protocol::credential::Credential;
 use quorate_protocol::crypto::PublicKey;
-use quorate_protocol::replica::Event;
 use quorate_protocol::wire::Request;
 
 use super::env::{Host, Task};

@@ -20,7 +20,7 @@ use mio::net::TcpStream;
 use quorate_protocol::credential::Caller;
 use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::map::NodeId;
-use quorate_protocol::replica::SessionId;
+use quorate_protocol::wire::SessionId;
 use quorate_protocol::wire::{Reply, Request};
 
 use crate::Limits;

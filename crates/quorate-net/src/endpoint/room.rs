@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quorate_protocol::credential::Caller;
-use quorate_protocol::replica::SessionId;
+use quorate_protocol::wire::SessionId;
 
 use super::shares::{Account, Party, Shares, Tie};
 use super::{Endpoint, Phase};

@@ -135,7 +135,7 @@ impl HashedBatch {
     }
 
     /// Its signature, to be checked with others.
-    pub(crate) fn claim(&self, cluster: &Cluster) -> Claim {
+    pub fn claim(&self, cluster: &Cluster) -> Claim {
         Claim::new(cluster, &self.writer.key, &BatchRoot(self.root()), &self.signature)
     }
 

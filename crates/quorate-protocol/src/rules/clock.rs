@@ -32,12 +32,12 @@ impl Times {
     }
 
     /// Whether a key with this deadline was alive when the clocks were read.
-    pub(crate) fn is_before(&self, deadline: Micros) -> bool {
+    pub fn is_before(&self, deadline: Micros) -> bool {
         self.later < deadline
     }
 
     /// Whether this deadline has passed by every right clock, so that no later call finds its key alive.
-    pub(crate) fn has_passed_for_all(&self, deadline: Micros) -> bool {
+    pub fn has_passed_for_all(&self, deadline: Micros) -> bool {
         self.has_passed(deadline.saturating_add(CLOCK_AGREEMENT))
     }
 
@@ -52,7 +52,7 @@ impl Times {
 
 /// Takes one clock from each of some members, and what the client's own showed while it asked them.
 /// Gives nothing short of a quorum, and how far the two times differ if that is too far.
-pub(crate) fn times(
+pub fn times(
     faults: Faults,
     clocks: &mut [(usize, Micros)],
     own: RangeInclusive<Micros>,

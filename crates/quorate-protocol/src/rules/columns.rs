@@ -10,7 +10,7 @@ use crate::record::{Fingerprint, Key};
 
 /// What the members' fingerprints of one key come to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Tally {
+pub enum Tally {
     /// A quorum gave this one.
     Agreed(Fingerprint),
     /// The commonest is this many short of a quorum.
@@ -18,7 +18,7 @@ pub(crate) enum Tally {
 }
 
 /// `columns` holds each member that has answered with its column, and `number` picks the key.
-pub(crate) fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number: usize) -> Tally {
+pub fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number: usize) -> Tally {
     let mut least = faults.shortfall([]);
     for (first, (_, column)) in columns.iter().enumerate() {
         let candidate = &column[number];
@@ -34,7 +34,7 @@ pub(crate) fn tally(faults: Faults, columns: &[(usize, &[Fingerprint])], number:
 }
 
 /// Hashes a write, if it is the one of `key` that has the `agreed` fingerprint.
-pub(crate) fn matches(key: Key, write: &Write, agreed: Fingerprint) -> Option<HashedWrite> {
+pub fn matches(key: Key, write: &Write, agreed: Fingerprint) -> Option<HashedWrite> {
     let write = write.is_well_formed().then(|| HashedWrite::new(key, write.clone()))?;
     (write.rank().fingerprint == agreed).then_some(write)
 }

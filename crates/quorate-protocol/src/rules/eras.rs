@@ -120,13 +120,13 @@ impl Eras {
     ///
     /// Once it does not, its earlier signatures count even if its credential has ended. The era that voids it can't
     /// be completed until each of its writes is decided.
-    pub(crate) fn still_allow(&self, signer: &PublicKey) -> bool {
+    pub fn still_allow(&self, signer: &PublicKey) -> bool {
         self.charter.allows(signer, self.latest())
     }
 
     /// Whether honest members may have taken writes at `ballot` under an older charter, since a restore or a
     /// salvage had erased this one.
-    pub(crate) fn may_have_lacked_charter(&self, ballot: Ballot) -> bool {
+    pub fn may_have_lacked_charter(&self, ballot: Ballot) -> bool {
         self.admit(ballot) && ballot.form == Form::Write && Some(ballot.era) <= self.last_recovery()
     }
 
@@ -136,14 +136,14 @@ impl Eras {
     }
 
     /// Whether anybody's signature counts at `ballot`.
-    pub(crate) fn admit(&self, ballot: Ballot) -> bool {
+    pub fn admit(&self, ballot: Ballot) -> bool {
         // A restore or a salvage may have undone the rotation that left those records behind.
         let is_void = self.is_left_behind(ballot) && self.recoveries.is_empty();
         ballot.era <= self.latest() && !is_void
     }
 
     /// Whether a rotation before 0.4.0 has voided the records at `ballot`.
-    pub(crate) fn is_left_behind(&self, ballot: Ballot) -> bool {
+    pub fn is_left_behind(&self, ballot: Ballot) -> bool {
         ballot.form == Form::Record && ballot.era < self.charter.records_from
     }
 

@@ -15,8 +15,8 @@
 //! | [`columns`] | Whether a quorum's columns agree on a key | |
 //! | [`clock`] | Whether a key's deadline has passed | |
 
-pub(crate) mod clock;
-pub(crate) mod columns;
+pub mod clock;
+pub mod columns;
 pub mod endorse;
 pub mod eras;
 pub mod lineage;

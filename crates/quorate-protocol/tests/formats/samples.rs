@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_protocol::audit::Testimony;
 use quorate_protocol::certificate::{Certificate, RecordCertificate, Vote, VoteRoot, batch_leaf};
 use quorate_protocol::credential::{Admission, Credential, Grant, Revocation, Role};
-use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement};
+use quorate_protocol::crypto::{Cluster, Digest, SecretKey, Signed, Statement, Verified};
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::batch::{BatchRoot, HashedBatch, Held};
@@ -21,7 +21,6 @@ use quorate_protocol::map::{Draft, Epoch, Layout, Map, MapBody, Node, NodeId, Ph
 use quorate_protocol::merkle::Tree;
 use quorate_protocol::quota::{Order, Terms};
 use quorate_protocol::record::{Id, Key, Namespace, Proof, Record, Stamp, Version};
-use quorate_protocol::replica::acceptor::CheckedBatch;
 
 pub const NAMESPACE: Namespace = Namespace([7; 8]);
 /// In group 0.
@@ -95,7 +94,7 @@ fn old_tree() -> Tree {
 }
 
 /// A write of [`KEY`] that has every field, and one of another key that has none to spare.
-pub fn batch() -> CheckedBatch {
+pub fn batch() -> Arc<Verified<HashedBatch>> {
     let bare = Header { ballot: BALLOT, ..Header::default() };
     let (inherited_origin, discard) = (Some(BASE.into()), Some(DiscardTime(9)));
     let full = Header {

@@ -86,7 +86,7 @@ fn a_marker_inside_the_store_is_refused_however_its_path_is_spelled() {
 #[test]
 fn no_setting_lets_a_commit_outgrow_the_store() {
     let largest = Tuning { max_staged_bytes: 64 << 30, ..Tuning::default() };
-    let limit = quorate_protocol::replica::Tuning::from(largest).max_staged_bytes;
+    let limit = quorate_member::Tuning::from(largest).max_staged_bytes;
     assert!(2 * limit + MAX_FRAME <= quorate_store::MAX_COMMIT_BYTES);
 }
 

@@ -9,10 +9,10 @@ use std::borrow::Cow;
 use std::io;
 
 use borsh::BorshDeserialize;
+use quorate_member::IdentityNote;
 use quorate_protocol::crypto::PublicKey;
 use quorate_protocol::formats::write::Header;
 use quorate_protocol::record::{Fingerprint, Height, Id, Key, Namespace, Version};
-use quorate_protocol::replica::IdentityNote;
 use quorate_protocol::storage::{Position, RecordRef};
 use smallvec::SmallVec;
 

@@ -4,11 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use borsh::BorshSerialize;
+use quorate_member::{Config, Disk, Marker, Replica};
 use quorate_protocol::crypto::{Cluster, SecretKey, Signed, encode};
 use quorate_protocol::incarnation::{Condition, Incarnation};
 use quorate_protocol::map::{Map, Node, NodeId, SlotSet};
 use quorate_protocol::placement::first_map;
-use quorate_protocol::replica::{Config, Disk, Marker, Replica};
 use quorate_protocol::storage::Position;
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Cursor;

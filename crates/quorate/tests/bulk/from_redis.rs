@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use quorate_client::collections::Data;
-use quorate_protocol::replica::{self, Event, Machine};
+use quorate_member::{Event, Machine};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::Request;
 use quorate_replica::Replica;
@@ -176,7 +176,7 @@ impl Meddler for Disturbs {
         replica.handle(now, event);
     }
 
-    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<replica::Output>) {
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<quorate_member::Output>) {
         replica.poll(now, outputs);
     }
 }

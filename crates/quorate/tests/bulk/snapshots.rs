@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use quorate_client::{Client, Content, Declared, Id};
+use quorate_member::{Event, Machine, Output as Action};
 use quorate_protocol::record::Fingerprint;
-use quorate_protocol::replica::{Event, Machine, Output as Action};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Refusal, Reply, Request};
 use quorate_replica::Replica;
@@ -41,7 +41,7 @@ impl Meddler for Unheld {
 struct Liar {
     unheld: Unheld,
     hides: bool,
-    has_ended: Vec<quorate_protocol::replica::SessionId>,
+    has_ended: Vec<quorate_member::SessionId>,
 }
 
 impl Meddler for Liar {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use quorate_client::Options;
 use quorate_client::rotation::Rotator;
+use quorate_member::{Event, Machine, Output};
 use quorate_protocol::record::Id;
-use quorate_protocol::replica::{Event, Machine, Output};
 use quorate_protocol::time::Now;
 use quorate_protocol::wire::{Reply, Request};
 use quorate_replica::Replica;

@@ -8,15 +8,15 @@ use std::task::Poll;
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, try_join_all};
-use quorate_protocol::composite::{
+use quorate_engine::composite::{
     Answer, Call, Declared, Keep, Mode, Provenance, Seen, Transaction, Update,
 };
+use quorate_engine::envelope::Content;
+use quorate_engine::error::{Error, Reason};
+use quorate_engine::transactions::id::TransactionId;
 use quorate_protocol::crypto::encode;
-use quorate_protocol::envelope::Content;
-use quorate_protocol::error::{Error, Reason};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;
-use quorate_protocol::transactions::id::TransactionId;
 use rand::seq::SliceRandom;
 
 use super::Teller;

@@ -1,7 +1,7 @@
 //! The bank's part in a run of the whole cluster.
 
-use quorate_protocol::client::CLOCK_TOLERANCE;
-use quorate_protocol::error::{Error, ErrorKind};
+use quorate_engine::client::CLOCK_TOLERANCE;
+use quorate_engine::error::{Error, ErrorKind};
 use quorate_protocol::record::Key;
 use quorate_protocol::time::{MILLISECOND, Micros};
 use quorate_protocol::wire::Request;

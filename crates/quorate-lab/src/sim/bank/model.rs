@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_protocol::client::{Cause, Failure, Output, Success, Times, Token};
-use quorate_protocol::composite::Executor;
-use quorate_protocol::envelope::Space;
+use quorate_engine::client::{Cause, Failure, Output, Success, Times, Token};
+use quorate_engine::composite::Executor;
+use quorate_engine::envelope::Space;
+use quorate_engine::transactions::status::Status;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
-use quorate_protocol::transactions::status::Status;
 use rand::RngExt;
 
 use super::registers::{self, Progress, Registers, Step, Writer};
@@ -349,10 +349,10 @@ impl Model {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::transactions::status::{Serial, State};
+    use quorate_engine::transactions::status::{Serial, State};
 
-    use quorate_protocol::composite::PATIENCE;
-    use quorate_protocol::transactions::version::Body;
+    use quorate_engine::composite::PATIENCE;
+    use quorate_engine::transactions::version::Body;
 
     use super::*;
 

@@ -6,17 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorate_protocol::certificate::Certificate;
-use quorate_protocol::client::{
+use quorate_engine::client::{
     Cause, Decision, Failure, Found, Growth, Operation, Source, Success, Times, Turn, Write,
 };
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::{Ballot, Era, Rank};
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::formats::write::{self, HashedWrite, Header};
 use quorate_protocol::record::{Id, Key, Namespace};
 use quorate_protocol::register::{Parent, Purpose};
 use quorate_protocol::time::{Micros, Now, SECOND};
-use quorate_protocol::transactions::plaintext::Plaintext;
 use quorate_protocol::wire::Refusal;
 
 /// How long a client keeps a promise.

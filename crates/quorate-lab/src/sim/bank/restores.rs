@@ -6,12 +6,12 @@
 //! lacks its entry.
 
 use bytes::Bytes;
-use quorate_protocol::envelope::Space;
+use quorate_engine::envelope::Space;
+use quorate_engine::transactions::plaintext::Plaintext;
+use quorate_engine::transactions::status::{AttemptId, State, Status};
+use quorate_engine::transactions::version::{Body, Version};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::record::{Key, Namespace};
-use quorate_protocol::transactions::plaintext::Plaintext;
-use quorate_protocol::transactions::status::{AttemptId, State, Status};
-use quorate_protocol::transactions::version::{Body, Version};
 
 use super::calls::number;
 use super::{Bank, id_of};

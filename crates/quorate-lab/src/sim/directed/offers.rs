@@ -2,7 +2,7 @@
 //!
 //! In most, replicas' own offers get lost for a while, and the schedule makes them in their place.
 
-use quorate_protocol::client::Event;
+use quorate_engine::client::Event;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::map::NodeId;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};

@@ -1,11 +1,11 @@
 //! Directed schedules for stalls that only one seed in many thousands reaches.
 
+use quorate_member::stored_ledgers;
 use quorate_protocol::fact::Fact;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::era::Charter;
 use quorate_protocol::map::GroupId;
 use quorate_protocol::placement;
-use quorate_protocol::replica::stored_ledgers;
 use quorate_protocol::storage::Storage;
 use quorate_protocol::time::{MILLISECOND, SECOND};
 use quorate_protocol::wire::Request;

@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use futures_channel::{mpsc, oneshot};
 use futures_util::future::{FutureExt, LocalBoxFuture};
-use quorate_protocol::composite::{self, Call, Listed, Lists, Runtime};
-use quorate_protocol::error::{Error, Reason};
+use quorate_engine::composite::{self, Call, Listed, Lists, Runtime};
+use quorate_engine::error::{Error, Reason};
 use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Micros;

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use quorate_member::stored_ledgers;
 use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::formats::ledger::Ledger;
 use quorate_protocol::formats::pass::Report;
 use quorate_protocol::map::NodeId;
-use quorate_protocol::replica::stored_ledgers;
 use quorate_protocol::storage::{Commit, Storage};
 use quorate_protocol::time::Micros;
 

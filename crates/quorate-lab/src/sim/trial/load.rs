@@ -1,6 +1,6 @@
 //! The operations that one client of a trial submits.
 
-use quorate_protocol::client::{Client, Operation, Token};
+use quorate_engine::client::{Client, Operation, Token};
 use quorate_protocol::crypto::{Digest, HashDomain};
 use quorate_protocol::record::Id;
 use quorate_protocol::time::{Micros, Now, SECOND};

@@ -1,8 +1,7 @@
 //! The course of a trial: start, preload, warm up and measure.
 
 use anyhow::ensure;
-use quorate_protocol::client::{Counters, Output};
-use quorate_protocol::replica;
+use quorate_engine::client::{Counters, Output};
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 use rand::RngExt;
 
@@ -67,7 +66,7 @@ fn plan(env: &mut Env, args: &Args) -> Plan {
         holds_passes: false,
         short_turns: false,
         amnesiac_liars: false,
-        replica: replica::Tuning::default(),
+        replica: quorate_member::Tuning::default(),
         ..Plan::quiet(env, FAULTS)
     }
 }

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Error, Version};
-use quorate_protocol::composite::MAX_BYTES;
+use quorate_engine::composite::MAX_BYTES;
 
 use crate::bulk::digest::{self, Digest};
 

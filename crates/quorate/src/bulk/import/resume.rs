@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_client::rotation::Era;
 use quorate_client::spooled::Whole;
 use quorate_client::{Client, Version};
-use quorate_protocol::client::CLOCK_TOLERANCE;
+use quorate_engine::client::CLOCK_TOLERANCE;
 use quorate_protocol::record::Id;
 use quorate_protocol::time::Now;
 

@@ -1,0 +1,187 @@
+//! Runs the functions of the operations that share one write, each on the last one's result.
+
+use super::super::plaintexts::Opened;
+use crate::client::context::{COPY_BYTES, Context};
+use crate::client::jobs::JobId;
+use crate::client::{
+    Cause, Cipher, Decision, Found, Growth, Replacement, Success, Times, Turn, Write,
+};
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::write::Flags;
+use quorate_protocol::register::{Parent, Purpose};
+use quorate_protocol::storage::{grows, size};
+use quorate_protocol::time::Micros;
+
+/// An operation that waits for a key's write, or takes part in it.
+pub(super) struct Entry {
+    pub(super) job: JobId,
+    /// Absent for a get.
+    pub(super) write: Option<Box<Write>>,
+    pub(super) growth: Growth,
+    /// Whether it is a get that makes an identity write even if it finds its key decided.
+    pub(super) must_write: bool,
+    /// Present if it may be held back for overload: when it came, and its size if that is known.
+    pub(super) arrival: Option<(Micros, usize)>,
+    /// What its function was last shown, and what it then did.
+    found: Found,
+    pub(super) wrote: Option<Purpose>,
+}
+
+impl Entry {
+    pub(super) fn is_left(&self) -> bool {
+        self.write.iter().flat_map(|write| &write.waiter).any(|it| it.strong_count() == 0)
+    }
+
+    pub(super) fn new(job: JobId, write: Option<Box<Write>>, growth: Growth) -> Self {
+        let (arrival, wrote) = Default::default();
+        Self { job, write, growth, must_write: false, arrival, found: Found::Unread, wrote }
+    }
+
+    /// Its result. `certificate` is that of the shared write, or of the one that absorbed it.
+    pub(super) fn success(
+        self,
+        certificate: Option<Box<Certificate>>,
+        is_absorbed: bool,
+    ) -> Success {
+        let certificate = certificate.filter(|_| is_absorbed || self.wrote.is_some());
+        let own = certificate.as_ref().filter(|_| !is_absorbed);
+        Success {
+            found: if let Found::Plaintext(it) = self.found { Some(it.into()) } else { None },
+            ballot: own.map(|it| it.subject().header.ballot),
+            certificate,
+            ..Success::default()
+        }
+    }
+}
+
+/// What a parent holds, and what else the functions are told.
+pub(super) struct Scene {
+    pub(super) parent: Parent,
+    pub(super) found: Found,
+    origin: Ballot,
+    pub(super) times: Option<Times>,
+    /// If the namespace is short of room: the bytes that are left, and why a write that needs more fails.
+    pub(super) shortage: Option<(u64, Cause)>,
+    /// When the first function had no answer. All count their holds from then, or a crowd would keep the key for long.
+    pub(super) held_since: Micros,
+}
+
+impl Scene {
+    pub(super) fn new(cx: &mut Context<impl Cipher>, mut parent: Parent) -> Result<Self, Cause> {
+        cx.check_has_key()?;
+        let origin = parent.write.as_ref().map(|it| it.header().origin()).unwrap_or_default();
+        let found = match parent.write.as_ref().map(|write| cx.open(write)) {
+            None if parent.missing_under.is_some() => Found::Absent,
+            None => Found::Unread,
+            Some(Ok(Opened::Plaintext(plaintext))) => Found::Plaintext(plaintext.into()),
+            Some(Ok(Opened::Placeholder(horizon))) => {
+                (parent.write, parent.missing_under) = (None, Some(horizon));
+                Found::Absent
+            }
+            Some(Err(_)) => Found::Rubbish,
+        };
+        Ok(Self { parent, found, origin, times: None, shortage: None, held_since: cx.now.steady })
+    }
+}
+
+/// What the functions come to.
+pub(super) enum Merged {
+    Keep,
+    Repeat,
+    Write(Replacement),
+    /// One has no answer, and may take until this time.
+    Pending(Micros),
+    NeedsTimes(JobId),
+}
+
+/// What it takes to replace `found`, beyond the bytes that are `left`.
+fn growth(found: &Found, new: &Replacement, overhead: usize, left: u64) -> Growth {
+    let [old, bytes] =
+        [found.bytes().map_or(0, <[u8]>::len), new.plaintext.len()].map(|it| size(it + overhead));
+    match found {
+        Found::Absent if bytes > left => Growth::Create,
+        _ if !new.adds_nothing && grows(old, bytes) && bytes - old > left => Growth::Enlarge,
+        _ => Growth::None,
+    }
+}
+
+/// Runs the functions in order. Those that can't share the write go to the front of `queue`.
+///
+/// It leaves out those whose deadlines have passed, since their callers may have given up. It fails those
+/// that would grow a full namespace, since a write that found no room would have an unknown outcome.
+pub(super) fn merge(
+    cx: &mut Context<impl Cipher>,
+    scene: &Scene,
+    entries: &mut Vec<Entry>,
+    queue: &mut Vec<Entry>,
+) -> Merged {
+    let now = cx.now.steady;
+    entries.retain(|entry| cx.jobs.has_time(entry.job, now));
+    let (mut found, mut result, mut copied) = (scene.found.clone(), Merged::Keep, 0);
+    let mut end = entries.len();
+    for (place, entry) in entries.iter_mut().enumerate() {
+        let Some(write) = &mut entry.write else {
+            result = if entry.must_write { Merged::Repeat } else { result };
+            continue;
+        };
+        entry.wrote = None;
+        if found == Found::Rubbish && !write.takes_rubbish {
+            cx.jobs.fail(entry.job, Cause::Undecryptable(scene.origin.era.0));
+            continue;
+        }
+        let Scene { parent, times, shortage, .. } = scene;
+        let is_merged = matches!(result, Merged::Write(_));
+        let origin = if is_merged { parent.ballot } else { scene.origin };
+        let turn = Turn {
+            parent,
+            found: &found,
+            origin,
+            is_merged,
+            times: *times,
+            is_full: shortage.is_some(),
+        };
+        let decision = if copied < COPY_BYTES { (write.function)(&turn) } else { Decision::Later };
+        entry.found = found.clone();
+        copied += found.bytes().map_or(0, <[u8]>::len);
+        match decision {
+            Decision::Later if place > 0 => {
+                end = place;
+                break;
+            }
+            Decision::Keep | Decision::Later => {}
+            Decision::NeedsTimes => return Merged::NeedsTimes(entry.job),
+            Decision::Pending => {
+                let until = scene.held_since.saturating_add(write.longest_hold);
+                if now < until {
+                    return Merged::Pending(until);
+                }
+            }
+            Decision::Repeat => {
+                entry.wrote = Some(Purpose::Housekeeping);
+                result = if is_merged { result } else { Merged::Repeat };
+            }
+            Decision::Write(new) => match shortage {
+                Some((left, cause))
+                    if growth(&found, &new, cx.cipher.overhead(), *left) > entry.growth =>
+                {
+                    cx.jobs.fail(entry.job, cause.clone())
+                }
+                _ => {
+                    (entry.wrote, found) =
+                        (Some(new.purpose), Found::Plaintext(new.plaintext.clone()));
+                    result = Merged::Write(follow(result, new));
+                }
+            },
+        }
+    }
+    queue.splice(..0, entries.drain(end..).map(|entry| Entry { found: Found::Unread, ..entry }));
+    result
+}
+
+/// A write is blind only if its first operation is, and has an effect if any has.
+fn follow(earlier: Merged, new: Replacement) -> Replacement {
+    let Merged::Write(earlier) = earlier else { return new };
+    let purpose = if earlier.purpose == Purpose::Effect { Purpose::Effect } else { new.purpose };
+    Replacement { flags: Flags { is_blind: earlier.flags.is_blind, ..new.flags }, purpose, ..new }
+}

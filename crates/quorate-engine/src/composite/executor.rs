@@ -1,0 +1,632 @@
+//! Runs composite operations beside a client, on its thread and by its clock.
+//!
+//! Work that must go on whether or not a caller polls it runs here: transactions, their cleanup, and
+//! the gets and updates that have met an intent. A driver calls the [`Executor`] around its client.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_channel::{mpsc, oneshot};
+use futures_util::future::{Either, LocalBoxFuture, select};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use rand::rngs::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
+
+use super::call::{Answer, Call};
+use super::calls::{self, Calls, Ended, Permit};
+use super::read;
+use super::transaction::{Consent, Transactions};
+use super::write::Writer;
+use crate::client::{Cause, Operation, Output, Success, Token};
+use crate::envelope::Space;
+use crate::error::{Error, Reason};
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::{GroupId, Layout};
+use quorate_protocol::record::Id;
+use quorate_protocol::table::SerialTable;
+use quorate_protocol::time::{Micros, Now};
+use quorate_protocol::wire::Request;
+
+/// Set in the tokens of the tasks' own operations. A driver's tokens must have it clear.
+const OWN: Token = 1 << 31;
+
+/// Gives the id of a name in a space.
+pub type Namer = Arc<dyn Fn(Space, &[u8]) -> Id + Send + Sync>;
+
+/// Takes so many bytes for a transaction on the key of this name, until its result is dropped, or
+/// gives `None` if it has no room.
+pub type Budget = Arc<dyn Fn(&[u8], usize) -> Option<Box<dyn Send>> + Send + Sync>;
+
+type Job = Box<dyn FnOnce(&Handle) + Send>;
+
+/// What an executor is made from. Unlike the executor, it can move to another thread.
+pub struct Setup {
+    /// Gives the ids of names.
+    pub namer: Namer,
+    /// Whether the client's credential is a writer's.
+    pub may_write: bool,
+    /// Seeds the ids of transactions. It must never be reused.
+    pub seed: [u8; 32],
+    /// The least time that others must leave a transaction before they abort it.
+    pub patience: Micros,
+    /// Makes the driver poll soon. Any thread may call it.
+    pub notify: Box<dyn Fn() + Send + Sync>,
+    /// The other end of the [`Spawner`].
+    pub jobs: Jobs,
+}
+
+/// Starts tasks on an executor, from any thread.
+#[derive(Clone)]
+pub struct Spawner {
+    jobs: mpsc::UnboundedSender<Job>,
+    budget: Option<Budget>,
+    max_held: usize,
+    max_written: Option<usize>,
+    pub(super) consent: Option<Consent>,
+    has_priority: bool,
+    is_divisible: bool,
+}
+
+/// The tasks that a [`Spawner`] has sent.
+pub struct Jobs(mpsc::UnboundedReceiver<Job>);
+
+impl Spawner {
+    /// Makes both ends.
+    pub fn new() -> (Self, Jobs) {
+        let (sender, receiver) = mpsc::unbounded();
+        (
+            Self {
+                jobs: sender,
+                budget: None,
+                max_held: usize::MAX,
+                max_written: None,
+                consent: None,
+                has_priority: false,
+                is_divisible: false,
+            },
+            Jobs(receiver),
+        )
+    }
+
+    /// The same, whose transactions count against `budget` until they end.
+    #[must_use]
+    pub fn within(self, budget: Budget) -> Self {
+        Self { budget: Some(budget), ..self }
+    }
+
+    /// The same, whose transactions and snapshots fail if their keys hold more than `bytes` together.
+    #[must_use]
+    pub fn holding_at_most(self, bytes: usize) -> Self {
+        Self { max_held: bytes, ..self }
+    }
+
+    /// The same, whose declared transactions may write so many `bytes`, in place of the usual limit.
+    #[must_use]
+    pub fn writing_at_most(self, bytes: Option<usize>) -> Self {
+        Self { max_written: bytes, ..self }
+    }
+
+    /// The same, whose declared transactions write only with `consent`, if that is given.
+    #[must_use]
+    pub fn needing(self, consent: Option<Consent>) -> Self {
+        Self { consent, ..self }
+    }
+
+    /// The same, whose transactions pass those that wait if they `have_priority`. That is for the few without
+    /// which the others can't go on.
+    #[must_use]
+    pub fn with_priority(self, have_priority: bool) -> Self {
+        Self { has_priority: have_priority, ..self }
+    }
+
+    /// The same, whose transactions hear of a refusal at once if they `are_divisible`, since their callers need
+    /// the time to try smaller ones.
+    #[must_use]
+    pub fn divisible(self, are_divisible: bool) -> Self {
+        Self { is_divisible: are_divisible, ..self }
+    }
+
+    /// Waits for `room`, and fails as overloaded at `deadline`.
+    pub fn wait_for_room<T: Send + 'static>(
+        &self,
+        deadline: Micros,
+        room: impl Future<Output = T> + Send + 'static,
+    ) -> Spawned<T> {
+        self.run((deadline, Error::NotApplied), async move |handle| {
+            match select(handle.sleep_until(deadline), pin!(room)).await {
+                Either::Left(_) => Err(Cause::Overloaded.into()),
+                Either::Right((room, _)) => Ok(room),
+            }
+        })
+    }
+
+    /// Starts a transaction whose arguments have `bytes`, if the budget has room for one on `name`.
+    pub(super) fn run_charged<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
+        &self,
+        (deadline, name, bytes): (Micros, Vec<u8>, usize),
+        task: impl FnOnce(Handle) -> F + Send + 'static,
+    ) -> Spawned<T> {
+        let charge =
+            self.budget.as_ref().map(|budget| budget(&name, bytes).ok_or(Cause::Overloaded));
+        let charge = charge.transpose();
+        let task = charge.is_ok().then_some(task);
+        self.run((deadline, Error::OutcomeUnknown), async move |handle| {
+            let _charge = charge?;
+            task.expect("it has been charged for")(handle).await
+        })
+    }
+
+    /// Runs a future that makes calls of its own, whether or not its result is awaited.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = Result<T, Error>> + Send + 'static,
+    ) -> Spawned<T> {
+        self.run((Micros::MAX, Error::OutcomeUnknown), |_| task)
+    }
+
+    /// Starts a task at once, with a deadline on the steady clock. Dropping the future cancels nothing.
+    /// If the executor is dropped first, the task fails with `stopped`.
+    pub(super) fn run<T: Send + 'static, F: Future<Output = Result<T, Error>> + 'static>(
+        &self,
+        (deadline, stopped): (Micros, fn(Reason) -> Error),
+        task: impl FnOnce(Handle) -> F + Send + 'static,
+    ) -> Spawned<T> {
+        let ((sender, receiver), &Self { max_held, max_written, has_priority, is_divisible, .. }) =
+            (oneshot::channel(), self);
+        let sent = self.jobs.unbounded_send(Box::new(move |handle| {
+            let own = Handle {
+                max_held,
+                max_written,
+                has_priority,
+                is_divisible,
+                ..handle.until(deadline)
+            };
+            handle.spawn(task(own).map(|result| _ = sender.send(result)));
+        }));
+        Spawned { receiver, stopped: if sent.is_ok() { stopped } else { Error::NotApplied } }
+    }
+}
+
+/// A composite operation that is already under way. Dropping it discards the result and nothing else.
+#[must_use = "only the result says whether the operation took effect"]
+pub struct Spawned<T> {
+    receiver: oneshot::Receiver<Result<T, Error>>,
+    stopped: fn(Reason) -> Error,
+}
+
+impl<T> Future for Spawned<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let ended = self.receiver.poll_unpin(context);
+        ended.map(|result| result.unwrap_or_else(|_| Err((self.stopped)(Reason::Stopped))))
+    }
+}
+
+struct Signal {
+    is_woken: AtomicBool,
+    is_polling: AtomicBool,
+    notify: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        if !self.is_woken.swap(true, SeqCst) && !self.is_polling.load(SeqCst) {
+            (self.notify)();
+        }
+    }
+}
+
+/// Who waits for an operation's result.
+enum Waiter {
+    Task(oneshot::Sender<Ended>, Option<Permit>),
+    Get(Id, Timing),
+    Update(Writer),
+    Plain,
+}
+
+/// When a call began, and how long it may take.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    pub(super) began: Now,
+    timeout: Micros,
+    /// How far a line that moves may put off its deadline.
+    latest: Micros,
+}
+
+impl Timing {
+    /// A handle for the rest of the call, whose wait in a line has just ended.
+    pub(super) fn resumed(self, handle: &Handle) -> Handle {
+        handle.until(self.latest.min(handle.now().steady + self.timeout)).patient_until(self.latest)
+    }
+}
+
+/// The tasks of one client.
+pub struct Executor {
+    handle: Handle,
+    jobs: Jobs,
+    /// The updates that have met an intent.
+    blocked: mpsc::UnboundedReceiver<Writer>,
+    tasks: FuturesUnordered<LocalBoxFuture<'static, ()>>,
+    waiters: SerialTable<Waiter>,
+    calls_made: u32,
+    signal: Arc<Signal>,
+}
+
+struct Shared {
+    namer: Namer,
+    may_write: bool,
+    now: Cell<Now>,
+    rng: RefCell<ChaCha12Rng>,
+    transactions: RefCell<Transactions>,
+    /// What the tasks have asked for since the executor last looked.
+    spawned: RefCell<Vec<LocalBoxFuture<'static, ()>>>,
+    calls: RefCell<Calls>,
+    blocked: mpsc::UnboundedSender<Writer>,
+    answers: RefCell<Vec<(Token, Result<Answer, Error>)>>,
+    /// By their times, and then by the order in which they were made.
+    timers: RefCell<BTreeMap<(Micros, u64), Waker>>,
+    timers_made: Cell<u64>,
+}
+
+impl Executor {
+    /// An executor with no tasks.
+    pub fn new(Setup { namer, may_write, seed, patience, notify, jobs }: Setup) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let (now, spawned, answers, timers, timers_made) = Default::default();
+        let (sender, blocked) = mpsc::unbounded();
+        let shared = Rc::new(Shared {
+            namer,
+            may_write,
+            now,
+            transactions: RefCell::new(Transactions::new(rng.next_u64(), patience)),
+            rng: RefCell::new(rng),
+            spawned,
+            calls: RefCell::new(Calls::new()),
+            blocked: sender,
+            answers,
+            timers,
+            timers_made,
+        });
+        Self {
+            handle: Handle {
+                shared,
+                deadline: 0,
+                latest: 0,
+                max_held: usize::MAX,
+                max_written: None,
+                is_admitted: false,
+                has_priority: false,
+                is_divisible: false,
+            },
+            jobs,
+            blocked,
+            tasks: FuturesUnordered::new(),
+            waiters: SerialTable::default(),
+            calls_made: 0,
+            signal: Arc::new(Signal { is_woken: true.into(), is_polling: false.into(), notify }),
+        }
+    }
+
+    /// Fits the tasks' window to their client. Later maps are taken from the client's outputs.
+    pub fn fit_to(&mut self, layout: &Layout, max_in_flight: usize) {
+        let mut calls = self.handle.shared.calls.borrow_mut();
+        calls.set_layout(layout);
+        calls.set_limit(max_in_flight);
+    }
+
+    /// Begins a call. The driver must submit the operation that this gives, with the same token.
+    #[must_use]
+    pub fn begin(
+        &mut self,
+        now: Now,
+        token: Token,
+        id: Id,
+        call: Call,
+        deadlines: &RangeInclusive<Micros>,
+    ) -> Operation {
+        debug_assert_eq!(token & OWN, 0);
+        let (deadline, latest) = (*deadlines.start(), *deadlines.end());
+        let timing = Timing { began: now, timeout: deadline.saturating_sub(now.steady), latest };
+        let (operation, waiter) = match call {
+            Call::Get => (Operation::Get, Waiter::Get(id, Timing { latest: deadline, ..timing })),
+            Call::Update(update) => {
+                let writer = Writer::new(&self.handle, id, update, timing);
+                (writer.operation(), Waiter::Update(writer))
+            }
+            Call::Plain(operation) => (operation, Waiter::Plain),
+        };
+        self.waiters.insert(token, waiter);
+        operation
+    }
+
+    /// Runs the tasks, and passes `submit` the operations that they start, each with its deadlines. Call
+    /// it before each poll of the client.
+    pub fn run(
+        &mut self,
+        now: Now,
+        mut submit: impl FnMut(Token, Id, Operation, RangeInclusive<Micros>),
+    ) {
+        self.signal.is_polling.store(true, SeqCst);
+        self.handle.shared.now.set(now);
+        self.run_tasks();
+        let calls = self.handle.shared.calls.borrow_mut().take(now.steady);
+        for (calls::Call { id, operation, deadline, latest, caller, .. }, permit) in calls {
+            self.calls_made = self.calls_made.wrapping_add(1);
+            let token = Token::from(self.calls_made) << 32 | OWN | Token::from(self.calls_made);
+            self.waiters.insert(token, Waiter::Task(caller, permit));
+            submit(token, id, operation, deadline..=latest);
+        }
+    }
+
+    /// Takes the results of its calls and tasks out of the client's outputs. `saved` is shown their
+    /// certificates. Call it after each poll.
+    pub fn sift(&mut self, outputs: &mut Vec<Output>, mut saved: impl FnMut(&Certificate)) {
+        outputs.retain_mut(|output| {
+            match output {
+                Output::NewMap(map) => {
+                    self.handle.shared.calls.borrow_mut().set_layout(&map.layout)
+                }
+                Output::NewEras(eras) => self.handle.with(|it| it.learn_eras(eras)),
+                Output::Rival(id) => {
+                    self.handle.with(|it| it.rivals.report(*id));
+                    return false;
+                }
+                // Restored servers answer before any era says so, but only on new sessions.
+                Output::Send(_, Request::Hello { .. }) => self.handle.with(|it| it.forget_copies()),
+                _ => {}
+            }
+            let Output::Done(token, result) = output else { return true };
+            let Some(waiter) = self.waiters.remove(token) else { return true };
+            result.iter().flat_map(|success| success.certificate.as_deref()).for_each(&mut saved);
+            self.end(*token, waiter, std::mem::replace(result, Ok(Success::default())));
+            false
+        });
+        self.signal.is_polling.store(false, SeqCst);
+    }
+
+    fn end(&mut self, token: Token, waiter: Waiter, ended: Ended) {
+        let Handle { shared, .. } = &self.handle;
+        let answer = match waiter {
+            Waiter::Task(sender, permit) => {
+                permit.into_iter().for_each(|it| shared.calls.borrow_mut().ended(it, &ended));
+                _ = sender.send(ended);
+                return;
+            }
+            Waiter::Get(id, timing) => match ended.map(read::conclude) {
+                Ok(Ok(answer)) => answer,
+                Ok(Err(first)) => {
+                    return self
+                        .go_on(token, read::go_on(timing.resumed(&self.handle), id, *first));
+                }
+                Err(failure) => Err(failure.into()),
+            },
+            Waiter::Update(writer) => match writer.conclude(ended) {
+                Some(answer) => answer,
+                None => return self.go_on(token, writer.go_on(self.handle.clone())),
+            },
+            Waiter::Plain => ended.map(Answer::from).map_err(Error::from),
+        };
+        shared.answers.borrow_mut().push((token, answer));
+    }
+
+    fn go_on(&self, token: Token, call: impl Future<Output = Result<Answer, Error>> + 'static) {
+        let shared = self.handle.shared.clone();
+        self.handle
+            .spawn(call.map(move |answer| shared.answers.borrow_mut().push((token, answer))));
+        self.signal.is_woken.store(true, SeqCst);
+    }
+
+    /// The calls that have ended since it was last asked.
+    pub fn answers(&mut self) -> Vec<(Token, Result<Answer, Error>)> {
+        self.handle.shared.answers.take()
+    }
+
+    fn run_tasks(&mut self) {
+        let shared = &self.handle.shared;
+        let is_due = |&(time, _): &(Micros, u64)| time <= shared.now.get().steady;
+        while let Some(timer) = shared.timers.borrow_mut().first_entry().filter(|t| is_due(t.key()))
+        {
+            timer.remove().wake();
+        }
+        if !self.signal.is_woken.swap(false, SeqCst) {
+            return;
+        }
+        let waker = Waker::from(self.signal.clone());
+        let context = &mut Context::from_waker(&waker);
+        while let Poll::Ready(Some(writer)) = self.blocked.poll_next_unpin(context) {
+            self.handle.spawn(writer.unblock(self.handle.clone()));
+        }
+        // The set stops after any two tasks that wake themselves, as each wait for several calls does once.
+        for polls in 0.. {
+            // A task may have sent one.
+            while let Poll::Ready(Some(job)) = self.jobs.0.poll_next_unpin(context) {
+                job(&self.handle);
+            }
+            self.tasks.extend(shared.spawned.take());
+            while let Poll::Ready(Some(())) = self.tasks.poll_next_unpin(context) {}
+            let is_woken = polls < self.tasks.len() && self.signal.is_woken.swap(false, SeqCst);
+            if !is_woken && shared.spawned.borrow().is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// When to poll for the tasks' sake, on the steady clock. The client has a time of its own.
+    pub fn next_wake(&self) -> Option<Micros> {
+        let Shared { timers, calls, .. } = &*self.handle.shared;
+        let timer = timers.borrow().first_key_value().map(|(key, _)| key.0);
+        let woken = self.signal.is_woken.load(SeqCst).then_some(0);
+        [woken, timer, calls.borrow().next_wake()].into_iter().flatten().min()
+    }
+
+    /// Whether every task has ended.
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+            && self.handle.shared.calls.borrow().is_empty()
+            && !self.signal.is_woken.load(SeqCst)
+    }
+}
+
+impl Drop for Executor {
+    fn drop(&mut self) {
+        // These tasks hold handles, and so would keep themselves alive.
+        drop(self.handle.shared.spawned.take());
+    }
+}
+
+/// What a task may do, and the time by which its operations must end.
+#[derive(Clone)]
+pub(super) struct Handle {
+    shared: Rc<Shared>,
+    pub(super) deadline: Micros,
+    latest: Micros,
+    /// How many bytes the keys of its transaction or snapshot may hold.
+    pub(super) max_held: usize,
+    /// Replaces the usual limit on what its declared transaction writes.
+    pub(super) max_written: Option<usize>,
+    is_admitted: bool,
+    /// Whether its transaction passes those that wait.
+    pub(super) has_priority: bool,
+    /// Whether its caller tries a smaller transaction after a refusal.
+    pub(super) is_divisible: bool,
+}
+
+impl Handle {
+    /// The same, with another deadline.
+    pub(super) fn until(&self, deadline: Micros) -> Self {
+        Self { deadline, latest: deadline, ..self.clone() }
+    }
+
+    /// The same, whose operations the client neither holds back nor refuses if they `are_admitted`.
+    pub(super) fn admitting(&self, are_admitted: bool) -> Self {
+        Self { is_admitted: are_admitted, ..self.clone() }
+    }
+
+    pub(super) fn without_priority(self) -> Self {
+        Self { has_priority: false, ..self }
+    }
+
+    /// The same, for updates that may wait until `latest` in a line that moves.
+    pub(super) fn patient_until(self, latest: Micros) -> Self {
+        Self { latest, ..self }
+    }
+
+    /// Starts an operation on the record as it is, once the window has room. Dropping the future
+    /// cancels no write.
+    pub(super) fn start(
+        &self,
+        id: Id,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Success, Error>> + use<> {
+        let (caller, receiver) = oneshot::channel();
+        self.shared.calls.borrow_mut().push(calls::Call {
+            id,
+            operation,
+            deadline: self.deadline,
+            latest: self.latest,
+            is_admitted: self.is_admitted,
+            caller,
+        });
+        receiver.map(|ended| Ok(ended.expect("the executor outlives its tasks")?))
+    }
+
+    pub(super) fn spawn(&self, task: impl Future<Output = ()> + 'static) {
+        self.shared.spawned.borrow_mut().push(task.boxed_local());
+    }
+
+    /// Waits until this time on the steady clock.
+    pub(super) fn sleep_until(&self, time: Micros) -> Sleep {
+        let number = self.shared.timers_made.replace(self.shared.timers_made.get() + 1);
+        Sleep { shared: self.shared.clone(), key: (time, number) }
+    }
+
+    /// Waits before another try at a key that a transaction holds, unless the deadline comes first.
+    pub(super) async fn pause(&self, duration: Micros) -> Result<(), Error> {
+        let end = self.now().steady + duration.max(1);
+        self.sleep_until(end.min(self.deadline)).await;
+        if self.now().steady < self.deadline { Ok(()) } else { Err(Cause::Locked.into()) }
+    }
+
+    pub(super) fn now(&self) -> Now {
+        self.shared.now.get()
+    }
+
+    pub(super) fn random(&self) -> u64 {
+        self.shared.rng.borrow_mut().next_u64()
+    }
+
+    pub(super) fn id(&self, space: Space, name: &[u8]) -> Id {
+        (self.shared.namer)(space, name)
+    }
+
+    pub(super) fn group_of(&self, id: &Id) -> GroupId {
+        self.shared.calls.borrow().group_of(id)
+    }
+
+    pub(super) fn groups(&self) -> usize {
+        self.shared.calls.borrow().groups()
+    }
+
+    pub(super) fn is_congested(&self, id: &Id, more: usize) -> bool {
+        self.shared.calls.borrow().is_congested(id, more)
+    }
+
+    /// Where an update that meets an intent says so.
+    pub(super) fn blocked(&self) -> mpsc::UnboundedSender<Writer> {
+        self.shared.blocked.clone()
+    }
+
+    pub(super) fn may_write(&self) -> bool {
+        self.shared.may_write
+    }
+
+    /// Gives `action` what the client's transactions share.
+    pub(super) fn with<T>(&self, action: impl FnOnce(&mut Transactions) -> T) -> T {
+        action(&mut self.shared.transactions.borrow_mut())
+    }
+}
+
+/// A timer. Dropping it cancels it.
+pub(super) struct Sleep {
+    shared: Rc<Shared>,
+    key: (Micros, u64),
+}
+
+impl Future for Sleep {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        if self.key.0 <= self.shared.now.get().steady {
+            return Poll::Ready(());
+        }
+        self.shared.timers.borrow_mut().insert(self.key, context.waker().clone());
+        Poll::Pending
+    }
+}
+
+impl Drop for Sleep {
+    fn drop(&mut self) {
+        self.shared.timers.borrow_mut().remove(&self.key);
+    }
+}
+
+/// Runs futures together, and gives their outputs in order. The first error drops the others.
+pub(super) async fn all<T, E>(
+    futures: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
+) -> Result<Vec<T>, E> {
+    let numbered = futures.into_iter().enumerate().map(|(index, it)| it.map(move |it| (index, it)));
+    let mut running = FuturesUnordered::from_iter(numbered);
+    let mut outputs = Vec::from_iter((0..running.len()).map(|_| None));
+    while let Some((index, output)) = running.next().await {
+        outputs[index] = Some(output?);
+    }
+    Ok(outputs.into_iter().flatten().collect())
+}

@@ -1,0 +1,165 @@
+//! Lets only so many of a client's transactions begin as the cluster can finish in time.
+//!
+//! Each takes a *place* for each of its keys, until it ends. The others wait in order with no entry or
+//! promise, and are refused once they could no longer finish.
+
+use std::collections::VecDeque;
+
+use futures_channel::oneshot;
+use futures_util::future::{Either, select};
+
+use super::Commitment;
+use crate::client::Cause;
+use crate::composite::executor::Handle;
+use crate::error::Error;
+use quorate_protocol::time::Micros;
+
+/// How many places there are at least, at first, and at most.
+const MIN_PLACES: usize = 512;
+const FIRST_PLACES: usize = 2048;
+const MAX_PLACES: usize = 1 << 15;
+
+/// When a transaction was submitted, and when it must end.
+#[derive(Clone, Copy)]
+pub(super) struct Term {
+    pub(super) began: Micros,
+    pub(super) deadline: Micros,
+}
+
+struct Waiter {
+    places: usize,
+    term: Term,
+    commitment: Commitment,
+    /// Dropping it refuses the transaction.
+    admitted: oneshot::Sender<()>,
+}
+
+pub(super) struct Admission {
+    places: usize,
+    taken: usize,
+    queue: VecDeque<Waiter>,
+    /// The time from an attempt's intents to its commit, in which it waits for nothing but the cluster:
+    /// with no load, and lately.
+    unloaded: Micros,
+    usual: Micros,
+    /// How much longer than twice the unloaded time that may take.
+    slack: Micros,
+}
+
+impl Admission {
+    pub(super) fn new(slack: Micros) -> Self {
+        let (taken, queue, usual) = Default::default();
+        Self { places: FIRST_PLACES, taken, queue, unloaded: Micros::MAX, usual, slack }
+    }
+
+    /// Whether a transaction has waited so long that it might be cut off in its commit.
+    pub(super) fn is_too_late(&self, term: Term, now: Micros) -> bool {
+        self.lacks(1, term, now)
+    }
+
+    /// Whether it has less left than so many `times` what it needs.
+    fn lacks(&self, times: u64, Term { began, deadline }: Term, now: Micros) -> bool {
+        let timeout = deadline.saturating_sub(began);
+        let most = if self.is_slow(self.usual) { timeout - timeout / 8 } else { timeout / 2 };
+        deadline.saturating_sub(now) < (times * (timeout / 8 + 3 * self.usual)).min(most)
+    }
+
+    fn is_slow(&self, duration: Micros) -> bool {
+        duration.saturating_sub(self.slack) / 2 > self.unloaded
+    }
+
+    /// Whether so little runs that it can't be what slows an attempt.
+    pub(super) fn is_unloaded(&self) -> bool {
+        self.taken <= MIN_PLACES / 8
+    }
+
+    /// Notes the time from an attempt's intents to its end. Its members had so many `places`, so there are
+    /// twice or half as many once all have been used.
+    pub(super) fn time(
+        &mut self,
+        places: usize,
+        duration: Micros,
+        (was_unloaded, may_grow): (bool, bool),
+    ) {
+        // An attempt that spans a stall, or a pause of this process, says little of the next.
+        let sample = duration.min(2 * self.usual + 4 * self.slack);
+        self.usual = if self.usual == 0 { duration } else { (7 * self.usual + sample) / 8 };
+        let is_unloaded = was_unloaded && self.is_unloaded();
+        self.unloaded = if is_unloaded { duration } else { self.unloaded.min(duration) };
+        // A hot key takes one attempt at a time, so fewer places would lower its rate and shorten no queue.
+        let is_bound_by_key = 4 * places >= self.places && duration < 3 * self.slack;
+        if self.is_slow(duration) && !is_bound_by_key {
+            self.shrink(places);
+        } else if may_grow && !self.queue.is_empty() {
+            self.places = (self.places + places).min(MAX_PLACES);
+        }
+    }
+
+    /// Notes that an attempt with so many `places` was too slow.
+    pub(super) fn shrink(&mut self, places: usize) {
+        self.places = self.places.saturating_sub(places.div_ceil(2)).max(MIN_PLACES);
+    }
+
+    fn advance(&mut self, now: Micros) {
+        // In a standing queue every place would go to one with no time to spare, and a hiccup cut them all off.
+        let has_fresh = self.queue.back().is_some_and(|last| !self.lacks(2, last.term, now));
+        while let Some(next) = self.queue.front() {
+            let is_refused = self.lacks(1 + u64::from(has_fresh), next.term, now)
+                || next.commitment.is_given_up();
+            if !is_refused && self.taken >= self.places {
+                return;
+            }
+            let next = self.queue.pop_front().expect("it has a front");
+            if !is_refused && next.admitted.send(()).is_ok() {
+                self.taken += next.places;
+            }
+        }
+    }
+}
+
+/// A transaction's places.
+pub(super) struct Places {
+    handle: Handle,
+    count: usize,
+}
+
+impl Places {
+    pub(super) async fn take(
+        handle: &Handle,
+        count: usize,
+        term: Term,
+        commitment: &Commitment,
+    ) -> Result<Self, Error> {
+        if handle.has_priority {
+            handle.with(|it| it.admission.taken += count);
+            return Ok(Self { handle: handle.clone(), count });
+        }
+        let (admitted, admission) = oneshot::channel();
+        commitment.queue();
+        handle.with(|it| {
+            let commitment = commitment.clone();
+            it.admission.queue.push_back(Waiter { places: count, term, commitment, admitted });
+            it.admission.advance(handle.now().steady);
+        });
+        let Either::Left((Ok(()), _)) = select(admission, handle.sleep_until(term.deadline)).await
+        else {
+            // Callers that try again at once would otherwise take the CPU from those that are served.
+            if !handle.is_divisible {
+                let eighth = term.deadline.saturating_sub(term.began) / 8;
+                handle.sleep_until(term.deadline - eighth).await;
+            }
+            return Err(Cause::Overloaded.into());
+        };
+        commitment.reopen();
+        Ok(Self { handle: handle.clone(), count })
+    }
+}
+
+impl Drop for Places {
+    fn drop(&mut self) {
+        self.handle.with(|it| {
+            it.admission.taken -= self.count;
+            it.admission.advance(self.handle.now().steady);
+        });
+    }
+}

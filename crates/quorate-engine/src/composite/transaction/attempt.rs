@@ -1,0 +1,230 @@
+//! Drives one attempt: gather, run the members' functions, lock, validate, commit and clean up.
+
+mod commit;
+mod functions;
+mod gather;
+mod members;
+mod regain;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures_util::future::{maybe_done, select};
+
+use self::functions::Shortages;
+use self::gather::Found;
+use super::groups::{self, Need};
+use super::reading::Clock;
+use super::recovery::{clean_up, in_background};
+use super::scheduler::{Claim, Member, Retries, Seniority};
+use super::status::Choice;
+use crate::composite::executor::Handle;
+use crate::composite::held::Held;
+use crate::error::Error;
+use crate::transactions::cleanup::Cleanup;
+use crate::transactions::status::AttemptId;
+use crate::transactions::version::Change;
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::GroupId;
+use quorate_protocol::record::Id;
+use quorate_protocol::time::{Micros, Now};
+
+/// Why an attempt has not committed, or has gone on without a member.
+#[derive(Clone)]
+enum Halt {
+    /// Another write got in its way.
+    Conflict,
+    /// A caller has given up a transaction whose writes it holds.
+    GivenUp,
+    /// This key failed validation.
+    Disturbed(Id),
+    /// It was too slow for another client, or for its own limit.
+    Aborted,
+    /// A key's deadline is in doubt.
+    Expiring,
+    /// A value that it took for live may have expired before it was locked.
+    Overdue,
+    /// This group does not answer.
+    Stalled(GroupId),
+    /// Its keys hold too much.
+    TooLarge(Error),
+    /// This key can't be locked or validated.
+    KeyFailed(Id, Error),
+    /// It will never commit.
+    Failed(Error),
+    /// It may have committed, or may yet.
+    Unknown(AttemptId, Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        if error.is_conflict() { Self::Conflict } else { Self::Failed(error.into_not_applied()) }
+    }
+}
+
+struct Key {
+    claim: Claim,
+    found: Option<Found>,
+    /// Why no member that claims it can commit in this attempt.
+    fault: Option<Halt>,
+    /// What the members have written.
+    change: Option<Change>,
+    certificate: Option<Certificate>,
+}
+
+impl Key {
+    fn found(&self) -> &Found {
+        self.found.as_ref().expect("each key of a member has been read or prepared")
+    }
+}
+
+/// What a member is told if the attempt commits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    /// That it has committed with no change, which needs no id and has no certificate.
+    Reads,
+    Writes,
+    /// That this key lacks its required version.
+    Changed(Id),
+}
+
+struct Owner {
+    handle: Handle,
+    began: Now,
+    keys: BTreeMap<Id, Key>,
+    groups: BTreeSet<GroupId>,
+    /// How long a group may answer nothing before it counts as stalled.
+    longest_silence: Micros,
+    /// How long it keeps its turns, and asks others to wait at its intents.
+    patience: Micros,
+    /// The members that it may yet commit.
+    members: Vec<(Member, Part)>,
+    /// The members that it has left for a later attempt.
+    retries: Retries,
+    /// Whether it began with several members.
+    is_merged: bool,
+    /// Whether a function of theirs may outlast an ordinary turn.
+    is_slow: bool,
+    held: Held,
+    deadlines: Deadlines,
+    shortages: Shortages,
+    /// What is left to do if it ends now.
+    cleanup: Option<Cleanup>,
+}
+
+/// How an attempt judges its keys' deadlines. It takes effect between two of them.
+#[derive(Default)]
+struct Deadlines {
+    clock: Clock,
+    /// Its earlier time when it first read the clocks.
+    earlier: Micros,
+    /// Values whose deadlines are up to this count as expired, once it has read the clocks.
+    cutoff: Option<Micros>,
+    /// It commits only once its earlier time has reached this, since it deletes those values.
+    awaited: Option<(Micros, Id)>,
+    /// The earliest that one member has written, and a later one has read.
+    own: Option<Micros>,
+}
+
+pub(super) async fn run(handle: Handle, members: Vec<Member>) {
+    let taken = Vec::from_iter(members.iter().flat_map(Member::locked));
+    let mut owner = Owner::new(&handle, members);
+    let result = owner.attempt().await;
+    owner.report(&result);
+    let (retries, cleanup) = (std::mem::take(&mut owner.retries), owner.cleanup.take());
+    let needs = Vec::from_iter(owner.groups.iter().map(|&group| (group, Need::Writes)));
+    let longest_silence = { owner }.longest_silence;
+    let mut clean_up = pin!(maybe_done(async {
+        if let Some(cleanup) = cleanup {
+            _ = clean_up(&in_background(&handle), cleanup).await;
+        }
+    }));
+    // The client's next attempt on a key gets the promise that the tidying keeps, which saves it a round.
+    // Beside rivals it must prepare all of its keys at one ballot, or they would wait for each other's turns.
+    let goes_on = pin!(async {
+        if result.is_err() || handle.with(|it| handle.now().steady < it.rivals_until) {
+            groups::until_silent(&handle, &needs, longest_silence).await;
+        }
+    });
+    select(&mut clean_up, goes_on).await;
+    if result.is_err() && !retries.is_empty() {
+        let round = handle.with(|it| it.pace.round);
+        handle.sleep_until(handle.now().steady + 1 + handle.random() % (round + 1)).await;
+    }
+    handle.with(|it| it.scheduler.release(&handle, &taken, retries));
+    clean_up.await;
+}
+
+impl Owner {
+    fn new(handle: &Handle, mut members: Vec<Member>) -> Self {
+        members.sort_by_key(|member| !member.terms.goes_first);
+        let limit = members.iter().map(|it| it.max_held).min().unwrap_or(usize::MAX);
+        let held = handle.with(|it| Held::new(limit, &it.held));
+        let left = handle.deadline.saturating_sub(handle.now().steady);
+        let (keys, groups, patience, retries, deadlines, shortages, cleanup) = Default::default();
+        let mut owner = Self {
+            handle: handle.clone(),
+            began: handle.now(),
+            keys,
+            groups,
+            longest_silence: handle.with(|it| it.pace.longest_silence(left)),
+            patience,
+            is_merged: members.len() > 1,
+            is_slow: members.iter().any(|member| member.seniority.is_slow),
+            members: members.into_iter().map(|member| (member, Part::Reads)).collect(),
+            retries,
+            held,
+            deadlines,
+            shortages,
+            cleanup,
+        };
+        owner.excuse_hopeless();
+        owner.patience = handle.with(|it| it.pace.patience(owner.most(|it| it.aborts)));
+        for claim in owner.members.iter().flat_map(|(member, _)| &member.claims) {
+            let (found, fault, change, certificate) = Default::default();
+            let new = || Key { claim: claim.clone(), found, fault, change, certificate };
+            owner.keys.entry(claim.id).or_insert_with(new).claim.locks |= claim.locks;
+            owner.groups.insert(handle.group_of(&claim.id));
+        }
+        owner
+    }
+
+    /// Notes that another client writes one of its keys.
+    fn note_rival(&self) {
+        self.handle.with(|it| it.rivals_until = self.handle.now().steady + 4 * self.patience);
+    }
+
+    fn most(&self, count: fn(Seniority) -> u32) -> u32 {
+        self.members.iter().map(|(member, _)| count(member.seniority)).max().unwrap_or(0)
+    }
+
+    /// Lets go of the keys that no remaining member relies on. It fails if no member remains.
+    fn drop_unclaimed(&mut self) -> Result<(), Halt> {
+        let mut claimed = BTreeSet::new();
+        for (member, part) in &self.members {
+            match part {
+                Part::Changed(key) => _ = claimed.insert(*key),
+                _ => claimed.extend(member.claims.iter().map(|claim| claim.id)),
+            }
+        }
+        self.keys.retain(|id, _| claimed.contains(id));
+        if self.members.is_empty() { Err(Halt::Conflict) } else { Ok(()) }
+    }
+
+    /// Gives the certificate of the decision, if there is anything to decide.
+    async fn attempt(&mut self) -> Result<Option<Certificate>, Halt> {
+        if self.members.is_empty() {
+            return Err(Halt::Conflict);
+        }
+        let choice = Choice::new(&self.handle, &self.groups);
+        let (id, opened) = self.gather(choice.record).await?;
+        self.judge_deadlines().await;
+        self.excuse_faults();
+        self.run_functions().await;
+        self.drop_unclaimed()?;
+        if self.is_confirmed_without_locks().await {
+            return Ok(None);
+        }
+        self.commit(id, &opened).await.map(Some)
+    }
+}

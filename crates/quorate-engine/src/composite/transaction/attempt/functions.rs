@@ -1,0 +1,195 @@
+//! Runs the members' functions in order, each on what the earlier ones have left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures_util::future::{Either, select};
+
+use super::{Key, Owner, Part};
+use crate::client::Operation;
+use crate::composite::transaction::scheduler::{Claim, Ending, Member, Shown};
+use crate::envelope::{Content, Kind};
+use crate::error::{Error, Reason};
+use crate::transactions::seen::public;
+use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version};
+use crate::transactions::writes;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::map::GroupId;
+use quorate_protocol::record::MAX_VALUE;
+use quorate_protocol::time::Micros;
+
+/// For each group that is full, why no value may grow there.
+pub(super) type Shortages = BTreeMap<GroupId, Error>;
+
+/// About what a tombstone counts towards a quota, without its name.
+const TOMBSTONE_BYTES: usize = 512;
+
+/// What a value counts towards the bytes that a member may write. The pages of lists have their own limit.
+fn size(content: &Option<Content<Bytes>>) -> usize {
+    let counts = |it: &&Content<Bytes>| it.kind != Kind::Hidden || it.bytes.len() > MAX_VALUE;
+    content.as_ref().filter(counts).map_or(0, |content| content.bytes.len())
+}
+
+/// Whether a change gives a key its first value, or takes it into a larger size class.
+fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
+    let new = old.changed(Ballot::ZERO, new.clone());
+    new.content.is_some()
+        && (matches!(old.stamp, Stamp::Missing(_))
+            || writes::grows(&Bytes::copy_from_slice(name), old, &new))
+}
+
+impl Key {
+    fn shown(&self) -> Shown {
+        let found = self.found();
+        match &self.change {
+            Some(change) => {
+                Shown { version: found.version.changed(Ballot::ZERO, change.clone()), public: None }
+            }
+            None => Shown {
+                version: found.version.kept(found.is_live),
+                public: Some(public(&found.version, found.is_live, found.watermark)),
+            },
+        }
+    }
+
+    fn lacks(&self, claim: &Claim) -> bool {
+        let holds = |it: Premise| it.holds(&self.found().version, self.found().is_live);
+        let watch = claim.required.map(|version| Premise::of_public(claim.id, version));
+        watch.is_some_and(|watch| self.change.is_some() || !holds(watch))
+    }
+}
+
+impl Owner {
+    /// Together they get half of the attempt's patience, so that one whose caller is slow does not cost
+    /// them all their turns.
+    pub(super) async fn run_functions(&mut self) {
+        self.check_room().await;
+        let end = self.handle.deadline.min(self.handle.now().steady + self.patience / 2);
+        for (mut member, _) in std::mem::take(&mut self.members) {
+            let changed = member.claims.iter().find(|claim| self.keys[&claim.id].lacks(claim));
+            if let Some(key) = changed.map(|claim| &self.keys[&claim.id]) {
+                match key.change.is_none() && key.found().is_certain() {
+                    true => _ = member.caller.send(Ok(Ending::Changed)),
+                    false => self.members.push((member, Part::Changed(key.claim.id))),
+                }
+                continue;
+            }
+            if member.commitment.is_given_up()
+                || self.handle.now().steady >= end
+                || self.is_crowded_out(&member)
+                || self.would_find_expired(&member).await
+            {
+                self.defer(member, true);
+                continue;
+            }
+            match self.run(&mut member, end).await {
+                Ok(part) => self.members.push((member, part)),
+                Err(answer) => _ = member.caller.send(answer),
+            }
+        }
+    }
+
+    /// Runs one function. It fails with the member's answer, if that has no part in the attempt.
+    async fn run(
+        &mut self,
+        member: &mut Member,
+        end: Micros,
+    ) -> Result<Part, Result<Ending, Error>> {
+        let shown = member.claims.iter().map(|claim| self.keys[&claim.id].shown());
+        let function = (member.function)(shown.collect());
+        let changes = match select(function, self.handle.sleep_until(end)).await {
+            Either::Left((decision, _)) => decision.map_err(|it| Err(Error::NotApplied(it)))?,
+            Either::Right(_) => {
+                member.seniority.aborts += 1;
+                member.seniority.is_slow = true;
+                None
+            }
+        };
+        let changes =
+            member.claims.iter().zip(changes.ok_or(Ok(Ending::Withdrawn(member.seniority)))?);
+        let changes = Vec::from_iter(changes.filter_map(|(claim, change)| Some((claim, change?))));
+        let bytes: usize = changes.iter().map(|(_, change)| size(&change.content)).sum();
+        if bytes > member.terms.max_written {
+            return Err(Err(Error::NotApplied(Reason::TransactionTooLarge)));
+        }
+        for (claim, change) in &changes {
+            if let Some(error) = self.shortage(claim)
+                && grows(&claim.name, &self.keys[&claim.id].found().version, change)
+            {
+                return Err(Err(error.clone()));
+            }
+        }
+        let created = changes.iter().find_map(|it| self.why_unlockable(it.0));
+        let excess = self.why_too_many(member.claims.iter()).filter(|_| !changes.is_empty());
+        if let Some(error) = created.or(excess).filter(|_| !self.frees_enough(member, &changes)) {
+            return Err(Err(error.clone()));
+        }
+        let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
+        for (claim, mut change) in changes {
+            let key = self.keys.get_mut(&claim.id).expect("it has the keys of its members");
+            if let Some(earlier) = key.change.take().filter(|_| change.annotation.is_empty()) {
+                change.annotation = earlier.annotation;
+            }
+            key.change = Some(change);
+        }
+        Ok(part)
+    }
+
+    /// Whether an earlier member has given one of its keys a deadline that may have passed.
+    async fn would_find_expired(&mut self, member: &Member) -> bool {
+        let deadline =
+            |claim: &Claim| self.keys[&claim.id].change.as_ref()?.content.as_ref()?.deadline;
+        let deadlines = member.claims.iter().filter_map(|claim| Some((deadline(claim)?, claim.id)));
+        let Some((soonest, key)) = deadlines.min() else { return false };
+        let is_live = self.cutoff(key).await.is_ok_and(|cutoff| cutoff < soonest);
+        if is_live {
+            self.deadlines.own = self.deadlines.own.into_iter().chain([soonest]).min();
+        }
+        !is_live
+    }
+
+    /// Asks the client why groups were full at the prepares, which takes no round.
+    async fn check_room(&mut self) {
+        let is_full = |key: &Key| key.found.iter().flat_map(|it| &it.prepare).any(|it| it.is_full);
+        let full = self.keys.iter().filter(|(_, key)| is_full(key));
+        for (group, key) in BTreeMap::from_iter(full.map(|(id, _)| (self.handle.group_of(id), *id)))
+        {
+            let check = Operation::Admitted(Box::new(Operation::CheckRoom));
+            self.shortages.extend(self.handle.start(key, check).await.err().map(|it| (group, it)));
+        }
+    }
+
+    /// Locking a key that has no write would leave a tombstone, for which a full namespace has no room.
+    pub(super) fn why_unlockable(&self, claim: &Claim) -> Option<&Error> {
+        let stamp = || self.keys[&claim.id].found().version.stamp;
+        self.shortage(claim).filter(|_| matches!(stamp(), Stamp::Missing(_)))
+    }
+
+    /// The same, if more of these keys must stay unlocked than one attempt can leave so.
+    fn why_too_many<'a>(&self, claims: impl Iterator<Item = &'a Claim> + Clone) -> Option<&Error> {
+        let is_locked = |it: &&Claim| self.keys[&it.id].claim.locks;
+        self.shortages.first_key_value()?;
+        let error = claims.clone().filter(is_locked).find_map(|it| self.why_unlockable(it))?;
+        let unlocked = claims.filter(|it| !is_locked(it) || self.why_unlockable(it).is_some());
+        (BTreeSet::from_iter(unlocked.map(|it| it.id)).len() > MAX_UNLOCKED).then_some(error)
+    }
+
+    /// Whether the values that a member deletes are as large as the tombstones that it may leave.
+    fn frees_enough(&self, member: &Member, changes: &[(&Claim, Change)]) -> bool {
+        let deleted = changes.iter().filter(|(_, change)| change.content.is_none());
+        let freed = deleted.map(|(claim, _)| size(&self.keys[&claim.id].found().version.content));
+        let missing = member.claims.iter().filter(|it| self.why_unlockable(it).is_some());
+        freed.sum::<usize>() >= missing.map(|it| TOMBSTONE_BYTES + it.name.len()).sum()
+    }
+
+    /// Whether too many keys would stay unlocked for a member together with the earlier ones.
+    fn is_crowded_out(&self, member: &Member) -> bool {
+        let all = self.members.iter().map(|it| &it.0).chain([member]);
+        !self.members.is_empty() && self.why_too_many(all.flat_map(|it| it.claims.iter())).is_some()
+    }
+
+    /// Why the key may not grow. What the attempt itself adds is refused by no client, since it is given back.
+    pub(super) fn shortage(&self, claim: &Claim) -> Option<&Error> {
+        self.shortages.get(&self.handle.group_of(&claim.id))
+    }
+}

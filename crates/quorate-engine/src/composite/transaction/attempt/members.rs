@@ -1,0 +1,189 @@
+//! What becomes of an attempt's members. A cause that belongs to one key ends only the part of those
+//! that claim it.
+
+use std::pin::pin;
+
+use futures_util::future::{Either, select};
+
+use super::{Halt, Owner, Part};
+use crate::client::Cause;
+use crate::composite::executor::Handle;
+use crate::composite::transaction::scheduler::{Claim, Cohort, Ending, Member};
+use crate::composite::transaction::{groups, status};
+use crate::error::Error;
+use crate::transactions::id::TransactionId;
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::GroupId;
+
+/// After this many failures, a transaction also locks the keys that it only reads.
+const OPTIMISTIC_ATTEMPTS: u32 = 2;
+
+impl Owner {
+    fn excuse(&mut self, fault: impl Fn(&Self, &Member) -> Option<Halt>) {
+        for (member, part) in std::mem::take(&mut self.members) {
+            match fault(self, &member) {
+                Some(halt) => self.dismiss((member, part), &halt),
+                None => self.members.push((member, part)),
+            }
+        }
+    }
+
+    /// Takes out the members that have a key with a fault. The others go on without those keys.
+    pub(super) fn excuse_faults(&mut self) {
+        self.excuse(|it, member| {
+            member.claims.iter().find_map(|claim| it.keys[&claim.id].fault.clone())
+        });
+    }
+
+    /// Takes out the members that have too little time left, or need a group which does not answer.
+    pub(super) fn excuse_hopeless(&mut self) {
+        self.excuse(|owner, member| {
+            if owner.handle.with(|it| it.admission.is_too_late(member.term, owner.began.steady)) {
+                return Some(Halt::Failed(Cause::Locked.into()));
+            }
+            let mut claims = member.claims.iter().filter(|_| !member.is_patient());
+            claims.find_map(|claim| owner.silent_group(claim)).map(Halt::Stalled)
+        });
+    }
+
+    /// The key's group, if that does not do what the claim needs.
+    fn silent_group(&self, claim: &Claim) -> Option<GroupId> {
+        let need = claim.need(&self.handle);
+        groups::is_silent(&self.handle, need, self.longest_silence).then_some(need.0)
+    }
+
+    pub(super) async fn unless_stalled<T>(
+        &self,
+        step: impl Future<Output = Result<T, Halt>>,
+    ) -> Result<T, Halt> {
+        match select(pin!(step), pin!(self.stall())).await {
+            Either::Left((result, _)) => result,
+            Either::Right((halt, _)) => Err(halt),
+        }
+    }
+
+    /// Ends once one of the attempt's groups does not answer and others wait for its other keys, or once
+    /// all of its members have been given up.
+    pub(super) async fn stall(&self) -> Halt {
+        let waits =
+            self.groups.len() < 2 || self.members.iter().any(|(member, _)| member.is_patient());
+        loop {
+            self.handle.sleep_until(self.handle.now().steady + 1 + self.longest_silence / 4).await;
+            if self.members.iter().all(|(member, _)| member.commitment.is_given_up()) {
+                return Halt::Conflict;
+            } else if waits {
+                continue;
+            }
+            let claims = || self.keys.values().map(|key| &key.claim);
+            let Some(group) = claims().find_map(|claim| self.silent_group(claim)) else { continue };
+            let is_elsewhere = |claim: &Claim| self.silent_group(claim).is_none();
+            let is_wanted =
+                |claim: &Claim| self.handle.with(|it| it.scheduler.is_wanted(&claim.id));
+            if self.members.iter().any(|(it, _)| it.claims.iter().all(is_elsewhere))
+                || claims().any(|claim| is_wanted(claim) && is_elsewhere(claim))
+            {
+                return Halt::Stalled(group);
+            }
+        }
+    }
+
+    /// Leaves a member for another attempt, if it has time for one. Unless it `is_first`, it goes
+    /// behind those that wait.
+    pub(super) fn defer(&mut self, mut member: Member, is_first: bool) {
+        member.running_until.take();
+        member.commitment.reopen();
+        if self.handle.now().steady >= member.term.deadline {
+            _ = member.caller.send(Err(Cause::Locked.into()));
+            return;
+        }
+        if member.seniority.failures >= OPTIMISTIC_ATTEMPTS {
+            member.claims.iter_mut().for_each(|claim| claim.locks = true);
+        }
+        if is_first { &mut self.retries.first } else { &mut self.retries.last }.push(member);
+    }
+
+    /// Answers or defers each member.
+    pub(super) fn report(&mut self, result: &Result<Option<Certificate>, Halt>) {
+        if let &Err(Halt::Disturbed(key)) = result {
+            self.handle.with(|it| it.scheduler.note_contention(key, self.handle.now().steady));
+        }
+        for (member, part) in std::mem::take(&mut self.members) {
+            let ending = match (result, part) {
+                (Ok(decision), Part::Writes) => {
+                    let intents = member.locked().map(|id| &self.keys[&id].certificate);
+                    Ending::Committed(intents.chain([decision]).flatten().cloned().collect())
+                }
+                (Ok(_), Part::Reads) => Ending::Committed(Vec::new()),
+                (Ok(_), Part::Changed(_)) => Ending::Changed,
+                (Err(halt), _) => {
+                    self.dismiss((member, part), halt);
+                    continue;
+                }
+            };
+            member.commitment.answer();
+            _ = member.caller.send(Ok(ending));
+        }
+    }
+
+    /// Ends the part of a member that this attempt does not commit, or may not have.
+    fn dismiss(&mut self, (mut member, part): (Member, Part), halt: &Halt) {
+        let error = match halt {
+            Halt::Unknown(id, error) if part == Part::Writes => {
+                Error::undecided(TransactionId::Attempt(*id), error.clone())
+            }
+            Halt::Failed(error) => error.clone(),
+            Halt::KeyFailed(key, error) if member.claims.iter().any(|it| it.id == *key) => {
+                error.clone()
+            }
+            Halt::KeyFailed(_, error) | Halt::Unknown(_, error)
+                if self.handle.now().steady >= member.term.deadline =>
+            {
+                error.clone()
+            }
+            Halt::TooLarge(error) if !self.is_merged => error.clone(),
+            Halt::TooLarge(_) => {
+                member.cohort = Cohort::Alone;
+                return self.defer(member, false);
+            }
+            &Halt::Stalled(group) => {
+                return match member.claims.iter().any(|it| self.silent_group(it) == Some(group)) {
+                    true => self.handle.spawn(await_group(self.handle.clone(), member, group)),
+                    false => self.defer(member, true),
+                };
+            }
+            // It goes behind the others, since its own key may fail every attempt.
+            Halt::Expiring => return self.defer(member, false),
+            _ => {
+                let seniority = &mut member.seniority;
+                seniority.failures += 1;
+                seniority.aborts += u32::from(matches!(halt, Halt::Aborted));
+                seniority.overdue += u32::from(matches!(halt, Halt::Overdue));
+                // Until they have failed with every key locked, their locks may cover the newcomers' reads.
+                let is_starved = seniority.failures > OPTIMISTIC_ATTEMPTS;
+                if matches!(
+                    (halt, is_starved),
+                    (Halt::KeyFailed(..) | Halt::GivenUp, _) | (Halt::Disturbed(_), true)
+                ) {
+                    member.shut_out_newcomers();
+                }
+                return self.defer(member, true);
+            }
+        };
+        _ = member.caller.send(Err(error));
+    }
+}
+
+/// Keeps a member out of the scheduler until `group` saves writes.
+fn await_group(handle: Handle, mut member: Member, group: GroupId) -> impl Future<Output = ()> {
+    member.running_until.set(Some(member.term.deadline));
+    member.cohort = Cohort::Slow(group);
+    async move {
+        match status::probe(&handle.until(member.term.deadline), group).await {
+            Ok(()) if handle.now().steady < member.term.deadline => {
+                member.running_until.take();
+                handle.with(|it| it.scheduler.admit(&handle, member));
+            }
+            ended => _ = member.caller.send(ended.and(Err(Cause::Locked.into()))),
+        }
+    }
+}

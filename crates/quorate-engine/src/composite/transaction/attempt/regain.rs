@@ -1,0 +1,85 @@
+//! Takes back, before the functions run, the turns that an attempt's first round has left.
+//!
+//! A key without its turn is prepared again when it is locked, and any write in between fails the attempt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::gather::Keeping;
+use super::{Halt, Key, Owner};
+use crate::composite::executor::all;
+use crate::composite::transaction::scheduler::MAX_MERGED_KEYS;
+use crate::composite::{calls, held};
+use crate::transactions::version::Stamp;
+use quorate_protocol::record::Id;
+
+impl Key {
+    /// Whether it has its turn, if it has been prepared.
+    fn has_turn(&self) -> Option<bool> {
+        Some(self.found.as_ref()?.prepare.as_ref()?.turn.is_some())
+    }
+
+    fn bytes(&self) -> usize {
+        self.found().version.content.as_ref().map_or(0, |content| content.bytes.len())
+    }
+}
+
+impl Owner {
+    /// Prepares all of its keys again if they fit the window together, and otherwise the busy ones.
+    pub(super) async fn regain_turns(&mut self) -> Result<(), Halt> {
+        let busy = self.busy_keys();
+        if busy.is_empty() && !self.has_waves() {
+            return Ok(());
+        }
+        let chosen = self.choose(busy);
+        if chosen.keys().all(|id| self.keys[id].has_turn() == Some(true)) {
+            return Ok(());
+        }
+        self.held.clear();
+        for (id, key) in &mut self.keys {
+            key.found.take_if(|_| chosen.contains_key(id));
+            let Some(found) = &mut key.found else { continue };
+            // Rivals that kept turns of one ballot while they asked at another would wait for each other.
+            found.prepare.iter_mut().for_each(|prepare| prepare.turn = None);
+            self.held.add(&found.version, self.handle.now().wall).map_err(Halt::TooLarge)?;
+        }
+        let steps = chosen.iter().map(|(id, &keeping)| self.find(&self.keys[id].claim, keeping));
+        let found = self.unless_stalled(all(steps)).await?;
+        for (id, found) in chosen.into_keys().zip(found) {
+            self.keys.entry(id).and_modify(|key| key.take_in(found));
+        }
+        Ok(())
+    }
+
+    /// The prepared keys that have changed since a member's first attempt.
+    fn busy_keys(&mut self) -> BTreeSet<Id> {
+        let mut busy = BTreeSet::new();
+        for claim in self.members.iter_mut().flat_map(|(member, _)| &mut member.claims) {
+            let found = self.keys[&claim.id].found.as_ref().filter(|it| it.prepare.is_some());
+            let Some(stamp) = found.map(|found| found.version.stamp) else { continue };
+            match (*claim.first_found.get_or_insert(stamp), stamp) {
+                (Stamp::Missing(_), Stamp::Missing(_)) => {}
+                (first, _) => busy.extend((first != stamp).then_some(claim.id)),
+            }
+        }
+        busy
+    }
+
+    fn choose(&self, busy: BTreeSet<Id>) -> BTreeMap<Id, Keeping> {
+        let prepared = || self.keys.iter().filter(|(_, key)| key.has_turn().is_some());
+        let mut counts = BTreeMap::<_, usize>::new();
+        prepared().for_each(|(id, _)| *counts.entry(self.handle.group_of(id)).or_default() += 1);
+        let has_room = |id| !self.handle.is_congested(id, counts[&self.handle.group_of(id)]);
+        let all_fit = (prepared().count() <= MAX_MERGED_KEYS || !busy.is_empty())
+            && prepared().map(|(_, key)| key.bytes()).sum::<usize>() <= held::WAVE_BYTES
+            && prepared().all(|(id, _)| has_room(id));
+        let mut bytes = 0;
+        let busy = busy.into_iter().take_while(|id| {
+            bytes += self.keys[id].bytes();
+            bytes <= calls::BYTES
+        });
+        let others = prepared().filter(|_| all_fit).map(|(id, _)| (*id, Keeping::Together));
+        let mut chosen = BTreeMap::from_iter(others);
+        chosen.extend(busy.map(|id| (id, Keeping::Always)));
+        chosen
+    }
+}

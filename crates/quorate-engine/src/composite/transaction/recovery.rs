@@ -1,0 +1,222 @@
+//! Ends attempts: their owners' cleanup, sweeps for those that were left, and `resolve`.
+
+use std::collections::BTreeMap;
+
+use futures_channel::oneshot;
+use futures_util::future::{join, join_all};
+
+use super::reading::Stored;
+use super::sharing::by_deadline;
+use super::status::{self, Edit, Saved};
+use super::upgrade;
+use super::waiting::LONGEST_PATIENCE;
+use crate::client::{Cause, Decision, Found, Growth, Operation, Write};
+use crate::composite::executor::Handle;
+use crate::envelope::Space;
+use crate::error::{Error, Reason};
+use crate::transactions::cleanup::{Cleanup, CleanupStep, Unlocking};
+use crate::transactions::plaintext::Plaintext;
+use crate::transactions::resolve::{self, Resolution, ResolveStep, Resolver};
+use crate::transactions::status::{AttemptId, Entry, Serial, State};
+use crate::transactions::version::{Body, Stamp, Version};
+use crate::transactions::writes;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::record::Id;
+use quorate_protocol::register::{Goal, Purpose};
+use quorate_protocol::time::{Micros, SECOND};
+
+/// An entry whose limit passed this long ago is stale at first sight.
+const ANCIENT: Micros = 60 * SECOND;
+
+/// When the client's sweeps first saw each entry of each record.
+pub(super) type Sightings = BTreeMap<u8, BTreeMap<Serial, Micros>>;
+
+/// A handle for work that no caller waits for. What that leaves undone is left to a sweep.
+pub(super) fn in_background(handle: &Handle) -> Handle {
+    handle.until(handle.now().steady + 20 * handle.with(|it| it.pace.patience(0)))
+}
+
+pub(super) fn housekeeping(plaintext: &Plaintext, ballot: Ballot, wall: Micros) -> Decision {
+    Decision::Write(writes::replacement(
+        plaintext,
+        ballot,
+        Goal::Update,
+        Purpose::Housekeeping,
+        wall,
+    ))
+}
+
+/// Housekeeping that gives a key the version which `replace` makes of its body and origin, if any.
+pub(super) fn rewrite(
+    handle: &Handle,
+    replace: impl Fn(&Body, Ballot) -> Option<Version> + Send + 'static,
+    otherwise: Decision,
+) -> Write {
+    let wall = handle.now().wall;
+    let write = Write::new(move |turn| {
+        let Found::Plaintext(found) = turn.found else { return otherwise.clone() };
+        let new = Plaintext::decode(found, turn.origin).and_then(|old| {
+            Some(Plaintext { body: Body::Plain(replace(&old.body, turn.origin)?), ..old })
+        });
+        new.map_or(otherwise.clone(), |new| housekeeping(&new, turn.parent.ballot, wall))
+    });
+    Write { takes_rubbish: true, ..write }
+}
+
+/// Starts a write that ends earlier work. It keeps no turn, and goes before new work.
+pub(super) fn finishing(write: Write) -> Operation {
+    Operation::Overdraw(Growth::Create, Box::new(Write { longest_hold: 0, ..write }.into()))
+}
+
+/// Gives a hidden key the plaintext that `make` gives for a ballot.
+pub(super) async fn save_hidden(
+    handle: &Handle,
+    make: impl Fn(Ballot) -> Plaintext + Send + 'static,
+) -> Result<(), Error> {
+    let (Plaintext { space, name, .. }, wall) = (make(Ballot::ZERO), handle.now().wall);
+    let write =
+        Write::new(move |turn| housekeeping(&make(turn.parent.ballot), turn.parent.ballot, wall));
+    let write = finishing(Write { takes_rubbish: true, ..write });
+    handle.start(handle.id(space, &name), write).await.map(drop)
+}
+
+/// Starts to tidy a key or to roll it back. Gives the ballot of the write, if that was needed.
+fn unlock(
+    handle: &Handle,
+    (key, above): (Id, Ballot),
+    unlocking: Unlocking,
+) -> impl Future<Output = Result<Option<Ballot>, Error>> + use<> {
+    let otherwise = if unlocking.has_committed { Decision::Keep } else { Decision::Repeat };
+    let write = rewrite(handle, move |body, _| unlocking.replacement(body).cloned(), otherwise);
+    let saved = handle.start(key, finishing(Write { above, ..write }));
+    async move { Ok(saved.await?.ballot) }
+}
+
+/// Runs a cleanup. The entry's removal is left to the client's next write of the record.
+pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<(), Error> {
+    let id @ AttemptId { record, serial, .. } = cleanup.id();
+    while handle.now().steady < handle.deadline {
+        match cleanup.step() {
+            CleanupStep::Abort => {
+                cleanup
+                    .saved_status(&status::edit(handle, record, Edit::Abort(serial)).await?.copy);
+            }
+            CleanupStep::Unlock(keys, above) => {
+                let (keys, unlocking) = (keys.clone(), cleanup.unlocking().expect("it is decided"));
+                let writes =
+                    join_all(keys.iter().map(|&key| unlock(handle, (key, above), unlocking)));
+                for (saved, key) in writes.await.into_iter().zip(keys) {
+                    // With no write, a chosen one has already replaced the committed intent.
+                    let tidied = unlocking.has_committed.then_some(Ballot::MAX);
+                    cleanup.saved_key(key, saved?.or(tidied).unwrap_or_default());
+                }
+            }
+            CleanupStep::SaveReceipt => {
+                save_hidden(handle, move |ballot| resolve::receipt(id, ballot)).await?;
+                cleanup.saved_receipt();
+            }
+            CleanupStep::Remove => {
+                status::remove(handle, record, serial);
+                return Ok(());
+            }
+            CleanupStep::Done => return Ok(()),
+        }
+    }
+    Err(Cause::Locked.into())
+}
+
+/// What the client now knows of the namespace in which it has saved this write.
+pub(super) fn resolver(handle: &Handle, saved: &Saved) -> Resolver {
+    Resolver {
+        namespace: saved.certificate.key.namespace,
+        recovered: handle.with(|it| it.recovered),
+    }
+}
+
+pub(super) async fn receipt_stamp(handle: &Handle, name: &[u8]) -> Result<Stamp, Error> {
+    match Stored::read(handle, handle.id(Space::Receipt, name)).await?.body {
+        Body::Plain(version) => Ok(version.stamp),
+        _ => Err(Cause::BadStatus.into()),
+    }
+}
+
+/// Whether an attempt that is gone has aborted. A restore may have brought back its intents.
+pub(super) async fn was_rolled_back(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
+    if !handle.with(|it| it.statuses.copies.is_gone(id)) {
+        return Ok(false);
+    }
+    let receipt = handle.id(Space::Receipt, &resolve::receipt_name(id));
+    Ok(handle.start(receipt, Operation::Admitted(Box::new(Operation::Get))).await?.found.is_some())
+}
+
+pub(super) async fn resolve(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
+    let saved = status::edit(handle, id.record, Edit::Abort(id.serial)).await?;
+    let resolution = match resolver(handle, &saved).by_status(id, &saved.copy) {
+        ResolveStep::Done(resolution) => resolution,
+        ResolveStep::ReadReceipt => {
+            let stamp = receipt_stamp(handle, &resolve::receipt_name(id)).await?;
+            resolver(handle, &saved).by_receipt(id, stamp)
+        }
+        ResolveStep::Abort => unreachable!("an abort leaves no open entry"),
+    };
+    match resolution {
+        Resolution::Unknown => Err(Error::NotApplied(Reason::Unresolvable)),
+        known => Ok(known == Resolution::Committed),
+    }
+}
+
+/// Decides the stale entries of every record, and ends those that can be ended.
+pub(super) async fn sweep(handle: &Handle) -> Result<(), Error> {
+    let records = || (0..=u8::MAX).filter(|_| handle.may_write());
+    let own = join_all(records().map(|record| sweep_record(handle, record)));
+    let (own, old) = join(own, join_all(records().map(|it| upgrade::sweep(handle, it)))).await;
+    own.into_iter().chain(old).collect::<Result<(), _>>().map_err(Error::into_not_applied)
+}
+
+pub(super) fn is_ancient(entry: &Entry, wall: Micros) -> bool {
+    wall.saturating_sub(entry.limit.counter) > ANCIENT
+}
+
+/// Notes a record's entries, and gives those that have stayed in it too long.
+fn stale<'a>(handle: &Handle, record: u8, entries: &'a [Entry]) -> Vec<&'a Entry> {
+    let now = handle.now();
+    let earlier = handle.with(|it| it.sightings.remove(&record)).unwrap_or_default();
+    let since = |entry: &Entry| earlier.get(&entry.serial).copied().unwrap_or(now.steady);
+    let sightings = entries.iter().map(|entry| (entry.serial, since(entry))).collect();
+    handle.with(|it| it.sightings.insert(record, sightings));
+    let is_stale = |entry: &&Entry| {
+        now.steady - since(entry) >= 3 * entry.patience.min(LONGEST_PATIENCE)
+            || is_ancient(entry, now.wall)
+    };
+    entries.iter().filter(is_stale).collect()
+}
+
+pub(super) async fn sweep_record(handle: &Handle, record: u8) -> Result<(), Error> {
+    let copy = status::read(handle, record).await?;
+    let stale = stale(handle, record, copy.status.entries());
+    if stale.is_empty() { Ok(()) } else { Box::pin(recover(handle, record, stale)).await }
+}
+
+async fn recover(handle: &Handle, record: u8, mut stale: Vec<&Entry>) -> Result<(), Error> {
+    let next = Operation::Admitted(Box::new(Operation::NextBallot));
+    let next = handle.start(status::id_of(handle, record), next).await?.ballot.unwrap_or_default();
+    // An aborted entry holds nobody up, and its intents may be on their way until its limit.
+    // But if its owner's clock was ahead, only a write of the record brings this client's ballots level.
+    stale.retain(|it| {
+        it.state != State::Aborted || it.limit < next || next.counter < it.serial.ballot.counter
+    });
+    let aborts = stale.iter().map(|entry| status::edit(handle, record, Edit::Abort(entry.serial)));
+    let Some(saved) = join_all(aborts).await.pop().transpose()? else { return Ok(()) };
+    let mut cleanups = Cleanup::sweep(saved.certificate.key.namespace, record, &saved.copy, next);
+    cleanups.retain(|it| stale.binary_search_by_key(&it.id().serial, |entry| entry.serial).is_ok());
+    // They go on after the sweep's deadline.
+    let background = in_background(handle);
+    let background = background.until(background.deadline.max(handle.deadline));
+    let (sender, ended) = oneshot::channel();
+    handle.spawn(async move {
+        let cleanups = join_all(cleanups.into_iter().map(|it| clean_up(&background, it)));
+        _ = sender.send(cleanups.await.into_iter().collect::<Result<(), _>>());
+    });
+    by_deadline(handle, status::id_of(handle, record), ended).await?;
+    status::edit(handle, record, Edit::Flush).await.map(drop)
+}

@@ -1,0 +1,32 @@
+//! Runs an update that makes a key outlive its deadline, as a transaction on that key.
+//!
+//! A plain update judges the deadline first, and may take effect any time later, when a reader has
+//! long called the key expired. A transaction judges it again under a lock, for which that reader waits.
+
+use futures_util::{FutureExt, future};
+
+use super::Declared;
+use super::scheduler::{self, Claim, Ending, Function, Terms};
+use crate::composite::executor::Handle;
+use crate::error::Error;
+use crate::transactions::version::{Change, Version};
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::record::{self, MAX_VALUE};
+
+/// Applies an update's `function`, which is given the key's version with no expired value, and its public
+/// version unless another member has written it. Gives the decision's certificate if the function wrote.
+pub(in crate::composite) async fn renew(
+    handle: &Handle,
+    name: Vec<u8>,
+    mut function: impl FnMut(&Version, Option<record::Version>) -> Option<Change> + 'static,
+) -> Result<Option<Certificate>, Error> {
+    let claims = vec![Claim::new(handle, Declared { name, may_write: true, required: None })];
+    let run: Function = Box::new(move |shown| {
+        future::ready(Ok(Some(vec![function(&shown[0].version, shown[0].public)]))).boxed_local()
+    });
+    let terms = Terms { max_written: MAX_VALUE, ..Terms::default() };
+    match scheduler::submit(handle, claims, (run, terms), Default::default()).await? {
+        Ending::Committed(mut certificates) => Ok(certificates.pop()),
+        Ending::Changed | Ending::Withdrawn(_) => unreachable!("it has no version, and answers"),
+    }
+}

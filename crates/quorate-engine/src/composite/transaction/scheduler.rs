@@ -1,0 +1,347 @@
+//! Orders one client's transactions, and merges those that have waited.
+//!
+//! A transaction waits while an attempt of this client has a key that it would lock, or an earlier
+//! transaction waits for one. Those that can go on at the same time become the *members* of one
+//! attempt, so a hot key is locked once for hundreds of them.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_channel::oneshot;
+use futures_util::future::{Either, LocalBoxFuture, select};
+
+use super::admission::{Places, Term};
+use super::groups::{self, Need};
+use super::{Commitment, Declared, MAX_TRANSACTION_BYTES, attempt};
+use crate::client::Cause;
+use crate::composite::executor::Handle;
+use crate::envelope::Space;
+use crate::error::{Error, Reason};
+use crate::transactions::seen::Seen;
+use crate::transactions::status::LIMIT_AHEAD;
+use crate::transactions::version::{Change, MAX_UNLOCKED, Premise, Stamp, Version};
+use quorate_protocol::certificate::Certificate;
+use quorate_protocol::map::GroupId;
+use quorate_protocol::record::{self, Id};
+use quorate_protocol::table::{Table, table};
+use quorate_protocol::time::{Micros, SECOND};
+
+/// An attempt takes no further member that would give it more keys than this.
+pub(super) const MAX_MERGED_KEYS: usize = 1024;
+/// For how long attempts lock a key that they only read, after it has failed a validation.
+const CONTENDED: Micros = SECOND;
+
+/// What a function is shown of a key.
+#[derive(Clone)]
+pub(super) struct Shown {
+    /// It has no content if that has expired.
+    pub(super) version: Version,
+    /// Absent if an earlier member of the attempt has written the key.
+    pub(super) public: Option<record::Version>,
+}
+
+impl From<Seen> for Shown {
+    fn from(seen: Seen) -> Self {
+        Self { version: seen.version.kept(seen.is_live), public: Some(seen.public()) }
+    }
+}
+
+/// Maps what a member's keys hold to what it writes to each, or to `None` if it needs other keys.
+pub(super) type Function = Box<dyn FnMut(Vec<Shown>) -> LocalBoxFuture<'static, Decision>>;
+pub(super) type Decision = Result<Option<Vec<Option<Change>>>, Reason>;
+
+/// A key of a member.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub(super) id: Id,
+    pub(super) name: Vec<u8>,
+    /// A key that the member may write is locked, and one that it only reads may be.
+    pub(super) locks: bool,
+    pub(super) required: Option<record::Version>,
+    /// What the member's first attempt found. A key that has changed since is *busy*.
+    pub(super) first_found: Option<Stamp>,
+}
+
+impl Claim {
+    pub(super) fn new(handle: &Handle, Declared { name, may_write, required }: Declared) -> Self {
+        Self {
+            id: handle.id(Space::User, &name),
+            name,
+            locks: may_write,
+            required,
+            first_found: None,
+        }
+    }
+
+    /// Whether it requires a version that has only just been written, so that the next may be near.
+    fn watches_a_busy_key(&self, wall: Micros) -> bool {
+        let recent = wall.saturating_sub(CONTENDED)..wall + LIMIT_AHEAD;
+        let stamp = self.required.map(|version| Premise::of_public(self.id, version).stamp);
+        matches!(stamp, Some(Stamp::Written(ballot)) if recent.contains(&ballot.counter))
+    }
+
+    pub(super) fn need(&self, handle: &Handle) -> (GroupId, Need) {
+        (handle.group_of(&self.id), if self.locks { Need::Writes } else { Need::Reads })
+    }
+}
+
+/// What a transaction keeps from one attempt to the next.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Seniority {
+    /// How many of its attempts have failed. Of those, how many were too slow for others, and how many
+    /// for a deadline.
+    pub(super) failures: u32,
+    pub(super) aborts: u32,
+    pub(super) overdue: u32,
+    /// Whether its function has been too slow for an attempt.
+    pub(super) is_slow: bool,
+}
+
+/// How a member's part in attempts has ended, unless it has failed.
+pub(super) enum Ending {
+    Committed(Vec<Certificate>),
+    /// A key lacks its required version.
+    Changed,
+    /// Its function needs other keys, or was too slow. Nothing of it is applied.
+    Withdrawn(Seniority),
+}
+
+/// How an attempt treats a member's function.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// Whether it runs before any other has written, so that each key has a public version.
+    pub(super) goes_first: bool,
+    /// The most bytes of values that it may write.
+    pub(super) max_written: usize,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self { goes_first: false, max_written: MAX_TRANSACTION_BYTES }
+    }
+}
+
+/// Only members of one cohort are merged, so that what keeps failing some does not fail the others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cohort {
+    Open,
+    /// Their attempt has failed in a way that newcomers could repeat for ever.
+    Retry,
+    /// They have waited for this group, which has answered since.
+    Slow(GroupId),
+    /// It is merged with no other.
+    Alone,
+}
+
+/// The members that an attempt has left, by whether they go before or behind those that wait.
+#[derive(Default)]
+pub(super) struct Retries {
+    pub(super) first: Vec<Member>,
+    pub(super) last: Vec<Member>,
+}
+
+impl Retries {
+    pub(super) fn is_empty(&self) -> bool {
+        self.first.is_empty() && self.last.is_empty()
+    }
+}
+
+pub(super) struct Member {
+    pub(super) claims: Vec<Claim>,
+    pub(super) function: Function,
+    pub(super) terms: Terms,
+    pub(super) term: Term,
+    pub(super) max_held: usize,
+    pub(super) seniority: Seniority,
+    pub(super) cohort: Cohort,
+    /// The deadline of the attempt that it is in, if any.
+    pub(super) running_until: Rc<Cell<Option<Micros>>>,
+    pub(super) commitment: Commitment,
+    pub(super) caller: oneshot::Sender<Result<Ending, Error>>,
+}
+
+impl Member {
+    pub(super) fn shut_out_newcomers(&mut self) {
+        if self.cohort == Cohort::Open {
+            self.cohort = Cohort::Retry;
+        }
+    }
+
+    /// Whether its attempts wait for a group however slow that is.
+    pub(super) fn is_patient(&self) -> bool {
+        matches!(self.cohort, Cohort::Slow(_))
+    }
+
+    pub(super) fn locked(&self) -> impl Iterator<Item = Id> {
+        self.claims.iter().filter(|claim| claim.locks).map(|claim| claim.id)
+    }
+}
+
+pub(super) struct Scheduler {
+    /// The keys that attempts have, and those that members wait for. Neither is ever iterated.
+    taken: Table<Id, ()>,
+    wanted: Table<Id, ()>,
+    waiting: VecDeque<Member>,
+    /// The keys that are locked for those who read them, and until when.
+    contended: BTreeMap<Id, Micros>,
+}
+
+impl Scheduler {
+    pub(super) fn new(seed: u64) -> Self {
+        let (waiting, contended) = Default::default();
+        Self { taken: table(seed), wanted: table(seed), waiting, contended }
+    }
+
+    /// One stale read fails every member of an attempt, so newcomers must not bring it again.
+    pub(super) fn note_contention(&mut self, id: Id, now: Micros) {
+        self.contended.retain(|_, until| now < *until);
+        self.contended.insert(id, now + CONTENDED);
+    }
+
+    /// Has a member lock the contended keys that it reads, or all if they are too many for an intent to list.
+    fn lock_reads(&self, member: &mut Member, now: Micros) {
+        let are_many = member.claims.iter().filter(|claim| !claim.locks).count() > MAX_UNLOCKED;
+        for claim in member.claims.iter_mut().filter(|claim| !claim.locks) {
+            claim.locks =
+                are_many || self.contended.get(&claim.id).is_some_and(|&until| now < until);
+        }
+    }
+
+    fn is_free(&self, id: Id) -> bool {
+        !self.taken.contains_key(&id) && !self.wanted.contains_key(&id)
+    }
+
+    /// Whether so many wait for keys that more would only wait longer, until they were too late.
+    pub(super) fn is_backed_up(&self) -> bool {
+        self.waiting.len() >= MAX_MERGED_KEYS / 2 && self.wanted.len() >= MAX_MERGED_KEYS
+    }
+
+    pub(super) fn is_wanted(&self, id: &Id) -> bool {
+        self.wanted.contains_key(id)
+    }
+
+    /// Starts an attempt for `member`, or has it wait for its keys.
+    pub(super) fn admit(&mut self, handle: &Handle, mut member: Member) {
+        self.lock_reads(&mut member, handle.now().steady);
+        if member.locked().all(|id| self.is_free(id)) {
+            self.start(handle, vec![member]);
+        } else {
+            self.enqueue(member);
+            self.waiting.rotate_right(handle.has_priority.into());
+        }
+    }
+
+    fn enqueue(&mut self, member: Member) {
+        self.wanted.extend(member.locked().map(|id| (id, ())));
+        self.waiting.push_back(member);
+    }
+
+    fn start(&mut self, handle: &Handle, members: Vec<Member>) {
+        self.taken.extend(members.iter().flat_map(Member::locked).map(|id| (id, ())));
+        let deadline = members.iter().map(|member| member.term.deadline).max().unwrap_or(0);
+        members.iter().for_each(|member| member.running_until.set(Some(deadline)));
+        handle.spawn(attempt::run(handle.until(deadline).without_priority(), members));
+    }
+
+    /// Takes the members that can go on together, and leaves the others in their order.
+    fn next_members(&mut self, now: Micros) -> Vec<Member> {
+        let (mut members, mut locked, mut read) =
+            (Vec::<Member>::new(), BTreeSet::new(), BTreeSet::new());
+        self.wanted.clear();
+        for mut member in std::mem::take(&mut self.waiting) {
+            self.lock_reads(&mut member, now);
+            let fits = members.first().is_none_or(|first| {
+                locked.len() + member.claims.len() <= MAX_MERGED_KEYS
+                    && first.cohort == member.cohort
+                    && member.cohort != Cohort::Alone
+            });
+            let is_new_read = |claim: &Claim| !claim.locks && !read.contains(&claim.id);
+            let has_room = fits
+                && read.len() + member.claims.iter().filter(|it| is_new_read(it)).count()
+                    <= MAX_UNLOCKED;
+            let must_lock = |claim: &Claim| claim.locks || !has_room && is_new_read(claim);
+            let may_join = |claim: &Claim| {
+                !must_lock(claim) || locked.contains(&claim.id) || self.is_free(claim.id)
+            };
+            if member.commitment.is_given_up() {
+                continue;
+            } else if fits && member.claims.iter().all(may_join) {
+                member.claims.iter_mut().for_each(|claim| claim.locks = must_lock(claim));
+                for claim in &member.claims {
+                    if claim.locks { &mut locked } else { &mut read }.insert(claim.id);
+                }
+                members.push(member);
+            } else {
+                self.enqueue(member);
+            }
+        }
+        members
+    }
+
+    /// Frees the keys of an attempt that has ended.
+    pub(super) fn release(&mut self, handle: &Handle, keys: &[Id], retries: Retries) {
+        keys.iter().for_each(|id| _ = self.taken.remove(id));
+        if retries.is_empty() && keys.iter().all(|&id| self.is_free(id)) {
+            return;
+        }
+        self.waiting.extend(retries.last);
+        retries.first.into_iter().rev().for_each(|member| self.waiting.push_front(member));
+        while let members = self.next_members(handle.now().steady)
+            && !members.is_empty()
+        {
+            self.start(handle, members);
+        }
+    }
+}
+
+/// Makes attempts at a transaction until one ends it, or the deadline does.
+pub(super) async fn submit(
+    handle: &Handle,
+    mut claims: Vec<Claim>,
+    (function, terms): (Function, Terms),
+    (seniority, commitment): (Seniority, Commitment),
+) -> Result<Ending, Error> {
+    if !handle.may_write() {
+        return Err(Cause::ReadOnly.into());
+    }
+    let term @ Term { began, deadline } =
+        Term { began: handle.now().steady, deadline: handle.deadline };
+    let places = Places::take(handle, claims.len(), term, &commitment).await?;
+    // A change that only the validation finds would leave an abort receipt.
+    claims.iter_mut().for_each(|claim| claim.locks |= claim.watches_a_busy_key(handle.now().wall));
+    let needs = Vec::from_iter(BTreeSet::from_iter(claims.iter().map(|claim| claim.need(handle))));
+    let ((caller, ending), running_until) = (oneshot::channel(), Rc::<Cell<_>>::default());
+    let member = Member {
+        claims,
+        function,
+        terms,
+        term,
+        max_held: handle.max_held,
+        seniority,
+        cohort: Cohort::Open,
+        running_until: running_until.clone(),
+        commitment: commitment.clone(),
+        caller,
+    };
+    handle.with(|it| it.scheduler.admit(handle, member));
+    // Those that wait for a stalled group must not keep the places of the others.
+    let give_way = pin!(async {
+        let longest = handle.with(|it| it.pace.longest_silence(deadline.saturating_sub(began)));
+        groups::until_silent(handle, &needs, longest).await;
+        drop(places);
+        std::future::pending::<()>().await;
+    });
+    let ended = match select(ending, select(handle.sleep_until(deadline), give_way)).await {
+        Either::Left((ended, _)) => ended,
+        // The attempt is about to fail, and can say why.
+        Either::Right((_, ending)) if running_until.get() == Some(deadline) => ending.await,
+        Either::Right((_, ending)) => match commitment.give_up() {
+            Some(error) => return Err(error),
+            None => ending.await,
+        },
+    };
+    // Only a member that was given up is dropped unanswered.
+    ended.unwrap_or_else(|_| Err(Cause::Locked.into()))
+}

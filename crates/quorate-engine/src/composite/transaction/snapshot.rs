@@ -1,0 +1,260 @@
+//! Reads of several keys at one instant.
+//!
+//! Keys whose versions are the same in two passes all held their contents between the passes. Keys that
+//! have changed are read at one instant by themselves, and the next pass shows that the rest held still
+//! around it. So a few hot keys among many cost a few more reads, and only they are ever locked.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures_util::{FutureExt, TryFutureExt, future};
+
+use super::scheduler::{self, Claim, Function, Shown, Terms};
+use super::{Declared, MAX_TRANSACTION_KEYS, reading};
+use crate::client::Operation;
+use crate::composite::executor::{Handle, all};
+use crate::composite::held::Held;
+use crate::composite::{Answer, MAX_BYTES};
+use crate::envelope::{Content, Space};
+use crate::error::Error;
+use crate::transactions::seen::{self, is_unchanged};
+use crate::transactions::snapshot::{Outset, Snapshot};
+use crate::transactions::version::Version;
+use quorate_protocol::record;
+
+/// After this many passes that differ from the one before, a writer locks the keys.
+pub(super) const OPTIMISTIC_PASSES: u32 = 2;
+/// Keys that have changed are read by themselves if they are at most one in this many.
+const FEW: usize = 16;
+
+/// What a key was found to hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seen {
+    /// `None` for an absent key.
+    pub content: Option<Content>,
+    /// Its [public version](seen::public). A content that is not saved yet has none.
+    pub version: Option<record::Version>,
+    /// See [`Annotated::annotation`](crate::envelope::Annotated::annotation).
+    pub annotation: Vec<u8>,
+}
+
+impl From<Shown> for Seen {
+    fn from(Shown { version: Version { content, annotation, .. }, public }: Shown) -> Self {
+        // The value can then take over the plaintext's buffer.
+        let annotation = { annotation }.to_vec();
+        Self { content: content.map(|it| it.map(Vec::from)), version: public, annotation }
+    }
+}
+
+/// Which version a get has found, and how much it read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Provenance {
+    version: Option<record::Version>,
+    bytes_read: u32,
+}
+
+impl Provenance {
+    /// That of a get's result.
+    pub fn of(answer: &Answer) -> Self {
+        Self { version: answer.version, bytes_read: answer.bytes_read as u32 }
+    }
+
+    /// The length of the longest record that the get read. A key that has expired shows none of it.
+    pub fn bytes_read(&self) -> usize {
+        self.bytes_read as usize
+    }
+}
+
+/// What a snapshot gives of each value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keep {
+    /// All of it.
+    Value,
+    /// No byte. It reads [`MAX_BYTES`] at once, by the sizes that the first gets found.
+    Presence,
+}
+
+pub(super) async fn get_all(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<seen::Seen>, Error> {
+    let held = handle.with(|it| Held::new(handle.max_held, &it.held));
+    let get = async |name: &Vec<u8>| {
+        let seen = reading::get(handle, name).await?;
+        held.add(&seen.version, handle.now().wall).map(|()| seen)
+    };
+    held.in_waves(names.iter().map(get)).await
+}
+
+/// Equal contents would not show that a key has held still, since a transfer may have been made and
+/// reversed. Expiry changes the version too.
+pub(super) fn has_changed(first: Option<record::Version>, second: Option<record::Version>) -> bool {
+    !first.zip(second).is_some_and(|(first, second)| is_unchanged(first, second))
+}
+
+/// Waits a little longer before each pass, for a reader that can do nothing else about writers.
+pub(super) async fn back_off(handle: &Handle, passes: u32) -> Result<(), Error> {
+    let longest = handle.with(|it| it.pace.patience(0)) >> 10u32.saturating_sub(passes).max(4);
+    handle.pause(handle.random() % (longest + 1)).await
+}
+
+/// What the client knows before it reads `names`, which takes no round.
+async fn outset(handle: &Handle, names: &[Vec<u8>]) -> Result<Outset, Error> {
+    let watermark = |name: &Vec<u8>| {
+        let operation = Operation::Admitted(Box::new(Operation::Watermark));
+        handle
+            .start(handle.id(Space::User, name), operation)
+            .map_ok(|it| it.ballot.unwrap_or_default())
+    };
+    let watermarks = all(names.iter().map(watermark)).await?;
+    Ok(Outset { watermarks, copies: handle.with(|it| it.statuses.copies.clone()), time: 0 })
+}
+
+pub(super) async fn snapshot(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+    if let [name] = names {
+        return Ok(vec![get_all(handle, std::slice::from_ref(name)).await?.remove(0).into()]);
+    }
+    let (outset, mut snapshot, mut seen) =
+        (outset(handle, names).await?, Snapshot::default(), Vec::new());
+    // That is enough unless several keys keep changing.
+    for _ in 0..3 {
+        seen = get_all(handle, names).await?;
+        if let Some(found) = snapshot.add(&outset, seen.clone()) {
+            return Ok(found.into_iter().map(Shown::from).collect());
+        }
+    }
+    drop(snapshot);
+    let seen = seen.into_iter().map(Shown::from).collect();
+    Passes { handle, names, keep: Keep::Value, sizes: Vec::new(), seen }.finish().await
+}
+
+/// A snapshot whose first pass has been made, by gets that have all ended.
+pub(super) async fn after_gets(
+    handle: &Handle,
+    gets: Vec<(Vec<u8>, Provenance)>,
+    keep: Keep,
+) -> Result<Vec<Seen>, Error> {
+    let first = |(name, it): (_, Provenance)| {
+        let version = Version::missing(Default::default());
+        (name, it.bytes_read(), Shown { version, public: it.version })
+    };
+    let (names, sizes, seen): (Vec<_>, _, _) = gets.into_iter().map(first).collect();
+    let seen = Passes { handle, names: &names, keep, sizes, seen }.finish().await?;
+    Ok(seen.into_iter().map(Seen::from).collect())
+}
+
+/// The passes after the first. They name each key by its place.
+struct Passes<'a> {
+    handle: &'a Handle,
+    names: &'a [Vec<u8>],
+    keep: Keep,
+    /// Needed for [`Keep::Presence`].
+    sizes: Vec<usize>,
+    /// Each key's last read.
+    seen: Vec<Shown>,
+}
+
+impl Passes<'_> {
+    async fn finish(mut self) -> Result<Vec<Shown>, Error> {
+        self.align(&Vec::from_iter(0..self.names.len())).await?;
+        Ok(self.seen)
+    }
+
+    /// Reads `keys` until their last reads show one instant, which comes after every earlier read.
+    async fn align(&mut self, keys: &[usize]) -> Result<(), Error> {
+        let (mut still, mut moving) = (keys.to_vec(), Vec::new());
+        for pass in 0.. {
+            let again = self.read(&still).await?;
+            let changed = self.replace(&still, again);
+            if changed.is_empty() {
+                break;
+            }
+            if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
+                let locked = read_locked(self.handle, &self.names_of(keys)).await?;
+                self.replace(keys, locked);
+                break;
+            }
+            moving.extend(still.extract_if(.., |key| changed.contains(key)));
+            if moving.len() <= 1 {
+                // Its last read lies between two passes over the others.
+            } else if moving.len() * FEW <= keys.len() {
+                Box::pin(self.align(&moving)).await?;
+            } else {
+                still.append(&mut moving);
+                back_off(self.handle, pass).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn names_of(&self, keys: &[usize]) -> Vec<Vec<u8>> {
+        keys.iter().map(|&key| self.names[key].clone()).collect()
+    }
+
+    /// How many of the first `keys` it may hold at once.
+    fn fitting(&self, keys: &[usize]) -> usize {
+        let mut bytes = 0;
+        let fits = |&&key: &&usize| {
+            bytes += self.sizes[key];
+            bytes <= MAX_BYTES
+        };
+        if self.keep == Keep::Value { keys.len() } else { keys.iter().take_while(fits).count() }
+    }
+
+    fn may_lock(&self, keys: &[usize]) -> bool {
+        self.handle.may_write() && keys.len() <= MAX_TRANSACTION_KEYS.min(self.fitting(keys))
+    }
+
+    async fn read(&self, mut keys: &[usize]) -> Result<Vec<Shown>, Error> {
+        if self.keep == Keep::Value {
+            let seen = get_all(self.handle, &self.names_of(keys)).await?;
+            return Ok(seen.into_iter().map(Shown::from).collect());
+        }
+        let mut seen = Vec::with_capacity(keys.len());
+        while !keys.is_empty() {
+            let batch;
+            (batch, keys) = keys.split_at(self.fitting(keys).max(1));
+            let get = |&key: &usize| {
+                reading::get(self.handle, &self.names[key]).map_ok(|seen| self.kept(seen.into()))
+            };
+            seen.extend(all(batch.iter().map(get)).await?);
+        }
+        Ok(seen)
+    }
+
+    fn kept(&self, mut seen: Shown) -> Shown {
+        if let (Keep::Presence, Some(content)) = (self.keep, &mut seen.version.content) {
+            (content.bytes, seen.version.annotation) = (Bytes::new(), Bytes::new());
+        }
+        seen
+    }
+
+    /// Takes in later reads, and gives the keys that have changed.
+    fn replace(&mut self, keys: &[usize], reads: Vec<Shown>) -> BTreeSet<usize> {
+        let replace = |(&key, read): (&usize, Shown)| {
+            let read = self.kept(read);
+            let last = std::mem::replace(&mut self.seen[key], read);
+            has_changed(last.public, self.seen[key].public).then_some(key)
+        };
+        keys.iter().zip(reads).filter_map(replace).collect()
+    }
+}
+
+/// Reads the keys in a transaction that locks them and changes nothing.
+async fn read_locked(handle: &Handle, names: &[Vec<u8>]) -> Result<Vec<Shown>, Error> {
+    let distinct = BTreeSet::from_iter(names);
+    let declared =
+        |name: &Vec<u8>| Declared { name: name.clone(), may_write: true, required: None };
+    let claims = distinct.iter().map(|name| Claim::new(handle, declared(name))).collect();
+    let last = Rc::new(Cell::new(Vec::new()));
+    let own = last.clone();
+    let function: Function = Box::new(move |shown| {
+        let changes = vec![None; shown.len()];
+        own.set(shown);
+        future::ready(Ok(Some(changes))).boxed_local()
+    });
+    let terms = Terms { goes_first: true, ..Terms::default() };
+    scheduler::submit(handle, claims, (function, terms), Default::default()).await?;
+    let found = BTreeMap::from_iter(distinct.into_iter().zip(last.take()));
+    Ok(names.iter().map(|name| found[name].clone()).collect())
+}

@@ -1,0 +1,218 @@
+//! A write's plaintext, which is version 3 of the envelope.
+//!
+//! It is the values, the name, the fields, zeros up to a size class, the offset of the fields in four
+//! bytes, and the format. The value comes first so that a get can hand over the decrypted buffer. An
+//! intent that leaves the value's bytes as they are holds them once. A stamp is left out if it is the
+//! *origin*, the ballot of encryption, which identity writes keep.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::status::AttemptId;
+use super::upgrade::OldId;
+use super::version::{Body, Intent, MAX_UNLOCKED, Premises, Stamp, Version};
+use crate::envelope::{self, Content, MAX_ANNOTATION, Space};
+use crate::error::Reason;
+use quorate_protocol::crypto::encode;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
+
+const FORMAT: u8 = 3;
+const TRAILER: usize = 5;
+
+/// The longest plaintext: an intent with two values and every premise.
+pub const MAX_PLAINTEXT: usize = MAX_CIPHERTEXT - 40;
+
+/// The step between the size classes of intents that are longer than any plain version.
+const LARGE_STEP: usize = 128 << 10;
+/// The longest padded plain version.
+const LARGEST_PLAIN: usize = MAX_NAME + MAX_VALUE + 216;
+
+/// A key's name, and what one write says of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plaintext {
+    /// The space of the name.
+    pub space: Space,
+    /// The key's name.
+    pub name: Bytes,
+    /// What the key holds.
+    pub body: Body,
+}
+
+/// A version, with its value's length in place of the value.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Outline {
+    stamp: Option<Stamp>,
+    content: Option<Content<u32>>,
+    /// The annotation, and whether the deadline is shared. Most versions have neither.
+    extras: Option<(Vec<u8>, bool)>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Lock {
+    None,
+    Intent { id: AttemptId, new: Box<Outline>, shares_value: bool, premises: Premises },
+    Old(OldId),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Fields {
+    space: u8,
+    version: Outline,
+    lock: Lock,
+}
+
+fn with_bytes<A, B>(content: &Content<A>, bytes: B) -> Content<B> {
+    Content { kind: content.kind, deadline: content.deadline, bytes }
+}
+
+fn value(version: &Version) -> &[u8] {
+    version.content.as_ref().map_or(&[], |content| &content.bytes)
+}
+
+impl Outline {
+    fn of(version: &Version, origin: Ballot) -> Self {
+        let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
+        let stamp = Some(version.stamp).filter(|stamp| *stamp != Stamp::Written(origin));
+        let extras = (version.annotation.to_vec(), version.is_deadline_shared);
+        Self { stamp, content, extras: Some(extras).filter(|it| *it != Default::default()) }
+    }
+
+    /// Takes its value from the front of `values`.
+    fn fill(self, values: &mut Bytes, origin: Ballot) -> Option<Version> {
+        let length = self.content.map_or(0, |content| content.bytes as usize);
+        let bytes = (length <= values.len()).then(|| values.split_to(length))?;
+        let content = self.content.map(|content| with_bytes(&content, bytes));
+        let stamp = self.stamp.unwrap_or(Stamp::Written(origin));
+        let (annotation, is_deadline_shared) = self.extras.unwrap_or_default();
+        Some(Version { stamp, content, annotation: annotation.into(), is_deadline_shared })
+    }
+}
+
+fn size_class(length: usize) -> usize {
+    match length {
+        ..=LARGEST_PLAIN => quorate_protocol::padding::padded(length),
+        _ => length.next_multiple_of(LARGE_STEP).min(MAX_PLAINTEXT),
+    }
+}
+
+impl Plaintext {
+    /// Whether a client may write it. No other is read, since a backup that held it could not be restored.
+    pub fn is_within_limits(&self) -> bool {
+        let fits =
+            |it: &Version| value(it).len() <= MAX_VALUE && it.annotation.len() <= MAX_ANNOTATION;
+        self.name.len() <= MAX_NAME
+            && match &self.body {
+                Body::Plain(version) | Body::OldIntent(_, version) => fits(version),
+                Body::Intent(it) => {
+                    fits(&it.old) && fits(&it.new) && it.premises.unlocked.len() <= MAX_UNLOCKED
+                }
+            }
+    }
+
+    /// The bytes to encrypt at `origin`. Re-encryption must therefore decode and encode them again.
+    ///
+    /// # Panics
+    /// Unless it [is within limits](Self::is_within_limits).
+    pub fn encode(&self, origin: Ballot) -> Vec<u8> {
+        assert!(self.is_within_limits(), "the caller checks lengths");
+        let (version, second, lock) = match &self.body {
+            Body::Plain(version) => (version, &[][..], Lock::None),
+            Body::OldIntent(id, version) => (version, &[][..], Lock::Old(*id)),
+            Body::Intent(intent) => {
+                let Intent { id, old, new, premises } = &**intent;
+                let shares_value = value(old) == value(new);
+                let second = if shares_value { &[] } else { value(new) };
+                let (new, premises) = (Box::new(Outline::of(new, origin)), premises.clone());
+                (old, second, Lock::Intent { id: *id, new, shares_value, premises })
+            }
+        };
+        let fields =
+            Fields { space: self.space as u8, version: Outline::of(version, origin), lock };
+        let parts = [value(version), second, &self.name, &encode(&fields)];
+        let offset: usize = parts[..3].iter().map(|part| part.len()).sum();
+        let length = size_class(offset + parts[3].len() + TRAILER);
+        let mut plaintext = Vec::with_capacity(length);
+        parts.iter().for_each(|part| plaintext.extend_from_slice(part));
+        plaintext.resize(length - TRAILER, 0);
+        plaintext.extend((offset as u32).to_le_bytes());
+        plaintext.push(FORMAT);
+        plaintext
+    }
+
+    /// Reads any release's plaintext that was encrypted at `origin`, without copying a value.
+    pub fn decode(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
+        let decoded = match plaintext.last()? {
+            &FORMAT => Self::decode_own(plaintext, origin),
+            _ => Self::decode_earlier(plaintext, origin),
+        };
+        decoded.filter(Self::is_within_limits)
+    }
+
+    fn decode_own(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
+        let (padded, &[a, b, c, d, _]) = plaintext.split_last_chunk()?;
+        let (front, mut rest) =
+            padded.split_at_checked(u32::from_le_bytes([a, b, c, d]) as usize)?;
+        let Fields { space, version, lock } = Fields::deserialize(&mut rest).ok()?;
+        let mut front = plaintext.slice_ref(front);
+        let version = version.fill(&mut front, origin)?;
+        let body = match lock {
+            Lock::None => Body::Plain(version),
+            Lock::Old(id) => Body::OldIntent(id, version),
+            Lock::Intent { id, new, shares_value, premises } => {
+                let mut shared = plaintext.slice_ref(value(&version));
+                let new = new.fill(if shares_value { &mut shared } else { &mut front }, origin)?;
+                Body::Intent(Box::new(Intent { id, old: version, new, premises }))
+            }
+        };
+        let spaces = [Space::User, Space::Status, Space::Receipt];
+        Some(Self { space: *spaces.get(usize::from(space))?, name: front, body })
+    }
+
+    fn decode_earlier(plaintext: &Bytes, origin: Ballot) -> Option<Self> {
+        let old = envelope::Envelope::decode(plaintext)?;
+        let version = Version {
+            stamp: Stamp::Written(origin),
+            content: old.content.map(|it| with_bytes(&it, plaintext.slice_ref(it.bytes))),
+            annotation: plaintext.slice_ref(old.annotation),
+            is_deadline_shared: old.mark.is_some()
+                && old.content.is_some_and(|it| it.deadline.is_some()),
+        };
+        let body = match old.intent {
+            Some(id) => Body::OldIntent(id, version),
+            None => Body::Plain(version),
+        };
+        Some(Self { space: old.space, name: plaintext.slice_ref(old.name), body })
+    }
+
+    /// What a plaintext says of the key `name` in `space`.
+    pub fn body_of(
+        (space, name): (Space, &[u8]),
+        plaintext: &Bytes,
+        origin: Ballot,
+    ) -> Result<Body, Reason> {
+        let own =
+            Self::decode(plaintext, origin).filter(|it| (it.space, &*it.name) == (space, name));
+        own.map(|it| it.body).ok_or(Reason::Malformed)
+    }
+
+    /// The plaintext of a hidden key's value, which is written at `ballot`.
+    pub(crate) fn hidden(
+        space: Space,
+        name: &[u8],
+        ballot: Ballot,
+        content: Option<Content<Bytes>>,
+    ) -> Self {
+        let blank = Version::missing(Default::default());
+        let body = Body::Plain(Version { stamp: Stamp::Written(ballot), content, ..blank });
+        Self { space, name: Bytes::copy_from_slice(name), body }
+    }
+
+    /// The value of a hidden key, unless its plaintext is of any other kind.
+    pub(crate) fn hidden_value(key: (Space, &[u8]), plaintext: &Bytes) -> Option<Bytes> {
+        let Ok(Body::Plain(version)) = Self::body_of(key, plaintext, Ballot::ZERO) else {
+            return None;
+        };
+        Some(version.content?.bytes)
+    }
+}

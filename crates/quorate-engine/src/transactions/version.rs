@@ -1,0 +1,161 @@
+//! What a key holds: a version, or an intent with an old version and a new one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use super::status::AttemptId;
+use super::upgrade::OldId;
+use crate::envelope::Content;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::bounds::Horizon;
+use quorate_protocol::record::Id;
+use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, Times};
+use quorate_protocol::time::Micros;
+
+/// The most keys that an attempt reads without locking them. Each of its intents lists them all, so it
+/// locks any others.
+pub const MAX_UNLOCKED: usize = 32;
+
+/// Tells a key's versions apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stamp {
+    /// The ballot at which a caller wrote the version.
+    Written(Ballot),
+    /// The key had no write, and any that it once had was dropped under this horizon.
+    Missing(Horizon),
+}
+
+/// What a key holds between two callers' writes. Locks, rollbacks and tidying keep its stamp.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// Its stamp.
+    pub stamp: Stamp,
+    /// `None` for an absent key.
+    pub content: Option<Content<Bytes>>,
+    /// See [`Annotated::annotation`](crate::envelope::Annotated::annotation).
+    pub annotation: Bytes,
+    /// Whether a transaction may have given its deadline to other keys too.
+    pub is_deadline_shared: bool,
+}
+
+/// What a caller writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Change {
+    /// `None` for a delete.
+    pub content: Option<Content<Bytes>>,
+    /// If this is empty, the key keeps its annotation.
+    pub annotation: Bytes,
+}
+
+impl Version {
+    /// The version of a key that has no write.
+    pub fn missing(horizon: Horizon) -> Self {
+        let (content, annotation, is_deadline_shared) = Default::default();
+        Self { stamp: Stamp::Missing(horizon), content, annotation, is_deadline_shared }
+    }
+
+    /// When its value expires.
+    pub fn deadline(&self) -> Option<Micros> {
+        self.content.as_ref()?.deadline
+    }
+
+    /// Whether it has a value that has not expired. While that is in doubt there is no answer, and the
+    /// call waits. The earlier time must be from before the key was read, and the later from after.
+    pub fn is_live(&self, times: Times) -> Option<bool> {
+        match self.deadline() {
+            None => Some(self.content.is_some()),
+            Some(deadline) if times.has_passed_for_all(deadline) => Some(false),
+            Some(deadline) => times.is_before(deadline).then_some(true),
+        }
+    }
+
+    /// The earlier time from which a writer may delete its value. If other keys may expire with it, every
+    /// right clock must have passed the deadline first.
+    pub fn deletable_from(&self) -> Option<Micros> {
+        let margin = if self.is_deadline_shared { CLOCK_AGREEMENT } else { 0 };
+        Some(self.deadline()?.saturating_add(margin))
+    }
+
+    /// What a writer saves if no caller changes the key. It deletes an expired value.
+    #[must_use]
+    pub fn kept(&self, is_live: bool) -> Self {
+        let content = self.content.clone().filter(|_| is_live);
+        Self { content, is_deadline_shared: self.is_deadline_shared && is_live, ..self.clone() }
+    }
+
+    /// The version that a caller writes over this one at `ballot`.
+    #[must_use]
+    pub fn changed(&self, ballot: Ballot, Change { content, annotation }: Change) -> Self {
+        let annotation = if annotation.is_empty() { self.annotation.clone() } else { annotation };
+        let deadline = content.as_ref().and_then(|content| content.deadline);
+        let is_deadline_shared = self.is_deadline_shared && deadline == self.deadline();
+        Self { stamp: Stamp::Written(ballot), content, annotation, is_deadline_shared }
+    }
+}
+
+/// What a watch or an intent remembers of a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Premise {
+    /// The key.
+    pub key: Id,
+    /// The stamp that it had.
+    pub stamp: Stamp,
+    /// Whether it had a value that had not expired.
+    pub was_live: bool,
+    /// The watermark that came with the answer. No later write of the key is below it.
+    pub watermark: Ballot,
+}
+
+/// What an attempt relies on that its locks do not protect. If it commits, it took effect while these held.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Premises {
+    /// The keys that it only reads, up to [`MAX_UNLOCKED`].
+    pub unlocked: Vec<Premise>,
+    /// The earliest deadline among the other live values that it read.
+    pub deadline: Option<Micros>,
+    /// How many keys it locks before it checks these. Its entry may list more.
+    pub locks: u16,
+}
+
+impl Premises {
+    /// Whether the attempt's deadline is certainly still ahead.
+    pub fn are_in_time(&self, times: Times) -> bool {
+        self.deadline.is_none_or(|deadline| times.is_before(deadline))
+    }
+}
+
+/// An attempt's lock on a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Intent {
+    /// The attempt.
+    pub id: AttemptId,
+    /// What the key holds unless the attempt commits.
+    pub old: Version,
+    /// What it holds if the attempt commits.
+    pub new: Version,
+    /// They are the same in all of the attempt's intents.
+    pub premises: Premises,
+}
+
+/// What one write of a key says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// The key is not locked.
+    Plain(Version),
+    /// The key is locked.
+    Intent(Box<Intent>),
+    /// A transaction of 0.3.0 locked the key at this version. Only [`upgrade`](super::upgrade) reads it.
+    OldIntent(OldId, Version),
+}
+
+impl Body {
+    /// The time from which its write's discard time is rounded up, if it is written `now`. An intent has
+    /// none, so replicas never drop it.
+    pub fn discard_after(&self, now: Micros) -> Option<Micros> {
+        match self {
+            Self::Plain(Version { content: None, .. }) => Some(now),
+            Self::Plain(version) => version.deadline(),
+            Self::Intent(_) | Self::OldIntent(..) => None,
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! How many rounds each call takes, and which keys it locks.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use quorate_engine::composite::{Declared, Mode, PATIENCE, Spawner, Update};
+use quorate_engine::envelope::{Content, Space};
+use quorate_engine::error::Error;
+use quorate_protocol::record::Id;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+
+use crate::world::{Ask, World, declare, id, names};
+
+const KEYS: &str = "a b c d fee";
+
+type Log = Rc<RefCell<Vec<(Id, Ask)>>>;
+
+/// A world whose client has given `KEYS` a minute to live, and the messages from now on.
+fn warm() -> (World, Spawner, Log) {
+    let mut world = World::new();
+    let (client, log) = (world.client(true, PATIENCE), Log::default());
+    let first = world.set(&client, KEYS, (1, Some(world.time + 60 * SECOND)));
+    assert_eq!(world.count_rounds(first).1, 4, "a new client prepares a status record");
+    world.pass(SECOND);
+    let own = log.clone();
+    world.hold(move |key, ask| {
+        own.borrow_mut().push((key, ask));
+        false
+    });
+    (world, client, log)
+}
+
+#[test]
+fn a_declared_payment_or_renewal_takes_three_rounds_even_right_after_another() {
+    let (mut world, client, _) = warm();
+    for value in 2..10 {
+        let (result, rounds) =
+            world.count_rounds(world.set(&client, KEYS, (value, Some(world.time + 90 * SECOND))));
+        assert_eq!((result.unwrap().unwrap().certificates.len(), rounds), (6, 3));
+    }
+}
+
+#[test]
+fn a_watched_payment_takes_three_rounds() {
+    let (mut world, client, _) = warm();
+    let mut keys = declare(KEYS);
+    keys[0].required = world.wait(client.watch(world.deadline(), "a".into())).ok();
+    let call = client.transact_declared(world.deadline(), keys, |all| all.fill(None));
+    assert!(matches!(world.count_rounds(call), (Ok(Some(_)), 3)));
+}
+
+#[test]
+fn a_renewal_that_began_as_an_update_takes_four_rounds() {
+    let (mut world, ..) = warm();
+    let (began, persist) = (world.time, |_: &_| Ok(Some(Some(Content::string("new")).into())));
+    world.start(0, "a", Update::new(b"a", Mode::Modify, persist));
+    assert!(world.finish().unwrap().certificate.is_some());
+    assert_eq!(world.time - began, 4 * MILLISECOND);
+}
+
+#[test]
+fn an_interactive_payment_takes_four_rounds() {
+    let (mut world, client, _) = warm();
+    let call = client.transact((world.deadline(), true), async |tx| {
+        tx.get_many(["a", "b"]).await.map(|_| ["a", "b"].map(|key| tx.set(key, "new")))
+    });
+    assert!(matches!(world.count_rounds::<Result<_, Error>>(call), (Ok(_), 4)));
+}
+
+#[test]
+fn a_key_that_is_only_read_costs_a_round_and_is_not_locked() {
+    let (mut world, client, log) = warm();
+    let mut keys = declare(KEYS);
+    keys[4].may_write = false;
+    let call = client.transact_declared(world.deadline(), keys, |all| all[..4].fill(None));
+    assert!(matches!(world.count_rounds(call), (Ok(Some(_)), 4)));
+    world.pass(SECOND);
+    let of_fee = log.take().into_iter().filter(|(key, _)| *key == id(Space::User, b"fee"));
+    assert_eq!(Vec::from_iter(of_fee.map(|(_, ask)| ask)), [Ask::Get; 2]);
+}
+
+#[test]
+fn a_payment_that_is_declined_takes_two_rounds_and_locks_nothing() {
+    let (mut world, client, log) = warm();
+    let call = client.transact_declared(world.deadline(), declare(KEYS), |_| ());
+    assert!(matches!(world.count_rounds(call), (Ok(Some(_)), 2)));
+    world.pass(SECOND);
+    assert!(log.take().iter().all(|(_, ask)| *ask != Ask::Lock) && world.entries().is_empty());
+}
+
+#[test]
+fn a_snapshot_takes_two_rounds_or_one_if_its_keys_are_idle() {
+    let (mut world, client, _) = warm();
+    for expected in [2, 1] {
+        assert_eq!(world.count_rounds(client.snapshot(world.deadline(), names(KEYS))).1, expected);
+        world.registers.seal(world.time, None);
+    }
+}
+
+#[test]
+fn only_a_key_that_a_transaction_has_written_fails_a_watch() {
+    let (mut world, client, _) = warm();
+    let watches = names("a b c").into_iter().map(|name| {
+        let required = world.wait(client.watch(world.deadline(), name.clone())).ok();
+        vec![Declared { name, may_write: true, required }]
+    });
+    let watches = Vec::from_iter(watches);
+    let write = |_: &mut Context, all: &mut [_], _: &mut [_], written: &mut [bool]| {
+        (all[0], written[1]) = (None, true);
+        Poll::Ready(())
+    };
+    world.wait(client.transact_revocably(world.deadline(), declare(KEYS), write).0).unwrap();
+    for (keys, holds) in watches.into_iter().zip([false, false, true]) {
+        let call = client.transact_declared(world.deadline(), keys, |all| all.fill(None));
+        assert_eq!(world.wait(call).unwrap().is_some(), holds);
+    }
+}

@@ -1,0 +1,202 @@
+//! What an acceptor remembers of its last seconds, for callers that race with writes. Losing any of it
+//! costs them time, or at worst leaves an outcome unknown.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
+use std::sync::Arc;
+
+use super::api::{CheckedBatch, Notice, Settings};
+use super::headers::Headers;
+use super::id_map::prefetch;
+use crate::SessionId;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::certificate::Certificate;
+use quorate_protocol::formats::messages::Certified;
+use quorate_protocol::table::{Table, table};
+use quorate_protocol::time::Micros;
+
+/// Names a write of a recent batch, and does not keep that in memory.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    batch: NonZeroU64,
+    index: u8,
+}
+
+struct RecentBatch {
+    batch: CheckedBatch,
+    arrival: Micros,
+    /// The writer's session, until it has been asked for its votes.
+    unasked: Option<SessionId>,
+}
+
+/// The latest batches, and the headers of the tops that they replaced.
+pub(super) struct Recent {
+    /// Oldest first. They are numbered from one, and so many have expired.
+    batches: VecDeque<RecentBatch>,
+    expired: u64,
+    /// Each one's number, by its root.
+    numbers: Table<Digest, NonZeroU64>,
+    batch_bytes: usize,
+    pub(super) replaced: Headers,
+}
+
+impl Recent {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            expired: 0,
+            numbers: table(seed),
+            batch_bytes: 0,
+            replaced: Headers::new(seed),
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.batches.len() + self.replaced.len()
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.batch_bytes + self.replaced.bytes()
+    }
+
+    /// Forgets the older half of the batches, and of the headers.
+    pub(super) fn shed_half(&mut self, now: Micros, settings: &Settings) {
+        let (batch_bytes, headers) = (self.batch_bytes / 2, self.replaced.len() / 2);
+        self.expire(now, &Settings { batch_bytes, headers, ..*settings });
+    }
+
+    pub(super) fn keep_batch(
+        &mut self,
+        now: Micros,
+        batch: &CheckedBatch,
+        from: Option<SessionId>,
+    ) {
+        let number = *self.numbers.entry(batch.root()).or_insert_with(|| {
+            self.batch_bytes += batch.weight();
+            self.batches.push_back(RecentBatch {
+                batch: batch.clone(),
+                arrival: now,
+                unasked: None,
+            });
+            NonZeroU64::MIN.saturating_add(self.expired + self.batches.len() as u64 - 1)
+        });
+        let kept = self.kept_mut(number).expect("a batch has a number while it is kept");
+        kept.unasked = from.or(kept.unasked);
+    }
+
+    fn kept(&self, number: NonZeroU64) -> Option<&RecentBatch> {
+        self.batches.get(number.get().checked_sub(self.expired + 1)? as usize)
+    }
+
+    fn kept_mut(&mut self, number: NonZeroU64) -> Option<&mut RecentBatch> {
+        self.batches.get_mut(number.get().checked_sub(self.expired + 1)? as usize)
+    }
+
+    pub(super) fn batch(&self, root: &Digest) -> Option<&CheckedBatch> {
+        Some(&self.kept(*self.numbers.get(root)?)?.batch)
+    }
+
+    pub(super) fn place(&self, write: &Held) -> Option<Place> {
+        let Held::Batched(batch, index) = write else { return None };
+        Some(Place { batch: *self.numbers.get(&batch.root())?, index: *index as u8 })
+    }
+
+    /// The write at `place`, if its batch came at `since` or later.
+    pub(super) fn write(&self, place: Place, since: Micros) -> Option<Held> {
+        let kept = self.kept(place.batch).filter(|kept| kept.arrival >= since)?;
+        Some(Held::Batched(kept.batch.clone(), place.index.into()))
+    }
+
+    /// Asks the batch's writer for its votes, unless it has been asked.
+    pub(super) fn want_votes(&mut self, root: Digest) -> Option<Notice> {
+        Some(Notice::WantVotes(self.kept_mut(*self.numbers.get(&root)?)?.unasked.take()?, root))
+    }
+
+    /// Keeps the headers of the writes at these places.
+    pub(super) fn keep_headers(&mut self, now: Micros, places: &[Place]) {
+        let write = |place: &Place| {
+            let kept =
+                self.batches.get(place.batch.get().checked_sub(self.expired + 1)? as usize)?;
+            Some(&kept.batch.writes()[usize::from(place.index)])
+        };
+        places.iter().filter_map(write).for_each(prefetch);
+        places.iter().filter_map(write).for_each(|write| self.replaced.keep(now, write));
+    }
+
+    pub(super) fn expire(&mut self, now: Micros, settings: &Settings) {
+        let is_old = |at: Micros| at + settings.memory <= now;
+        while let Some(RecentBatch { batch, .. }) = self
+            .batches
+            .pop_front_if(|it| is_old(it.arrival) || self.batch_bytes > settings.batch_bytes)
+        {
+            self.numbers.remove(&batch.root());
+            (self.expired, self.batch_bytes) =
+                (self.expired + 1, self.batch_bytes - batch.weight());
+        }
+        self.replaced.expire(is_old, settings.headers);
+    }
+
+    /// When something was last kept that has not yet expired.
+    pub(super) fn oldest(&self) -> Option<Micros> {
+        let batch = self.batches.front().map(|kept| kept.arrival);
+        batch.into_iter().chain(self.replaced.oldest()).min()
+    }
+}
+
+/// The sessions that wait for one of a key's writes to be certified, and the highest that has been.
+#[derive(Debug, Default)]
+pub(super) struct Watches {
+    /// Each with the lowest ballot that is of use to it.
+    sessions: BTreeMap<SessionId, Ballot>,
+    /// Nobody has verified it. Only a writer of the namespace can have sent a false one.
+    certified: Option<(Certificate, Place)>,
+    /// Until then, writers are asked for their votes even if nobody waits yet.
+    pub(super) wanted_until: Micros,
+}
+
+impl Watches {
+    pub(super) fn len(&self) -> usize {
+        self.sessions.len()
+    }
+
+    fn ballot(&self) -> Option<Ballot> {
+        self.certified.as_ref().map(|(certificate, _)| certificate.chosen.header.ballot)
+    }
+
+    pub(super) fn certified(&self, recent: &Recent) -> Option<Arc<Certified>> {
+        let (certificate, place) = self.certified.as_ref()?;
+        let ciphertext = recent.write(*place, 0).map(|write| write.ciphertext().clone());
+        Some(Arc::new(Certified { certificate: certificate.clone(), ciphertext }))
+    }
+
+    /// Returns the answer if there is one already.
+    pub(super) fn watch(
+        &mut self,
+        recent: &Recent,
+        session: SessionId,
+        least: Ballot,
+    ) -> Option<Notice> {
+        if self.ballot() >= Some(least) {
+            return Some(Notice::Certified(session, self.certified(recent)?));
+        }
+        self.sessions.entry(session).and_modify(|own| *own = least.min(*own)).or_insert(least);
+        None
+    }
+
+    pub(super) fn certify(
+        &mut self,
+        certificate: Certificate,
+        (recent, place): (&Recent, Place),
+        out: &mut Vec<Notice>,
+    ) {
+        let ballot = certificate.chosen.header.ballot;
+        if self.ballot() < Some(ballot) {
+            self.certified = Some((certificate, place));
+            let shown = self.certified(recent).expect("it was just set");
+            let served = self.sessions.extract_if(.., |_, least| *least <= ballot);
+            out.extend(served.map(|(session, _)| Notice::Certified(session, shown.clone())));
+        }
+    }
+}

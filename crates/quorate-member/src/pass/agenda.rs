@@ -1,0 +1,140 @@
+//! When each of a namespace's unsettled keys is looked up. A mistake here can only make a pass slow.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::api::Settings;
+use quorate_protocol::record::Id;
+use quorate_protocol::table::{Table, table};
+use quorate_protocol::time::Micros;
+
+/// A key stays from its first hint until it is [done](Agenda::done), and is in one lookup at a time.
+pub(super) struct Agenda {
+    /// How many lookups have left each key unsettled.
+    tries: Table<Id, u32>,
+    /// In the order of a peer's log, in which they are cheapest to fetch.
+    fresh: VecDeque<Id>,
+    later: BTreeSet<(Micros, Id)>,
+    /// When each of those is due, unless it has been tried.
+    untried: Table<Id, Micros>,
+    /// Those that have been offered to writers.
+    offered: BTreeSet<Id>,
+    /// One that more than f members have lost, and those members.
+    lost: Option<(Id, Vec<usize>)>,
+    /// One that had no current candidate in its last lookup, which needed every member, and those that disagreed.
+    disputed: Option<(Id, BTreeSet<usize>)>,
+    /// Whether the last lookup was of fresh keys.
+    was_fresh: bool,
+}
+
+impl Agenda {
+    pub(super) fn new(seed: u64) -> Self {
+        let (fresh, later, offered) = Default::default();
+        Self {
+            tries: table(seed),
+            fresh,
+            later,
+            untried: table(seed),
+            offered,
+            lost: None,
+            disputed: None,
+            was_fresh: false,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.tries.len()
+    }
+
+    pub(super) fn has_fresh(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// Whether the key has been added, and no lookup of it has ended since.
+    pub(super) fn is_untried(&self, id: &Id) -> bool {
+        self.tries.get(id) == Some(&0)
+    }
+
+    /// When a key is next due.
+    pub(super) fn due(&self) -> Micros {
+        if self.has_fresh() { 0 } else { self.later.first().map_or(Micros::MAX, |(at, _)| *at) }
+    }
+
+    /// Adds a key that is due at once, or else `at` some time.
+    pub(super) fn add(&mut self, id: Id, at: Option<Micros>) {
+        let known = self.tries.len();
+        self.tries.entry(id).or_insert(0);
+        let is_new = self.tries.len() > known;
+        match at {
+            Some(at) if is_new => {
+                self.later.insert((at, id));
+                self.untried.insert(id, at);
+            }
+            None if is_new => self.fresh.push_back(id),
+            None if let Some(at) = self.untried.remove(&id) => {
+                self.later.remove(&(at, id));
+                self.fresh.push_back(id);
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes keys for one lookup. Fresh ones and later ones take turns. Returns them, and the most tries of any.
+    pub(super) fn take(&mut self, now: Micros, limit: usize) -> (Vec<Id>, u32) {
+        let is_due = |later: &BTreeSet<(Micros, Id)>| later.first().is_some_and(|it| it.0 <= now);
+        self.was_fresh = self.has_fresh() && !(self.was_fresh && is_due(&self.later));
+        if self.was_fresh {
+            return (self.fresh.drain(..limit.min(self.fresh.len())).collect(), 0);
+        }
+        let due = std::iter::from_fn(|| is_due(&self.later).then(|| self.later.pop_first())?);
+        let ids = Vec::from_iter(due.take(limit).map(|(_, id)| id));
+        ids.iter().for_each(|id| _ = self.untried.remove(id));
+        let tries = ids.iter().map(|id| self.tries[id]).max().unwrap_or(0);
+        (ids, tries)
+    }
+
+    pub(super) fn done(&mut self, id: &Id) {
+        self.tries.remove(id);
+        self.offered.remove(id);
+        self.note_losers(*id, None);
+        self.note_dispute(*id, None);
+    }
+
+    /// Notes the members that have lost a key, if they are more than f.
+    pub(super) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
+        let other = self.lost.take().filter(|it| it.0 != id);
+        self.lost = members.map(|members| (id, members)).or(other);
+    }
+
+    pub(super) fn note_dispute(&mut self, id: Id, members: Option<BTreeSet<usize>>) {
+        let other = self.disputed.take().filter(|it| it.0 != id);
+        self.disputed = members.map(|members| (id, members)).or(other);
+    }
+
+    pub(super) fn disputed(&self) -> Option<&(Id, BTreeSet<usize>)> {
+        self.disputed.as_ref()
+    }
+
+    pub(super) fn losers(&self) -> Option<&[usize]> {
+        self.lost.as_ref().map(|(_, members)| &members[..])
+    }
+
+    pub(super) fn note_offer(&mut self, id: Id) {
+        self.offered.insert(id);
+    }
+
+    /// One key that waits for a writer.
+    pub(super) fn offered(&self) -> Option<Id> {
+        self.offered.first().copied()
+    }
+
+    /// The second try follows at once, since the first had no exact ballots. Later ones fall on round times, so
+    /// that keys share their lookups.
+    pub(super) fn retry(&mut self, now: Micros, settings: &Settings, id: Id, is_urgent: bool) {
+        let tries = self.tries.get_mut(&id).expect("the key was taken");
+        let pause = settings.patience * ((1 << (*tries).min(20)) - 1);
+        *tries = tries.saturating_add(1);
+        let longest = if is_urgent { 2 * settings.lateness } else { settings.longest_pause };
+        let pause = pause.min(longest);
+        self.later.insert(((now + pause / 2).next_multiple_of(pause.max(1)), id));
+    }
+}

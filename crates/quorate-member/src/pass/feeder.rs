@@ -1,0 +1,509 @@
+//! The peer's side of sessions: it pages out receipts, reports and listings, and answers lookups and fetches.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::{Poll, ready};
+
+use super::api::Output;
+use super::namespace::Pass;
+use super::namespaces::Namespaces;
+use super::pace::{self, DISK_WAIT, Pace};
+use super::view::Context;
+use crate::acceptor::PREFETCHED;
+use quorate_protocol::crypto::{Digest, HashDomain};
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::bounds::{Bounds, State};
+use quorate_protocol::formats::ledger::Ledger;
+use quorate_protocol::formats::pass::{
+    Body, Entries, MAX_ASKED, MAX_IN_FLIGHT, MAX_NAMESPACES, MAX_PAGE, MAX_REPORTS, Page, RUN,
+    Receipt, Reply, Report, Request, Stance, Wanted, run_digest,
+};
+use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::map::{NodeId, SlotSet, slot};
+use quorate_protocol::offence::Offence;
+use quorate_protocol::record::{Id, Key, Namespace};
+use quorate_protocol::storage::writes::Entry;
+use quorate_protocol::storage::{Damaged, Position};
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::Cursor;
+
+/// The part of its time that a replica which serves clients gives to its followers is one in this.
+const SHARE: Micros = 7;
+/// The most words of bits that one listing keeps. Past that it lists what it could have left out.
+const MOST_SHOWN: usize = 1 << 20;
+/// The most stretches of the feed that one page passes. Lookups may have shown nearly all their tops.
+const STRETCHES: usize = 12;
+/// While it serves clients, a follower may begin so many sessions at once, and then one in each gap. Each has a
+/// listing of its own, so a follower that kept starting again would always take the whole share.
+const SESSIONS_AT_ONCE: Micros = 8;
+const SESSION_GAP: Micros = 4 * SECOND;
+
+struct Listing {
+    wanted: BTreeMap<Namespace, Ballot>,
+    /// Where the listing of each of those begins.
+    starts: BTreeMap<Namespace, Position>,
+    position: Position,
+    /// A bit for each later top that a lookup has shown, 64 to a word.
+    shown: BTreeMap<u64, u64>,
+}
+
+impl Listing {
+    fn note_shown(&mut self, position: Position) {
+        if position >= self.position && self.shown.len() < MOST_SHOWN {
+            *self.shown.entry(position / 64).or_default() |= 1 << (position % 64);
+        }
+    }
+
+    fn wants(&self, &Entry { key, bound, position, .. }: &Entry) -> bool {
+        self.shown.get(&(position / 64)).is_none_or(|word| word >> (position % 64) & 1 == 0)
+            && self.wanted.get(&key.namespace).is_some_and(|least| bound >= *least)
+            && position >= self.starts[&key.namespace]
+    }
+}
+
+/// One follower's session.
+struct Feed {
+    issuer: u64,
+    slots: SlotSet,
+    receipts: VecDeque<Receipt>,
+    /// The namespaces whose reports have changed.
+    unreported: BTreeSet<Namespace>,
+    /// The digests of the evidence that it last sent of each.
+    sent: BTreeMap<Namespace, [Digest; 4]>,
+    listing: Option<Listing>,
+    /// The exact ranks so far, of a lookup that waits for the disk.
+    answers: Vec<Rank>,
+}
+
+type Served<T> = Poll<Result<T, Damaged>>;
+
+pub(super) struct Feeder {
+    feeds: BTreeMap<NodeId, Feed>,
+    /// The followers take turns, and each one's requests are served in order.
+    requests: VecDeque<(NodeId, VecDeque<Request>)>,
+    /// The time up to which each follower has used up its new sessions.
+    opened_until: BTreeMap<NodeId, Micros>,
+    /// Marks its cursors. Another's may be of a feed that has since been rolled back.
+    issuer: u64,
+    /// Until then, those that are left wait for the disk.
+    stalled_until: Micros,
+    pub(super) pace: Pace,
+}
+
+fn is_fit(request: &Request) -> bool {
+    match request {
+        Request::Open(_) => true,
+        Request::Pull { again, list, .. } => again.len().max(list.len()) <= MAX_NAMESPACES,
+        Request::Lookup { ids, expected, .. } => {
+            ids.len() <= MAX_ASKED
+                && expected.as_ref().is_none_or(|runs| runs.len() == ids.len().div_ceil(RUN))
+        }
+        Request::Fetch(_, ids) => (1..=MAX_ASKED).contains(&ids.len()),
+        Request::Batches(roots) => (1..=MAX_ASKED).contains(&roots.len()),
+    }
+}
+
+/// Receipts and reports are never held back, since other members' writes wait for them to become final.
+fn is_paced(request: &Request) -> bool {
+    !matches!(request, Request::Pull { again, list, entries: 0 } if again.is_empty() && list.is_empty())
+}
+
+impl Feeder {
+    pub(super) fn new(issuer: u64) -> Self {
+        let (feeds, requests, opened_until) = Default::default();
+        Self { feeds, requests, opened_until, issuer, stalled_until: 0, pace: Pace::new(SHARE) }
+    }
+
+    pub(super) fn request(&mut self, follower: NodeId, request: Request) -> Result<(), Offence> {
+        let queue = self.requests.iter_mut().find(|it| it.0 == follower).map(|it| &mut it.1);
+        if !is_fit(&request) || queue.as_ref().is_some_and(|it| it.len() >= MAX_IN_FLIGHT) {
+            self.left(follower);
+            return Err(Offence::UnfitReply);
+        }
+        match queue {
+            Some(queue) => queue.push_back(request),
+            None => self.requests.push_back((follower, [request].into())),
+        }
+        self.stalled_until = 0;
+        Ok(())
+    }
+
+    pub(super) fn left(&mut self, follower: NodeId) {
+        self.feeds.remove(&follower);
+        self.requests.retain(|(other, _)| *other != follower);
+    }
+
+    /// Every follower must begin again.
+    pub(super) fn close_all(&mut self) {
+        self.feeds.clear();
+    }
+
+    /// A follower that is too far behind loses its session, and lists what it has missed.
+    pub(super) fn send_receipt(&mut self, receipt: &Receipt, limit: usize) {
+        self.feeds.retain(|_, feed| {
+            feed.receipts.push_back(receipt.clone());
+            feed.receipts.len() <= limit
+        });
+    }
+
+    pub(super) fn report(&mut self, namespace: Namespace) {
+        for feed in self.feeds.values_mut() {
+            feed.unreported.insert(namespace);
+        }
+    }
+
+    pub(super) fn report_all(&mut self) {
+        self.feeds.values_mut().for_each(|feed| feed.unreported.extend(feed.sent.keys()));
+    }
+
+    pub(super) fn next_wake(&self) -> Micros {
+        let due =
+            |(_, queue): &(_, VecDeque<_>)| if is_paced(&queue[0]) { self.pace.ready() } else { 0 };
+        self.requests.iter().map(due).min().unwrap_or(Micros::MAX).max(self.stalled_until)
+    }
+
+    pub(super) fn poll(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        out: &mut Vec<Output>,
+    ) -> Result<(), Damaged> {
+        let mut served = VecDeque::new();
+        for (follower, mut queue) in std::mem::take(&mut self.requests) {
+            if !is_paced(&queue[0]) || self.pace.ready() <= cx.now {
+                let reply = self.serve(cx, namespaces, follower, &mut queue[0])?;
+                if let Poll::Ready((reports, body)) = reply {
+                    let (epoch, incarnations) = (cx.view.group().epoch, cx.view.shown());
+                    out.push(Output::Answer(
+                        follower,
+                        Reply { epoch, incarnations, reports, body },
+                    ));
+                    queue.pop_front();
+                    served.extend((!queue.is_empty()).then_some((follower, queue)));
+                    continue;
+                }
+                self.stalled_until = cx.now + DISK_WAIT;
+            }
+            self.requests.push_back((follower, queue));
+        }
+        self.requests.append(&mut served);
+        Ok(())
+    }
+
+    fn may_open(&mut self, now: Micros, follower: NodeId) -> bool {
+        if !self.pace.has_clients(now) {
+            return true;
+        }
+        let used = self.opened_until.entry(follower).or_default();
+        let until = now.max(*used) + SESSION_GAP;
+        let is_allowed = until <= now + SESSIONS_AT_ONCE * SESSION_GAP;
+        if is_allowed {
+            *used = until;
+        }
+        is_allowed
+    }
+
+    fn serve(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        follower: NodeId,
+        request: &mut Request,
+    ) -> Served<(Vec<Report>, Body)> {
+        if let Request::Open(slots) = request {
+            self.feeds.remove(&follower);
+            // A newcomer stands for the members that have left, so no merge may count it before it has theirs.
+            if cx.view.me().is_some()
+                && cx.view.group().scope.slots.covers(slots)
+                && self.may_open(cx.now, follower)
+            {
+                self.feeds.insert(follower, Feed::new(self.issuer, slots.clone(), namespaces));
+            }
+        }
+        // A follower can name namespaces without end.
+        let most = 2 * (namespaces.len() + MAX_NAMESPACES);
+        self.feeds.retain(|_, feed| feed.sent.len() + feed.unreported.len() <= most);
+        let closed = Poll::Ready(Ok((Vec::new(), Body::Closed)));
+        let Some(feed) = self.feeds.get_mut(&follower) else { return closed };
+        let mut effort = 1;
+        let served = match request {
+            Request::Open(_) => feed.page(cx, namespaces, 0, &mut effort),
+            Request::Pull { again, list, entries } => {
+                feed.begin(std::mem::take(again), std::mem::take(list));
+                feed.page(cx, namespaces, *entries as usize, &mut effort)
+            }
+            Request::Lookup { namespace, ids, expected, is_for_old_group } => match namespaces
+                .get(namespace)
+            {
+                Some(pass) if feed.wants(ids) => {
+                    feed.look_up(cx, pass, ids, expected.as_deref(), *is_for_old_group, &mut effort)
+                }
+                None if feed.wants(ids) => {
+                    let body = Body::absent(ids.len());
+                    effort += pace::of_probes(ids.len());
+                    Poll::Ready(Ok((vec![feed.report(unopened(cx, *namespace))], body)))
+                }
+                _ => closed,
+            },
+            Request::Fetch(namespace, ids) if feed.wants(ids) => {
+                fetch(cx, *namespace, ids, &mut effort)
+            }
+            Request::Fetch(..) => closed,
+            Request::Batches(roots) => Poll::Ready(Ok(batches(cx, namespaces, roots, &mut effort))),
+        };
+        self.pace.spend(cx.now, effort);
+        served
+    }
+}
+
+impl Feed {
+    fn new(issuer: u64, slots: SlotSet, namespaces: &Namespaces) -> Self {
+        let (receipts, sent, answers) = Default::default();
+        let unreported = namespaces.names().collect();
+        Self { issuer, slots, receipts, unreported, sent, listing: None, answers }
+    }
+
+    fn wants(&self, ids: &[Id]) -> bool {
+        ids.iter().all(|id| self.slots.contains(slot(id)))
+    }
+
+    fn begin(&mut self, again: Vec<Namespace>, list: Vec<Wanted>) {
+        for namespace in again {
+            self.unreported.insert(namespace);
+            self.sent.remove(&namespace);
+        }
+        let start = |it: &Wanted| {
+            it.from.filter(|from| from.issuer == self.issuer).map_or(0, |from| from.position)
+        };
+        if let Some(position) = list.iter().map(start).min() {
+            self.listing = Some(Listing {
+                wanted: list.iter().map(|it| (it.namespace, it.least)).collect(),
+                starts: list.iter().map(|it| (it.namespace, start(it))).collect(),
+                position,
+                shown: BTreeMap::new(),
+            });
+        }
+    }
+
+    /// Leaves out the evidence that the session has carried.
+    fn report(&mut self, mut report: Report) -> Report {
+        fn digest(evidence: &impl borsh::BorshSerialize) -> Digest {
+            Digest::of(HashDomain::Facts, evidence)
+        }
+        let evidence = &mut report.evidence;
+        let new = [
+            digest(&evidence.ceiling),
+            digest(&evidence.certificates),
+            digest(&evidence.endorsement),
+            digest(&evidence.head_starts),
+        ];
+        if let Some(old) = self.sent.insert(report.namespace, new) {
+            evidence.ceiling.take_if(|_| old[0] == new[0]);
+            evidence.certificates.0.retain(|_| old[1] != new[1]);
+            evidence.endorsement.take_if(|_| old[2] == new[2]);
+            evidence.head_starts.take_if(|_| old[3] == new[3]);
+        }
+        report
+    }
+
+    /// A minimum ballot must follow all earlier receipts, and a listing's end all reports.
+    fn page(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        entries: usize,
+        effort: &mut Micros,
+    ) -> Served<(Vec<Report>, Body)> {
+        let limit = MAX_PAGE.min(4 * cx.view.settings.page);
+        let has_all_receipts = self.receipts.len() <= limit;
+        // Each head start takes the room of a report, as does each certificate beyond the usual three.
+        let ahead = |it| {
+            namespaces.get(it).map_or(0, |it| {
+                it.books().durable().head_starts.len()
+                    + it.books().certificates().0.len().saturating_sub(3)
+            })
+        };
+        let fitting = self.unreported.iter().scan(MAX_REPORTS, |room, namespace| {
+            room.checked_sub(1 + ahead(namespace)).map(|left| *room = left)
+        });
+        let fitting = fitting.count();
+        let has_more = !has_all_receipts || self.unreported.len() > fitting;
+        let mut page = Page { has_more, ..Page::default() };
+        if entries > 0 && !has_more {
+            // Receipts go out even while the listing waits for the disk.
+            let listed = self.list(cx, entries, &mut page, effort)?;
+            if listed.is_pending() && self.receipts.is_empty() {
+                return Poll::Pending;
+            }
+        }
+        for Entries { namespace, bound, .. } in &mut page.entries {
+            let ceiling = namespaces.get(namespace).map(|it| it.books().acceptor.staged_ceiling());
+            *bound = ceiling.map_or(*bound, |ceiling| ceiling.previous().min(*bound));
+        }
+        page.receipts.extend(self.receipts.drain(..limit.min(self.receipts.len())));
+        let mut reports = Vec::new();
+        while has_all_receipts && reports.len() < fitting {
+            let Some(namespace) = self.unreported.pop_first() else { break };
+            let report = namespaces.get(&namespace).map(|pass| pass.report(cx.view));
+            reports.push(self.report(report.unwrap_or_else(|| unopened(cx, namespace))));
+        }
+        *effort += reports.len() as Micros;
+        Poll::Ready(Ok((reports, Body::Page(page))))
+    }
+
+    fn list(
+        &mut self,
+        cx: Context,
+        most: usize,
+        page: &mut Page,
+        effort: &mut Micros,
+    ) -> Served<()> {
+        let Some(listing) = &mut self.listing else { return Poll::Ready(Ok(())) };
+        let mut groups = BTreeMap::<Namespace, Entries>::new();
+        let (limit, mut count, mut served) = (cx.view.settings.page, 0, Poll::Pending);
+        'page: for _ in 0..STRETCHES {
+            let found = cx.host.store().try_entries(&listing.wanted, listing.position, limit)?;
+            let Poll::Ready(found) = found else { break };
+            (served, *effort) = (Poll::Ready(Ok(())), *effort + pace::of_probes(limit / 4));
+            for entry in found.entries {
+                if !listing.wants(&entry) || !self.slots.contains(slot(&entry.key.id)) {
+                    continue;
+                }
+                if count == most || count + groups.len() + 2 > MAX_PAGE {
+                    listing.position = entry.position;
+                    break 'page;
+                }
+                let (Key { namespace, id }, bound) = (entry.key, entry.bound);
+                let new = || Entries { namespace, bound, tops: Vec::new() };
+                let group = groups.entry(namespace).or_insert_with(new);
+                group.bound = group.bound.max(bound);
+                group.tops.push((id, entry.fingerprint));
+                count += 1;
+            }
+            (listing.position, page.ends_listing) = (found.next, found.is_last);
+            if found.is_last {
+                break;
+            }
+        }
+        page.cursor = Some(Cursor { issuer: self.issuer, position: listing.position });
+        listing.shown = listing.shown.split_off(&(listing.position / 64));
+        page.remaining = cx.host.feed_end().saturating_sub(listing.position);
+        self.listing.take_if(|_| page.ends_listing);
+        page.entries = groups.into_values().collect();
+        served
+    }
+
+    fn look_up(
+        &mut self,
+        cx: Context,
+        pass: &Pass,
+        ids: &[Id],
+        expected: Option<&[Digest]>,
+        is_for_old_group: bool,
+        effort: &mut Micros,
+    ) -> Served<(Vec<Report>, Body)> {
+        let (books, store) = (pass.books(), cx.host.store());
+        // Exact ballots are read first, so that the tops and the bounds are all of one moment.
+        if expected.is_none() {
+            let is_unlisted = |id: &Id| books.acceptor.latest_top(id).is_none();
+            let rest = ids[self.answers.len()..].iter().filter(|id| is_unlisted(id));
+            store.read_ahead(&Vec::from_iter(rest.map(|id| books.key(*id))));
+            for id in &ids[self.answers.len()..] {
+                let read =
+                    is_unlisted(id).then(|| Damaged::tolerate(store.try_write(&books.key(*id))));
+                let write = ready!(read.transpose()?.flatten().unwrap_or(Poll::Ready(None)));
+                *effort += write.as_ref().map_or(0, |it| pace::of_write(it.write.ciphertext.len()));
+                let rank = write.map(|it| HashedWrite::new(books.key(*id), it.write).rank());
+                self.answers.push(rank.unwrap_or(Rank::ABSENT));
+            }
+        }
+        let exact = std::mem::take(&mut self.answers);
+        let mut listing =
+            self.listing.as_mut().filter(|it| it.wanted.contains_key(&books.namespace()));
+        let mut answer = |(index, id): (usize, &Id)| {
+            if index % PREFETCHED == 0 {
+                books.prefetch(store, ids[index..].iter().take(PREFETCHED).copied());
+            }
+            let entry = store.entry(&books.key(*id));
+            let mut top = books.for_followers(*id, Entry::rank(entry));
+            if is_for_old_group {
+                top = books.for_old_group(cx.view, *id, top);
+            }
+            if let Some(listing) = &mut listing {
+                let shown = entry.filter(|it| it.fingerprint == top.rank.fingerprint);
+                shown.into_iter().for_each(|it| listing.note_shown(it.position));
+            }
+            let is_same = |it: &Rank| it.fingerprint == top.rank.fingerprint && !it.is_absent();
+            (exact.get(index).copied().filter(is_same).unwrap_or(top.rank), top.state)
+        };
+        let tops = Vec::from_iter(ids.iter().enumerate().map(&mut answer));
+        let runs = tops.chunks(RUN).enumerate().map(|(index, run)| {
+            let digest = || run_digest(&Vec::from_iter(run.iter().map(|it| it.0.fingerprint)));
+            let is_final = run.iter().all(|(_, state)| *state == State::Final);
+            let is_expected = is_final && expected.is_some_and(|runs| runs[index] == digest());
+            (!is_expected).then(|| run.to_vec())
+        });
+        *effort += pace::of_probes(ids.len());
+        let has_accept = tops.iter().any(|(_, state)| *state == State::Accepted);
+        let accepted_in = if has_accept { books.accepted_in() } else { &[] };
+        let body = Body::Answers(runs.collect(), accepted_in.to_vec());
+        Poll::Ready(Ok((vec![self.report(pass.report(cx.view))], body)))
+    }
+}
+
+/// What it would report of a namespace if it opened that now. A follower may know of one that it never will.
+fn unopened(cx: Context, namespace: Namespace) -> Report {
+    let Ledger { condition, ceiling, restored, .. } = Ledger::new(cx.view.condition);
+    let bounds = Bounds { ceiling, minimum: ceiling, ..Bounds::default() };
+    Report {
+        namespace,
+        stance: Stance { condition, bounds, restored },
+        evidence: Default::default(),
+    }
+}
+
+fn fetch(
+    cx: Context,
+    namespace: Namespace,
+    ids: &[Id],
+    effort: &mut Micros,
+) -> Served<(Vec<Report>, Body)> {
+    let keys = Vec::from_iter(ids.iter().map(|&id| Key { namespace, id }));
+    cx.host.store().read_ahead(&keys);
+    let (mut writes, mut bytes) = (Vec::new(), 0);
+    for key in &keys {
+        let write = match Damaged::tolerate(cx.host.store().try_write(key))? {
+            Some(Poll::Pending) if writes.is_empty() => return Poll::Pending,
+            Some(Poll::Pending) => break,
+            Some(Poll::Ready(write)) => write,
+            None => None,
+        };
+        let length = write.as_ref().map_or(0, |it| it.write.ciphertext.len());
+        (bytes, *effort) =
+            (bytes + quorate_protocol::storage::size(length), *effort + pace::of_write(length));
+        writes.push(write);
+        if bytes >= cx.view.settings.reply_bytes as u64 {
+            break;
+        }
+    }
+    Poll::Ready(Ok((Vec::new(), Body::Writes(writes))))
+}
+
+fn batches(
+    cx: Context,
+    namespaces: &Namespaces,
+    roots: &[(Namespace, Digest)],
+    effort: &mut Micros,
+) -> (Vec<Report>, Body) {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    for (namespace, root) in roots {
+        let batch = namespaces.get(namespace).and_then(|pass| pass.books().acceptor.batch(root));
+        let weight = batch.map_or(0, |batch| batch.weight());
+        // One batch fits a frame, but a large one may not fit beside others.
+        if !batches.is_empty() && bytes + weight > 8 * cx.view.settings.reply_bytes {
+            break;
+        }
+        (bytes, *effort) = (bytes + weight, *effort + pace::of_write(weight));
+        batches.push(batch.map(|batch| (batch.writer().key, batch.batch())));
+    }
+    (Vec::new(), Body::Batches(batches))
+}

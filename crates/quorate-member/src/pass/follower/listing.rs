@@ -1,0 +1,211 @@
+//! One peer's listing, as its follower sees it: what its pages bring, and how large the next should be.
+//!
+//! A peer leaves out the tops that it has been asked about. So it is cheapest if one peer lists ahead in large
+//! pages, and the others follow in small ones. Pages therefore grow unless they name keys that others have.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::acceptor::PREFETCHED;
+use crate::pass::api::Settings;
+use crate::pass::lookup::Question;
+use crate::pass::namespaces::Namespaces;
+use crate::pass::view::Context;
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::pass::{Entries, MAX_NAMESPACES, MAX_PAGE, Page, Wanted};
+use quorate_protocol::record::Namespace;
+use quorate_protocol::storage::Position;
+use quorate_protocol::time::Micros;
+use quorate_protocol::wire::Cursor;
+
+/// How long it rests for each lookup that it has caused in vain.
+const REST_PER_VAIN_HINT: Micros = 1000;
+/// How many times shorter that rest is in a merge.
+const MERGE_HASTE: usize = 64;
+
+/// The most steps that wait for lookups.
+const MOST_STEPS: usize = 64;
+
+type Tops = Arc<Vec<(Rank, State)>>;
+
+/// What a peer has shown.
+enum Step {
+    /// Its answers to the lookup with this serial number.
+    Answers(u64, Arc<Question>, Tops),
+    /// The end of a page.
+    Cursor(Cursor),
+}
+
+pub(super) struct Listing {
+    wanted: Vec<Wanted>,
+    /// Whether the peer has yet to be told what is wanted.
+    is_unasked: bool,
+    /// Where its last page ended, of those that wait for no answers.
+    pub(super) cursor: Option<Cursor>,
+    /// How many tops it has yet to pass, by the peer's word.
+    pub(super) remaining: u64,
+    /// Where the peer's feed ended at the first page.
+    first_end: Option<Position>,
+    pub(super) page_size: usize,
+    /// Whether the replica held nearly all of the last page, so that the next need not wait for lookups.
+    pub(super) is_quiet: bool,
+    /// Whether others had named most of it.
+    pub(super) trails: bool,
+    /// The listing leaves out the tops that lookups have shown, so those count as listed. But most will soon be
+    /// stored and need no hint, so they wait here for their lookups, and later cursors wait behind them.
+    steps: VecDeque<Step>,
+}
+
+fn smallest_page(settings: &Settings) -> usize {
+    settings.page.div_ceil(8)
+}
+
+/// Two of them, and the answers to the lookups that are under way, fit in half of the hints.
+fn largest_page(settings: &Settings) -> usize {
+    (settings.hints / 8).clamp(settings.page, MAX_PAGE.min(8 * settings.page))
+}
+
+impl Listing {
+    /// Begins one of the namespaces that are due.
+    pub(super) fn begin(cx: Context, namespaces: &mut Namespaces, member: usize) -> Self {
+        let mut names = namespaces.unlisted(cx.now, cx.view, member);
+        names.truncate(MAX_NAMESPACES);
+        let begin = |&namespace: &Namespace| {
+            let pass = namespaces.get_mut(&namespace).expect("it was just named");
+            let from = pass.session_mut(member).begin_listing();
+            Wanted { namespace, least: pass.least_wanted(cx.view), from }
+        };
+        Self {
+            wanted: names.iter().map(begin).collect(),
+            is_unasked: true,
+            cursor: None,
+            remaining: 0,
+            first_end: None,
+            page_size: smallest_page(&cx.view.settings),
+            is_quiet: false,
+            trails: false,
+            steps: VecDeque::new(),
+        }
+    }
+
+    /// What its next request must ask the peer to list.
+    pub(super) fn take_request(&mut self) -> Vec<Wanted> {
+        if std::mem::take(&mut self.is_unasked) { self.wanted.clone() } else { Vec::new() }
+    }
+
+    /// Whether it is ahead of the other peers' listings, or names other keys.
+    pub(super) fn leads(&self, settings: &Settings) -> bool {
+        self.page_size > smallest_page(settings)
+    }
+
+    /// How many of its pages may be in flight.
+    pub(super) fn depth(&self, settings: &Settings) -> usize {
+        if self.page_size > settings.page { 2 } else { 1 }
+    }
+
+    pub(super) fn hear(&mut self, lookup: u64, question: Arc<Question>, tops: Tops) {
+        self.steps.push_back(Step::Answers(lookup, question, tops));
+    }
+
+    /// Turns answers into hints, up to the first lookup that is not due.
+    pub(super) fn take_answers(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        is_due: impl Fn(u64) -> bool,
+    ) {
+        let most_hints = namespaces.most_hints(cx.view, member);
+        let is_crowded = self.steps.len() > MOST_STEPS;
+        let is_due = |it: &mut Step| {
+            is_crowded || !matches!(*it, Step::Answers(lookup, ..) if !is_due(lookup))
+        };
+        while let Some(step) = self.steps.pop_front_if(is_due) {
+            match step {
+                Step::Cursor(cursor) => self.cursor = Some(cursor),
+                Step::Answers(_, question, tops) => {
+                    let Some(pass) = namespaces.get_mut(&question.namespace) else { continue };
+                    question
+                        .unstored(&tops)
+                        .for_each(|shown| _ = pass.listed(cx, member, shown, most_hints));
+                }
+            }
+        }
+    }
+
+    /// Takes in a page's entries. Returns how long the listing must rest.
+    pub(super) fn read(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        page: &Page,
+    ) -> Micros {
+        let (settings, most_hints) = (&cx.view.settings, namespaces.most_hints(cx.view, member));
+        let (mut listed, mut lacked, mut repeated, mut in_vain) = (0, 0, 0, 0);
+        for &Entries { namespace, bound, ref tops } in &page.entries {
+            let Some(pass) = namespaces.get_mut(&namespace) else { continue };
+            // A listing that sheds a hint goes back to that page, so it would never end if the page could not fit.
+            let has_room = most_hints == settings.hints && pass.session(member).hints.len() == 0;
+            let most_hints = if has_room { most_hints.max(tops.len()) } else { most_hints };
+            let (unsettled, mut news) = (pass.unsettled_keys(), 0);
+            for tops in tops.chunks(PREFETCHED) {
+                let tops = pass.books().unless_stored(cx.host, tops);
+                pass.books().acceptor.prefetch_tops(tops.iter().map(|it| it.0));
+                for (id, fingerprint) in tops {
+                    let top = (id, Rank { ballot: bound, fingerprint });
+                    news += usize::from(pass.listed(cx, member, top, most_hints));
+                }
+            }
+            (listed, lacked) = (listed + tops.len(), lacked + news);
+            repeated += news.saturating_sub(pass.unsettled_keys() - unsettled);
+            // A liar can list for ever, and each key costs every member a lookup. But a merge may need this
+            // peer, whose tops may just be old.
+            let haste = if pass.books().is_merging() { MERGE_HASTE } else { 1 };
+            in_vain += pass.session_mut(member).take_vain_hints() / haste;
+        }
+        // A peer that has hidden the listing's end has none left, and would give empty pages for ever.
+        self.is_unasked |= page.cursor.is_none() && !page.has_more;
+        self.steps.extend(page.cursor.map(Step::Cursor));
+        let is_due = page.ends_listing || namespaces.is_congested(member);
+        self.take_answers(cx, namespaces, member, |_| is_due);
+        for Entries { namespace, .. } in &page.entries {
+            if let Some(pass) = namespaces.get_mut(namespace) {
+                pass.session_mut(member).reach(self.cursor);
+            }
+        }
+        // Past the first end it must gain on live writes, whatever that costs.
+        let mut is_in_tail = false;
+        if let Some(Cursor { position, .. }) = page.cursor {
+            is_in_tail =
+                position >= *self.first_end.get_or_insert(position.saturating_add(page.remaining));
+            self.remaining = page.remaining;
+        }
+        self.is_quiet = 16 * lacked <= listed;
+        self.trails = !is_in_tail && 2 * repeated > listed;
+        self.page_size = largest_page(settings).min(match listed {
+            0 => 2 * self.page_size,
+            _ if self.trails => smallest_page(settings),
+            _ if self.is_quiet || is_in_tail => MAX_PAGE,
+            _ => 4 * self.page_size,
+        });
+        REST_PER_VAIN_HINT * in_vain as Micros
+    }
+
+    pub(super) fn end(
+        self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        is_fenced: bool,
+    ) -> Vec<Namespace> {
+        for Wanted { namespace, .. } in &self.wanted {
+            if let Some(session) = namespaces.get_mut(namespace).map(|it| it.session_mut(member)) {
+                session.reach(self.cursor);
+                session.end_listing(is_fenced, cx.now + cx.view.settings.period);
+            }
+        }
+        self.wanted.iter().map(|it| it.namespace).collect()
+    }
+}

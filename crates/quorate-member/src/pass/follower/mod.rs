@@ -1,0 +1,429 @@
+//! The follower's side of sessions: what each peer is asked next, and where its reply goes.
+//!
+//! Whom it asks, and when, can only make a pass slow. What it must get right is that no page's minimum ballot
+//! counts before its receipts do, and that nothing counts from a peer in another epoch or incarnation.
+
+mod listing;
+mod lookups;
+mod peer;
+mod pipeline;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
+use std::sync::Arc;
+
+use lookups::Lookups;
+use peer::Peer;
+use pipeline::Asked;
+
+use super::api::Output;
+use super::check::{CheckedReply, Unchecked, signatures_in};
+use super::lookup::Heard;
+use super::namespaces::Namespaces;
+use super::pace::{self, Pace};
+use super::view::{Context, View};
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::pass::{
+    Body, MAX_ASKED, MAX_PAGE, MAX_REPORTS, Reply, Report, Request,
+};
+use quorate_protocol::map::NodeId;
+use quorate_protocol::offence::Offence;
+use quorate_protocol::record::{Key, Namespace};
+use quorate_protocol::storage::Damaged;
+use quorate_protocol::time::{Micros, SECOND};
+
+/// The part of its time that a replica which serves clients spends on lookups is one in this.
+const SHARE: Micros = 2;
+/// How long a peer that has lied is asked nothing, and one that was slow is the last to be asked for writes.
+const PENALTY: Micros = 10 * SECOND;
+/// How long a peer rests for each signature in its reports.
+const REST_PER_SIGNATURE: Micros = 100;
+
+pub(super) struct Follower {
+    peers: BTreeMap<NodeId, Peer>,
+    lookups: Lookups,
+    /// Numbers checks.
+    serial: u64,
+    /// The bytes of fetched writes that are staged, and of those in the commit in flight.
+    unlanded: (usize, usize),
+    /// When a peer that was idle at the last poll may have something to be asked.
+    wake: Micros,
+    pub(super) pace: Pace,
+}
+
+impl Follower {
+    pub(super) fn new() -> Self {
+        let (peers, lookups) = Default::default();
+        Self { peers, lookups, serial: 0, unlanded: (0, 0), wake: 0, pace: Pace::new(SHARE) }
+    }
+
+    pub(super) fn connected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
+        self.close(view, namespaces, node, 0);
+        self.peers.insert(node, Peer::default());
+    }
+
+    pub(super) fn disconnected(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId) {
+        self.close(view, namespaces, node, 0);
+        self.peers.remove(&node);
+    }
+
+    /// Forgets a session, and opens another at `ready_at`.
+    fn close(&mut self, view: &View, namespaces: &mut Namespaces, node: NodeId, ready_at: Micros) {
+        self.wake = 0;
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        let (was_open, cursor) = (peer.is_open, peer.listing.as_ref().and_then(|it| it.cursor));
+        peer.close(ready_at);
+        if let Some(member) = view.member(node).filter(|_| was_open) {
+            namespaces.for_each(|pass| {
+                pass.session_mut(member).reach(cursor);
+                pass.session_mut(member).close();
+            });
+            self.lookups.closed(member);
+        }
+    }
+
+    /// Forgets every session and lookup. Every pass must start over too.
+    pub(super) fn start_over(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.close(0);
+            peer.ready_at = 0;
+        }
+        self.lookups.retain(|_| false);
+        self.wake = 0;
+    }
+
+    pub(super) fn supersede(&mut self, view: &View, namespaces: &mut Namespaces, member: usize) {
+        self.close(view, namespaces, view.node_of(member), 0);
+        self.lookups.supersede(member);
+    }
+
+    pub(super) fn opened(&mut self, namespace: Namespace, is_merging: bool) {
+        for peer in self.peers.values_mut() {
+            peer.again.insert(namespace);
+            if is_merging {
+                (peer.pull_at, self.wake) = (0, 0);
+            }
+        }
+    }
+
+    /// Has each open session carry all its evidence again.
+    pub(super) fn ask_for_evidence(&mut self, namespaces: &Namespaces) {
+        let open = self.peers.values_mut().filter(|peer| peer.is_open);
+        open.for_each(|peer| peer.again.extend(namespaces.names()));
+    }
+
+    pub(super) fn removed(&mut self, namespace: &Namespace) {
+        self.lookups.retain(|other| other != *namespace);
+        self.peers.values_mut().for_each(|peer| _ = peer.again.remove(namespace));
+    }
+
+    pub(super) fn begin_commit(&mut self) {
+        self.unlanded = (0, self.unlanded.0);
+    }
+
+    pub(super) fn landed(&mut self) {
+        (self.unlanded.1, self.wake) = (0, 0);
+    }
+
+    /// About how many keys a connected peer has yet to show.
+    pub(super) fn lag(&self, node: NodeId) -> Option<u64> {
+        let peer = self.peers.get(&node)?;
+        let unlisted =
+            peer.listing.as_ref().map_or((peer.pull_at == 0).into(), |it| it.remaining.max(1));
+        Some(unlisted.saturating_add(peer.missing.0.len() as u64))
+    }
+
+    pub(super) fn receiving(&mut self, now: Micros, node: NodeId) {
+        let in_flight = self.peers.get(&node).into_iter().flat_map(|it| it.pipeline.in_flight());
+        for asked in in_flight {
+            if let Asked::Fetch(serial, ..) = asked {
+                self.lookups.receiving(now, *serial);
+            }
+        }
+    }
+
+    /// Holds a reply until the next poll.
+    pub(super) fn reply(&mut self, node: NodeId, reply: Reply) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.pipeline.receive(reply);
+        self.wake = 0;
+    }
+
+    /// Takes the replies that can be read now. Each needs its signatures checked, and then goes to
+    /// [`Follower::checked`] with its serial number.
+    pub(super) fn take_replies(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+    ) -> Vec<(NodeId, u64, Unchecked)> {
+        let waiting = self.peers.iter().filter(|(_, peer)| peer.pipeline.received().is_some());
+        let mut replies = Vec::new();
+        for node in Vec::from_iter(waiting.map(|(node, _)| *node)) {
+            replies.extend(std::iter::from_fn(|| self.take_reply(cx, namespaces, node)));
+        }
+        replies
+    }
+
+    fn take_reply(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        node: NodeId,
+    ) -> Option<(NodeId, u64, Unchecked)> {
+        let (view, member, peer) = (cx.view, cx.view.member(node)?, self.peers.get_mut(&node)?);
+        let reply = peer.pipeline.received()?;
+        let (shown, known) = (view.numbers_in(&reply.incarnations), view.numbers());
+        // The fence: a peer that lacks the replica's incarnation may yet count a vote that it has lost.
+        let is_latest = |member: usize| shown[member] >= known[member];
+        if reply.epoch != view.group().epoch
+            || !is_latest(member)
+            || !view.me().is_none_or(is_latest)
+        {
+            self.close(view, namespaces, node, cx.now + view.settings.period);
+            return None;
+        }
+        if shown.iter().zip(&known).any(|(shown, known)| shown > known) {
+            return None;
+        }
+        self.serial += 1;
+        let (asked, mut reply) = peer.pipeline.begin_check(cx, self.serial)?;
+        reply.reports.truncate(MAX_REPORTS + 1);
+        let group = view.group();
+        for Report { namespace, evidence, .. } in &mut reply.reports {
+            let books = namespaces.get(namespace).map(|pass| pass.books());
+            evidence.endorsement.take_if(|_| books.is_none());
+            evidence.ceiling.take_if(|it| books.is_none_or(|books| !books.is_news(&it.body)));
+            evidence.certificates.0.retain(|it| {
+                books.is_some_and(|own| own.wants(view, it) && own.knows_group_of(view, it))
+            });
+        }
+        peer.ready_at = peer.ready_at.max(cx.now)
+            + REST_PER_SIGNATURE * signatures_in(&reply.reports) as Micros;
+        let (keys, roots) = match asked {
+            Asked::Fetch(_, namespace, keys) => (
+                keys.iter().map(|&(_, id)| Key { namespace: *namespace, id }).collect(),
+                Vec::new(),
+            ),
+            Asked::Batches(roots) => (Vec::new(), roots.clone()),
+            _ => Default::default(),
+        };
+        let sender = group.scope.members[member].1;
+        Some((node, self.serial, Unchecked { reply, sender, keys, roots }))
+    }
+
+    pub(super) fn checked(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        (node, serial): (NodeId, u64),
+        reply: Result<CheckedReply, Offence>,
+    ) -> Result<(), Offence> {
+        let (Some(peer), Some(member)) = (self.peers.get_mut(&node), cx.view.member(node)) else {
+            return Ok(());
+        };
+        peer.pipeline.end_check(serial, reply);
+        while let Some((asked, reply)) = self.peers.get_mut(&node).and_then(|it| it.pipeline.pop())
+        {
+            self.wake = 0;
+            let read = reply.and_then(|reply| {
+                self.read(cx, namespaces, member, asked, reply).ok_or(Offence::UnfitReply)
+            });
+            read.inspect_err(|_| {
+                // A merge may need every member at once, so it soon gives a liar another chance.
+                let is_needed = namespaces.iter().any(|it| it.books().is_merging());
+                let rest = if is_needed { cx.view.settings.period } else { PENALTY };
+                self.close(cx.view, namespaces, node, cx.now + rest);
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the reply does not fit its request.
+    fn read(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        asked: Asked,
+        CheckedReply { incarnations, reports, body, .. }: CheckedReply,
+    ) -> Option<()> {
+        let (view, node) = (cx.view, cx.view.node_of(member));
+        let is_fenced = view.numbers_in(&incarnations) == view.numbers();
+        let peer = self.peers.get_mut(&node)?;
+        match (asked, body) {
+            (_, Body::Closed) => self.close(view, namespaces, node, cx.now + view.settings.period),
+            (Asked::Page { has_entries }, Body::Page(page)) => {
+                let entries: usize = page.entries.iter().map(|it| it.tops.len() + 1).sum();
+                let is_fit = page.receipts.len().max(entries) <= MAX_PAGE
+                    && reports.len() <= MAX_REPORTS
+                    && (has_entries || entries == 0 && !page.ends_listing);
+                is_fit.then_some(())?;
+                self.pace.spend(cx.now, pace::of_probes(entries));
+                peer.read_page(cx, namespaces, member, (reports, page), (has_entries, is_fenced));
+            }
+            (Asked::Lookup(serial, question), Body::Answers(runs, accepted_in)) => {
+                let [report] = <[Report; 1]>::try_from(reports).ok()?;
+                let stance = (report.namespace == question.namespace).then_some(report.stance)?;
+                let tops = Arc::new(question.read(runs, stance.bounds.ceiling)?);
+                let Some(pass) = namespaces.get_mut(&question.namespace) else { return Some(()) };
+                pass.hear(cx, member, report, false);
+                let head_starts = pass.head_starts_of(member).clone();
+                question.surprises(&tops).for_each(|(id, top)| pass.renew_hint(member, id, top));
+                if let Some(listing) = &mut peer.listing {
+                    listing.hear(serial, question, tops.clone());
+                }
+                let accepted_in = view.numbers_of_group(&accepted_in);
+                let heard = Heard { member, stance, head_starts, is_fenced, tops, accepted_in };
+                self.lookups.hear(cx.now, serial, heard);
+            }
+            (Asked::Fetch(serial, _, keys), Body::Writes(writes)) if !writes.is_empty() => {
+                for write in &writes {
+                    let length = write.as_ref().map_or(0, |write| write.ciphertext().len());
+                    self.unlanded.0 += quorate_protocol::storage::size(length) as usize;
+                    self.pace.spend(cx.now, pace::of_write(length));
+                }
+                let writes = keys.into_iter().map(|(index, _)| index).zip(writes);
+                self.lookups.fetched(cx.now, (serial, member), writes);
+            }
+            (Asked::Batches(roots), Body::Batches(batches)) if !batches.is_empty() => {
+                peer.read_batches(cx, namespaces, member, roots.into_iter().zip(batches));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Judges the lookups that have news, and begins others.
+    pub(super) fn poll_lookups(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        out: &mut Vec<Output>,
+    ) -> Result<(), Damaged> {
+        if self.lookups.poll(cx, namespaces, &mut self.pace, out)? {
+            self.wake = 0;
+        }
+        Ok(())
+    }
+
+    /// Whether fetched writes wait for a commit, which frees their room even if none was kept.
+    pub(super) fn wants_commit(&self) -> bool {
+        self.unlanded.0 > 0
+    }
+
+    /// Fills each peer's pipeline. Those with the least to do come first.
+    pub(super) fn ask(&mut self, cx: Context, namespaces: &mut Namespaces, out: &mut Vec<Output>) {
+        if cx.now < self.wake {
+            return;
+        }
+        self.wake = Micros::MAX;
+        for member in self.lookups.expire_claims(cx.now) {
+            if let Some(peer) = self.peers.get_mut(&cx.view.node_of(member)) {
+                peer.distrusted_until = cx.now + PENALTY;
+            }
+        }
+        let load = |(node, peer): (&NodeId, &Peer)| (peer.pipeline.in_flight().len(), *node);
+        for (_, node) in BTreeSet::from_iter(self.peers.iter().map(load)) {
+            let Some(member) = cx.view.member(node) else { continue };
+            let mut peer = self.peers.remove(&node).expect("it was just listed");
+            peer.count_missing(cx, namespaces, member);
+            if let Some(listing) = &mut peer.listing {
+                listing.take_answers(cx, namespaces, member, |it| !self.lookups.contains(it));
+            }
+            while peer.pipeline.has_room()
+                && peer.ready_at <= cx.now
+                && let Some((asked, request)) = self.next_request(cx, namespaces, member, &mut peer)
+            {
+                peer.pipeline.send(cx.now, asked);
+                out.push(Output::Ask(node, request));
+            }
+            if peer.pipeline.has_room() {
+                self.wake = self.wake.min(self.idle_until(cx, &peer));
+            }
+            self.peers.insert(node, peer);
+        }
+        self.wake = self.wake.min(self.lookups.next_expiry());
+    }
+
+    fn idle_until(&self, cx: Context, peer: &Peer) -> Micros {
+        let is_busy =
+            !peer.missing.0.is_empty() || peer.listing.is_some() || !self.lookups.is_empty();
+        let soon = if is_busy { cx.now + cx.view.settings.patience / 2 } else { Micros::MAX };
+        let times =
+            [peer.ready_at, peer.pull_at, peer.listed_at.1, self.pace.ready(), soon].into_iter();
+        times.filter(|at| *at > cx.now).min().unwrap_or(Micros::MAX)
+    }
+
+    fn next_request(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        peer: &mut Peer,
+    ) -> Option<(Asked, Request)> {
+        if !replace(&mut peer.is_open, true) {
+            peer.unheard = namespaces.names().collect();
+            let slots = cx.view.group().scope.slots.clone();
+            return Some((Asked::Page { has_entries: false }, Request::Open(slots)));
+        }
+        if let Some(roots) = self.batches_for(cx, peer) {
+            return Some((Asked::Batches(roots.clone()), Request::Batches(roots)));
+        }
+        let leads = |it: &Peer| it.listing.as_ref().is_some_and(|it| it.leads(&cx.view.settings));
+        let has_leader = self.peers.values().any(leads);
+        let turn = peer
+            .listing_turn(cx, namespaces, member, has_leader)
+            .filter(|_| self.pace.ready() <= cx.now);
+        let is_due = peer.is_page_due(cx.now);
+        // A peer that always has more still gets every other turn for lookups.
+        if (is_due || turn == Some(true)) && !replace(&mut peer.has_pulled, true) {
+            return Some(peer.pull(cx, namespaces, member, turn == Some(true)));
+        }
+        peer.has_pulled = false;
+        let request = self.lookup_for(cx, namespaces, member, peer);
+        let is_wanted = is_due || turn.is_some();
+        request.or_else(|| is_wanted.then(|| peer.pull(cx, namespaces, member, turn.is_some())))
+    }
+
+    /// Missed batches that have not come from their writers, and that no other peer is about to give.
+    fn batches_for(&self, cx: Context, peer: &Peer) -> Option<Vec<(Namespace, Digest)>> {
+        let (receipts, since) = &peer.missing;
+        let waited = cx
+            .now
+            .checked_sub(since + cx.view.settings.patience)
+            .filter(|_| !receipts.is_empty())?;
+        if peer.pipeline.in_flight().any(|it| matches!(it, Asked::Batches(_))) {
+            return None;
+        }
+        let mut roots = BTreeSet::from_iter(receipts.iter().map(|it| (it.namespace, it.root)));
+        let others = self.peers.values().flat_map(|it| it.pipeline.in_flight());
+        for other in others.filter(|_| waited < 2 * cx.view.settings.patience) {
+            if let Asked::Batches(asked) = other {
+                roots = &roots - &asked.iter().copied().collect();
+            }
+        }
+        Some(Vec::from_iter(roots.into_iter().take(MAX_ASKED))).filter(|roots| !roots.is_empty())
+    }
+
+    fn lookup_for(
+        &mut self,
+        cx: Context,
+        namespaces: &Namespaces,
+        member: usize,
+        peer: &Peer,
+    ) -> Option<(Asked, Request)> {
+        let settings = &cx.view.settings;
+        // Each peer has its own share of the room, so one that withholds its replies takes no other's.
+        let fetches = peer.pipeline.in_flight().filter(|it| matches!(it, Asked::Fetch(..)));
+        let coming = fetches.count() * cx.view.size();
+        let bytes = self.unlanded.0 + self.unlanded.1 + coming * settings.reply_bytes;
+        self.lookups.request_for(cx, namespaces, member, |lookup| {
+            bytes < settings.unlanded_bytes
+                && (peer.distrusted_until <= cx.now || lookup.is_neglected(cx.now))
+        })
+    }
+
+    pub(super) fn next_wake(&self, namespaces: &Namespaces) -> Micros {
+        self.lookups.next_wake(namespaces).max(self.pace.ready()).min(self.wake)
+    }
+}

@@ -1,0 +1,199 @@
+//! One session to a peer: its requests in flight, its listing, and the receipts that are being taken in.
+
+use std::collections::BTreeSet;
+
+use super::listing::Listing;
+use super::pipeline::{Asked, Pipeline};
+use crate::acceptor::CheckedBatch;
+use crate::pass::namespaces::Namespaces;
+use crate::pass::view::Context;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::batch::MAX_ITEMS;
+use quorate_protocol::formats::pass::{MAX_REPORTS, Page, Receipt, Report, Request};
+use quorate_protocol::formats::votes::Bitmap;
+use quorate_protocol::record::Namespace;
+use quorate_protocol::time::Micros;
+
+/// How long a peer rests for each report or receipt, and for a page that has no entry. No liar can then fill the replica's time.
+const REST_PER_REPORT: Micros = 20;
+const REST_PER_RECEIPT: Micros = 4;
+const REST_PER_PAGE: Micros = 1000;
+
+/// A connected peer.
+#[derive(Default)]
+pub(super) struct Peer {
+    pub(super) pipeline: Pipeline,
+    pub(super) is_open: bool,
+    /// It is asked nothing until then.
+    pub(super) ready_at: Micros,
+    pub(super) pull_at: Micros,
+    /// Whether a page has gone ahead of lookups, and they have had no turn since.
+    pub(super) has_pulled: bool,
+    /// The namespaces whose reports the follower has missed.
+    pub(super) again: BTreeSet<Namespace>,
+    /// Those that a new session has yet to report. The peer may not know them.
+    pub(super) unheard: BTreeSet<Namespace>,
+    pub(super) listing: Option<Listing>,
+    /// When it was last asked for entries, and when it may be again.
+    pub(super) listed_at: (Micros, Micros),
+    /// Its receipts for batches that the replica lacks, and when the first came.
+    pub(super) missing: (Vec<Receipt>, Micros),
+    /// The namespaces whose minimum ballots wait for those.
+    paged: Vec<Namespace>,
+    pub(super) distrusted_until: Micros,
+}
+
+impl Peer {
+    pub(super) fn close(&mut self, ready_at: Micros) {
+        let (pipeline, ready_at) = (self.pipeline.successor(), ready_at.max(self.ready_at));
+        *self = Self { pipeline, ready_at, ..Self::default() };
+    }
+
+    pub(super) fn is_page_due(&self, now: Micros) -> bool {
+        self.pull_at <= now
+            && self.missing.0.is_empty()
+            && !self.pipeline.in_flight().any(|it| matches!(it, Asked::Page { .. }))
+    }
+
+    /// Whether it may be asked for entries, and if so whether that goes ahead of lookups.
+    pub(super) fn listing_turn(
+        &self,
+        cx: Context,
+        namespaces: &Namespaces,
+        member: usize,
+        has_leader: bool,
+    ) -> Option<bool> {
+        let (settings, listing) = (&cx.view.settings, self.listing.as_ref());
+        let is_listing = |it: &&Asked| matches!(it, Asked::Page { has_entries: true });
+        let in_flight = self.pipeline.in_flight().filter(is_listing).count();
+        let waited = cx.now - self.listed_at.0;
+        let is_overdue = waited >= settings.lateness;
+        let trails = has_leader && listing.is_some_and(|it| it.trails);
+        let has_room = !namespaces.is_congested(member)
+            && (!trails || waited >= settings.period)
+            && (!namespaces.has_fresh_keys() || listing.is_some_and(|it| it.is_quiet));
+        let may_list = (has_room || is_overdue)
+            && self.missing.0.is_empty()
+            && self.listed_at.1 <= cx.now
+            && in_flight < listing.map_or(1, |it| it.depth(settings))
+            && (listing.is_some() || !namespaces.unlisted(cx.now, cx.view, member).is_empty());
+        may_list.then(|| is_overdue || listing.is_some_and(|it| it.leads(settings)))
+    }
+
+    pub(super) fn pull(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        has_entries: bool,
+    ) -> (Asked, Request) {
+        let (mut list, mut entries) = (Vec::new(), 0);
+        if has_entries {
+            let listing =
+                self.listing.get_or_insert_with(|| Listing::begin(cx, namespaces, member));
+            list = listing.take_request();
+            (entries, self.listed_at.0) = (listing.page_size as u32, cx.now);
+        }
+        let again = std::iter::from_fn(|| self.again.pop_first()).take(MAX_REPORTS).collect();
+        (Asked::Page { has_entries }, Request::Pull { again, list, entries })
+    }
+
+    pub(super) fn read_page(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        (reports, mut page): (Vec<Report>, Page),
+        (has_entries, is_fenced): (bool, bool),
+    ) {
+        let (receipts, entries, has_more) = (&mut page.receipts, &page.entries, page.has_more);
+        let rest = REST_PER_REPORT * reports.len() as Micros
+            + REST_PER_RECEIPT * receipts.len() as Micros
+            + REST_PER_PAGE * Micros::from(entries.is_empty());
+        reports.iter().for_each(|report| _ = self.unheard.remove(&report.namespace));
+        if !has_more {
+            self.again.append(&mut self.unheard);
+        }
+        let is_urgent = has_more || !self.again.is_empty();
+        self.pull_at = cx.now + if is_urgent { rest } else { rest.max(cx.view.settings.period) };
+        self.listed_at.1 = self.listed_at.1.max(cx.now + rest);
+        for report in reports {
+            if let Some(pass) = namespaces.get_mut(&report.namespace) {
+                self.paged.push(report.namespace);
+                pass.hear(cx, member, report, true);
+            }
+        }
+        if self.missing.0.is_empty() {
+            self.missing.1 = cx.now;
+        }
+        self.missing.0.append(receipts);
+        self.count_receipts(cx, namespaces, member);
+        if let Some(listing) = self.listing.as_mut().filter(|_| has_entries) {
+            self.listed_at.1 += listing.read(cx, namespaces, member, &page);
+        }
+        if let Some(listing) = self.listing.take_if(|_| page.ends_listing) {
+            self.paged.extend(listing.end(cx, namespaces, member, is_fenced));
+        }
+        self.end_page(namespaces, member);
+    }
+
+    pub(super) fn read_batches(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+        batches: impl Iterator<Item = ((Namespace, Digest), Option<CheckedBatch>)>,
+    ) {
+        let mut answered = BTreeSet::new();
+        for (name, batch) in batches {
+            answered.insert(name);
+            if let Some((pass, batch)) = namespaces.get_mut(&name.0).zip(batch) {
+                pass.learn_batch(cx, &batch);
+            }
+        }
+        self.count_receipts(cx, namespaces, member);
+        // It can't tell which keys those batches wrote, so only another listing will do.
+        for receipt in
+            self.missing.0.extract_if(.., |it| answered.contains(&(it.namespace, it.root)))
+        {
+            if let Some(pass) = namespaces.get_mut(&receipt.namespace) {
+                pass.session_mut(member).spoil(cx.now + cx.view.settings.lateness);
+            }
+        }
+        self.end_page(namespaces, member);
+    }
+
+    pub(super) fn count_missing(
+        &mut self,
+        cx: Context,
+        namespaces: &mut Namespaces,
+        member: usize,
+    ) {
+        if !self.missing.0.is_empty() {
+            self.count_receipts(cx, namespaces, member);
+            self.end_page(namespaces, member);
+        }
+    }
+
+    /// Counts the receipts whose batches it has. It keeps those others that no listing will make up for.
+    fn count_receipts(&mut self, cx: Context, namespaces: &mut Namespaces, member: usize) {
+        let most_hints =
+            if self.missing.0.is_empty() { 0 } else { namespaces.most_hints(cx.view, member) };
+        self.missing.0.retain(|Receipt { namespace, root, accepted }| {
+            namespaces.get_mut(namespace).is_some_and(|pass| {
+                let accepted = accepted.unwrap_or(Bitmap::all(MAX_ITEMS));
+                !pass.count_receipt(cx, member, (*root, accepted), most_hints)
+                    && pass.session(member).is_following()
+            })
+        });
+    }
+
+    fn end_page(&mut self, namespaces: &mut Namespaces, member: usize) {
+        let waiting = BTreeSet::from_iter(self.missing.0.iter().map(|receipt| receipt.namespace));
+        for namespace in self.paged.extract_if(.., |it| !waiting.contains(it)) {
+            if let Some(pass) = namespaces.get_mut(&namespace) {
+                pass.session_mut(member).end_page();
+            }
+        }
+    }
+}

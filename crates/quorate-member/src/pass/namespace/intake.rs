@@ -1,0 +1,310 @@
+//! What peers show of a namespace: reports, receipts and listed tops.
+
+use std::task::Poll;
+
+use super::Pass;
+use crate::acceptor::{Acceptance, CheckedBatch, Top};
+use crate::pass::hints::Hint;
+use crate::pass::receipts::Named;
+use crate::pass::source::Source;
+use crate::pass::view::Context;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::pass::{Evidence, Report};
+use quorate_protocol::formats::votes::Bitmap;
+use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::record::Id;
+use quorate_protocol::storage::writes::WriteStore;
+use quorate_protocol::time::Micros;
+
+impl Pass {
+    /// Takes in a report whose signatures hold.
+    pub(in crate::pass) fn hear(
+        &mut self,
+        cx: Context,
+        member: usize,
+        report: Report,
+        is_in_page: bool,
+    ) {
+        let Report { stance, evidence, .. } = report;
+        let Evidence { ceiling, certificates, endorsement, head_starts, present } = evidence;
+        head_starts.inspect(|shown| self.hear_head_starts(cx.view, member, shown));
+        let shares_history = self.shares_history(&stance);
+        let source = &mut self.sources[member];
+        source.session.hear(stance, is_in_page);
+        if self.books.is_merging() {
+            source.session.heed_retraction(cx.now + cx.view.settings.lateness);
+        }
+        if shares_history {
+            source.claim = source.claim.max(stance.bounds.watermark);
+        }
+        source.evidence.present = present;
+        source.endorsement = endorsement.or(source.endorsement.take());
+        source.evidence.ceiling = ceiling.or(source.evidence.ceiling.take());
+        if !certificates.0.is_empty() {
+            source.evidence.certificates = certificates;
+        }
+        self.take_evidence(cx, member);
+    }
+
+    pub(super) fn take_evidence(&mut self, cx: Context, member: usize) {
+        let (evidence, namespace) = (&mut self.sources[member].evidence, self.books.namespace());
+        if let Some(ceiling) = evidence
+            .ceiling
+            .take_if(|it| cx.host.could_sign(&namespace, &it.body.signer, it.body.era))
+        {
+            // A merge is shown the highest ceiling that was ever signed, whose clock may have been far ahead.
+            if !self.books.is_merging() {
+                self.books.hear_clock(&ceiling);
+            }
+            self.books.raise_ceiling(cx.now, ceiling);
+        }
+        evidence.certificates.0.retain(|it| !self.books.learn_certificate(cx.view, it));
+    }
+
+    /// Keeps a batch that a peer has given. Returns `false` if its signer may not write.
+    pub(in crate::pass) fn learn_batch(&mut self, cx: Context, batch: &CheckedBatch) -> bool {
+        let (writer, mut ballots) =
+            (batch.writer(), batch.writes().iter().map(|it| it.rank().ballot));
+        let is_admitted =
+            ballots.all(|it| cx.host.may_sign(&writer.namespace, &writer.key, it.era));
+        if is_admitted {
+            self.books.acceptor.accept(cx.now, None, batch, Bitmap::EMPTY);
+        }
+        is_admitted
+    }
+
+    /// Counts a peer's receipt, and accepts what it can of the writes that it missed. Returns `false` if it
+    /// lacks the batch.
+    pub(in crate::pass) fn count_receipt(
+        &mut self,
+        cx: Context,
+        member: usize,
+        (root, accepted): (Digest, Bitmap),
+        most_hints: usize,
+    ) -> bool {
+        let Some(mut missed) = self.count(cx, member, root, accepted) else { return false };
+        if !self.votes(cx.view) && !self.session(member).is_following() {
+            return true;
+        }
+        self.books.acceptor.prefetch_tops(missed.iter().map(|it| it.1));
+        missed.retain(|&(_, id, rank)| {
+            self.lacks(cx, id, &Hint::of_receipt(rank)) && !self.has_passed(cx, id, rank)
+        });
+        let may_accept = !missed.is_empty()
+            && self.votes(cx.view)
+            && cx.host.is_within_quota(&self.books.namespace());
+        if let Some(batch) = self.books.acceptor.batch(&root).filter(|_| may_accept).cloned()
+            && self.may_vote_for(cx, &batch)
+        {
+            let wanted = missed.iter().map(|(index, ..)| *index);
+            let wanted =
+                wanted.filter(|it| cx.host.take_room(&batch.writes()[*it], false)).collect();
+            let accepted = self.books.acceptor.accept(cx.now, None, &batch, wanted);
+            missed.retain(|(index, ..)| !accepted.contains(*index));
+        }
+        // A listing shows all that the peer accepts before it ends.
+        if self.session(member).is_following() {
+            for (_, id, rank) in missed {
+                // A merge gets no forwarded votes, so it waits until its peers have had theirs.
+                let waits = if self.books.is_merging() { 2 } else { 1 };
+                let due = cx.now + waits * cx.view.settings.lateness;
+                self.hint(cx, member, (id, Hint::of_receipt(rank)), Some(due), most_hints);
+            }
+        }
+        true
+    }
+
+    /// Whether a batch that a peer shows can be from before its writer's credential ended.
+    fn may_vote_for(&self, cx: Context, batch: &CheckedBatch) -> bool {
+        let (writer, unsettled) = (batch.writer(), self.books.latest().unsettled);
+        let may_precede =
+            |end| batch.writes().iter().all(|it| unsettled.may_precede(end, it.rank().ballot));
+        !cx.host.has_ended(&writer) && cx.host.ending(&writer).is_none_or(may_precede)
+    }
+
+    /// Counts a receipt or a forwarded vote, and makes final what 2f+1 have accepted. Returns the writes that
+    /// the member has accepted and the replica has not, unless it lacks the batch.
+    pub(in crate::pass) fn count(
+        &mut self,
+        cx: Context,
+        member: usize,
+        root: Digest,
+        accepted: Bitmap,
+    ) -> Option<Vec<Named>> {
+        if !self.receipts.knows(&root) {
+            self.receipts.learn(cx.now, cx.view, self.books.acceptor.batch(&root)?);
+        }
+        let news = self.receipts.count(cx.view, &root, member, accepted);
+        self.finalize(cx, root, news.chosen);
+        Some(news.missed)
+    }
+
+    /// Makes final the writes of a batch for which its writer has forwarded a certificate.
+    pub(in crate::pass) fn choose(&mut self, cx: Context, root: Digest, chosen: Bitmap) {
+        let chosen = self.receipts.choose(&root, chosen);
+        self.finalize(cx, root, chosen);
+    }
+
+    fn finalize(&mut self, cx: Context, root: Digest, chosen: Vec<Named>) {
+        // A restore may have erased the accepts that stand behind a receipt.
+        let restored = self.books.latest().restored;
+        self.books.acceptor.prefetch_tops(chosen.iter().map(|(_, id, _)| *id));
+        for chosen in chosen.into_iter().filter(|(.., rank)| rank.ballot >= restored) {
+            if !self.books.acceptor.make_final(chosen.1, chosen.2.fingerprint) {
+                self.catch_up(cx, root, chosen);
+            }
+        }
+    }
+
+    /// Stores a chosen write of a batch in memory, if it is sure to be above the key's top.
+    fn catch_up(&mut self, cx: Context, root: Digest, (index, id, rank): Named) {
+        let is_higher = match self.books.acceptor.latest_top(&id) {
+            Some(own) => own.rank < rank,
+            None => {
+                let own = self.books.top(cx.host.store(), id).rank;
+                own.ballot < rank.ballot
+                    || own.fingerprint != rank.fingerprint
+                        && self.stored_rank(cx, id).is_some_and(|own| own < rank)
+            }
+        };
+        let is_due = is_higher && rank.ballot >= self.floor() && cx.view.keeps(&id);
+        let Some(batch) = self.books.acceptor.batch(&root).filter(|_| is_due).cloned() else {
+            return;
+        };
+        if cx.host.take_room(&batch.writes()[index], self.books.is_merging())
+            && self.books.install(id, Some(Held::Batched(batch, index)), State::Final)
+        {
+            self.comparison.note(rank.ballot);
+            self.dismiss_held(cx, id);
+        }
+    }
+
+    /// Takes in a top that a listing names, or that a lookup shows while the listing lasts. Returns whether
+    /// that is news.
+    pub(in crate::pass) fn listed(
+        &mut self,
+        cx: Context,
+        member: usize,
+        top: (Id, Rank),
+        most_hints: usize,
+    ) -> bool {
+        let (id, hint) = (top.0, Hint::of_listing(top.1));
+        let is_news =
+            self.session(member).is_listing() && !top.1.is_absent() && self.lacks(cx, id, &hint);
+        if is_news {
+            self.hint(cx, member, (id, hint), None, most_hints);
+        }
+        // The session may have no receipt for it, and then only a lookup can make it final.
+        let is_shared =
+            |own: Top| own.state == State::Accepted && own.rank.fingerprint == top.1.fingerprint;
+        if self.votes(cx.view) && self.books.acceptor.latest_top(&id).is_some_and(is_shared) {
+            // Other receipts get a period to come, so that no liar's listing causes a lookup of every write.
+            self.agenda.add(id, Some(cx.now + cx.view.settings.period));
+        }
+        is_news
+    }
+
+    /// Takes in a top that a peer has shown since it caused the key's hint, if a ceiling covers that.
+    pub(in crate::pass) fn renew_hint(&mut self, member: usize, id: &Id, top: Rank) {
+        if top.ballot < self.books.acceptor.staged_ceiling() {
+            self.session_mut(member).hints.renew(id, top);
+        }
+    }
+
+    pub(in crate::pass) fn unsettled_keys(&self) -> usize {
+        self.agenda.len()
+    }
+
+    fn hint(
+        &mut self,
+        cx: Context,
+        member: usize,
+        new: (Id, Hint),
+        at: Option<Micros>,
+        most: usize,
+    ) {
+        let session = &mut self.sources[member].session;
+        // A hint that no ceiling covers could never be dismissed.
+        let is_covered = new.1.is_below(self.books.acceptor.staged_ceiling());
+        let has_room = session.hints.len() < most || session.hints.get(&new.0).is_some();
+        if is_covered && has_room {
+            session.hints.add(new.0, new.1);
+            self.agenda.add(new.0, at);
+        } else {
+            session.spoil(cx.now + cx.view.settings.lateness);
+        }
+    }
+
+    pub(super) fn doubt(&mut self, id: Id) {
+        self.unchecked.add(id, Hint::of_listing(Rank { ballot: Ballot::MAX, ..Rank::ABSENT }));
+        self.agenda.add(id, None);
+    }
+
+    /// Its latest top, with its true ballot or a lower one.
+    pub(super) fn held(&self, cx: Context, id: Id) -> Rank {
+        self.books.acceptor.latest_top(&id).map(|top| top.rank).unwrap_or_else(|| {
+            let stored = cx.host.store().entry(&self.books.key(id));
+            stored.map_or(Rank::ABSENT, |it| Rank {
+                ballot: Ballot::ZERO,
+                fingerprint: it.fingerprint,
+            })
+        })
+    }
+
+    /// The true rank of a top that is not in the acceptor's table, unless that takes a wait for the disk.
+    ///
+    /// A merge keeps no final top in the table, so without this each write of a busy key would take a lookup.
+    fn stored_rank(&self, cx: Context, id: Id) -> Option<Rank> {
+        let key = self.books.key(id);
+        let Ok(Poll::Ready(Some(stored))) = cx.host.store().try_write(&key) else { return None };
+        Some(HashedWrite::new(key, stored.write).rank())
+    }
+
+    fn lacks(&self, cx: Context, id: Id, hint: &Hint) -> bool {
+        cx.view.keeps(&id)
+            && !hint.is_below(self.least_wanted(cx.view))
+            && !hint.is_covered_by(self.held(cx, id))
+    }
+
+    /// Whether a top that has left the acceptor's table is above this write.
+    fn has_passed(&self, cx: Context, id: Id, write: Rank) -> bool {
+        self.books.acceptor.latest_top(&id).is_none()
+            && self.books.top(cx.host.store(), id).rank.ballot > write.ballot
+            && self.stored_rank(cx, id).is_some_and(|own| own.ballot > write.ballot)
+    }
+
+    pub(super) fn dismiss_held(&mut self, cx: Context, id: Id) {
+        let is_hinted = |it: &Source| it.session.hints.get(&id).is_some();
+        if self.agenda.len() > 0 && self.sources.iter().any(is_hinted) {
+            let (least, held) = (self.least_wanted(cx.view), self.held(cx, id));
+            for Source { session, .. } in &mut self.sources {
+                session.hints.dismiss(&id, |it| it.is_below(least) || it.is_covered_by(held));
+            }
+        }
+    }
+
+    /// Returns the votes and receipts that are due. A replica that has stopped voting gives none.
+    pub(in crate::pass) fn landed(&mut self, cx: Context) -> Vec<Acceptance> {
+        let mut acceptances = self.books.landed(cx.now);
+        let Some(me) = cx.view.me().filter(|_| self.votes(cx.view)) else { return Vec::new() };
+        for Acceptance { session, batch, accepted, .. } in &mut acceptances {
+            self.receipts.learn(cx.now, cx.view, batch);
+            session
+                .iter()
+                .for_each(|writer| self.receipts.note_vote(cx.now, batch.root(), *writer));
+            self.count(cx, me, batch.root(), *accepted);
+            if self.agenda.len() > 0 {
+                accepted.iter().for_each(|at| self.dismiss_held(cx, batch.writes()[at].key().id));
+            }
+        }
+        acceptances
+    }
+
+    pub(in crate::pass) fn set_unreadable(&mut self, store: &dyn WriteStore, ids: Vec<Id>) {
+        ids.iter().for_each(|id| self.agenda.add(*id, None));
+        self.books.set_unreadable(store, ids);
+    }
+}

@@ -1,0 +1,171 @@
+//! Which of a namespace's keys need a lookup, and what one settles.
+
+use std::collections::BTreeSet;
+
+use super::Pass;
+use crate::pass::view::{Context, View};
+use quorate_protocol::formats::ballot::{Ballot, Rank};
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::pass::Stance;
+use quorate_protocol::incarnation::Condition;
+use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::rules::pass::Allowances;
+use quorate_protocol::time::Micros;
+
+impl Pass {
+    pub(in crate::pass) fn has_fresh_keys(&self) -> bool {
+        self.agenda.has_fresh()
+    }
+
+    /// When a lookup is due, if enough members could answer one.
+    pub(in crate::pass) fn lookup_due(&self, view: &View) -> Option<Micros> {
+        // Once the group has switched, its members' tops only serve merges.
+        let is_of_use = self.books.is_merging() || !view.has_switched();
+        let due = Some(self.agenda.due()).filter(|due| *due < Micros::MAX && is_of_use)?;
+        self.has_basis(view, |_, it| it.condition == Condition::Voting).then_some(due)
+    }
+
+    /// Whether it has sessions with a quorum of voters, or in a merge with everyone.
+    pub(super) fn has_basis(&self, view: &View, votes: impl Fn(usize, &Stance) -> bool) -> bool {
+        let peer = |at| Some((at, votes(at, self.session(at).stance()?)));
+        self.is_basis(view, (0..view.size()).filter_map(peer))
+    }
+
+    /// Whether the answers of these peers are enough for a lookup. Each comes with whether it votes.
+    pub(in crate::pass) fn is_basis(
+        &self,
+        view: &View,
+        peers: impl Iterator<Item = (usize, bool)> + Clone,
+    ) -> bool {
+        let declared = || view.allowances.declared.iter().copied();
+        let voters = peers.clone().filter(|(_, votes)| *votes).map(|it| it.0).chain(declared());
+        let all = peers.map(|it| it.0).chain(declared()).chain(view.me());
+        match self.books.is_merging() {
+            true => view.faults().is_quorum(voters) || view.faults().are_all(all),
+            false => view.faults().is_quorum(voters.chain(view.me())),
+        }
+    }
+
+    /// The keys of the next lookup, and the most tries of any.
+    pub(in crate::pass) fn take_keys(&mut self, cx: Context) -> (Vec<Id>, u32) {
+        let (mut ids, tries) = self.agenda.take(cx.now, cx.view.settings.page);
+        self.books.prefetch(cx.host.store(), ids.iter().copied());
+        ids.retain(|id| {
+            self.is_unsettled(cx, *id) || {
+                self.agenda.done(id);
+                false
+            }
+        });
+        (ids, tries)
+    }
+
+    /// Dismisses what needs no lookup, and returns whether the key still needs one.
+    fn is_unsettled(&mut self, cx: Context, id: Id) -> bool {
+        self.dismiss_held(cx, id);
+        if self.unchecked.get(&id).is_some() && self.is_recent(cx, id) {
+            self.unchecked.dismiss(&id, |_| true);
+        }
+        let (acceptor, minimum) = (&self.books.acceptor, self.books.acceptor.unlisted_bound());
+        let open = acceptor.latest_top(&id).filter(|it| it.state != State::Final);
+        open.is_some_and(|it| it.rank.ballot < minimum || acceptor.is_full())
+            || open.is_some() && self.agenda.is_untried(&id)
+            || self.is_unreadable(&id)
+            || self.unchecked.get(&id).is_some()
+            || self.sources.iter().any(|source| source.session.hints.get(&id).is_some())
+    }
+
+    /// Whether the key's top is too new to need comparing.
+    pub(super) fn is_recent(&mut self, cx: Context, id: Id) -> bool {
+        let may_skip = |state| state == State::Final || self.votes(cx.view);
+        let top = self.books.acceptor.latest_top(&id).filter(|top| may_skip(top.state));
+        let ballot = top.map(|top| top.rank.ballot).filter(|ballot| *ballot >= self.floor());
+        ballot.inspect(|ballot| self.comparison.note(*ballot)).is_some()
+    }
+
+    pub(in crate::pass) fn is_unreadable(&self, id: &Id) -> bool {
+        self.books.is_unreadable(id)
+    }
+
+    /// The top that its peers most likely hold.
+    pub(in crate::pass) fn expected(&self, cx: Context, id: Id) -> Fingerprint {
+        let hints = self.sources.iter().filter_map(|source| source.session.hints.get(&id));
+        hints.map(|hint| hint.latest).max().unwrap_or_else(|| self.held(cx, id)).fingerprint
+    }
+
+    /// Notes that the key's top is at or above `current`, and that no higher write can be chosen below `through`.
+    pub(in crate::pass) fn settle(&mut self, view: &View, id: Id, current: Rank, through: Ballot) {
+        self.comparison.note(through.max(current.ballot));
+        self.has_gained = self.has_gained || self.unchecked.get(&id).is_some();
+        self.unchecked.dismiss(&id, |_| true);
+        self.agenda.note_losers(id, None);
+        // After a switch, hints hold back only the merge.
+        let through = if view.has_switched() { Ballot::MAX } else { through };
+        let was_vain = self.books.acceptor.staged_tops(&id) == 0;
+        let blocks =
+            |at: &usize| self.session(*at).hints.get(&id).is_some_and(|it| it.blocks_merge);
+        self.has_gained |= !was_vain
+            && !self.has_gained
+            && view.faults().include_honest((0..view.size()).filter(blocks));
+        self.sources.iter_mut().for_each(|it| it.settle(id, current, through, was_vain));
+    }
+
+    /// Notes that a merge need not wait for the key, though the watermark must.
+    ///
+    /// There may be more such keys than hints have room for, and no writer can decide them until merges end.
+    /// So it forgets some, and later goes through everything again.
+    pub(in crate::pass) fn excuse(&mut self, view: &View, id: Id, current: Rank, through: Ballot) {
+        // The sessions have shown all that they have, so the key now holds back only its own watermark.
+        let through = if view.has_switched() { Ballot::MAX } else { through };
+        self.sources.iter_mut().for_each(|it| it.session.settle(id, current, through, false));
+        self.unchecked.dismiss(&id, |_| true);
+        self.agenda.note_losers(id, None);
+        if self.agenda.len() > view.settings.hints / 2 {
+            self.has_forgotten_keys = true;
+        } else {
+            self.doubt(id);
+            self.unchecked.looked_up(id, Ballot::ZERO);
+        }
+    }
+
+    /// Whether a merge may copy another undecided write that no more than f members hold.
+    ///
+    /// A liar with a writer's key can show any number of those, and each takes memory until it is decided. So a
+    /// process copies twice as many as all members can have accepted. After an upgrade, a restore or an override,
+    /// honest disks may differ on every key.
+    pub(in crate::pass) fn has_room_for_rare_copy(&self, view: &View) -> bool {
+        self.rare_copies < view.settings.acceptor.open_writes.saturating_mul(4 * view.size())
+            || view.allowances != Allowances::default()
+            || self.books.latest().is_suspect()
+    }
+
+    pub(in crate::pass) fn note_rare_copy(&mut self) {
+        self.rare_copies += 1;
+    }
+
+    /// Notes the members that have lost a key, if they are too many for a merge to go on.
+    pub(in crate::pass) fn note_losers(&mut self, id: Id, members: Option<Vec<usize>>) {
+        self.agenda.note_losers(id, members);
+    }
+
+    /// Whether its merge waits for such a key.
+    pub(in crate::pass) fn has_lost_key(&self) -> bool {
+        self.agenda.losers().is_some()
+    }
+
+    pub(in crate::pass) fn note_dispute(&mut self, id: Id, members: Option<BTreeSet<usize>>) {
+        self.agenda.note_dispute(id, members);
+    }
+
+    /// The key's lookup is over.
+    pub(in crate::pass) fn release(&mut self, cx: Context, id: Id) {
+        self.books.note_replaced(&id);
+        // Room or a writer may come at any moment, and a merge or a restore must then go on.
+        let is_urgent = self.books.is_merging() || self.books.latest().is_restoring;
+        // So must the writers that wait for a full table.
+        let is_urgent = is_urgent || self.books.acceptor.is_full();
+        match self.is_unsettled(cx, id) {
+            true => self.agenda.retry(cx.now, &cx.view.settings, id, is_urgent),
+            false => self.agenda.done(&id),
+        }
+    }
+}

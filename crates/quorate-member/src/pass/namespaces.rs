@@ -1,0 +1,232 @@
+//! Every namespace's pass, and which of them need attention. An idle one costs no time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::api::Output;
+use super::namespace::Pass;
+use super::view::{Context, View};
+use quorate_protocol::record::Namespace;
+use quorate_protocol::storage::Damaged;
+use quorate_protocol::time::{Micros, Now};
+
+/// With many namespaces each watermark moves less often, so that all take a small part of the time.
+const TICK_EACH: Micros = 200;
+
+/// One time for each of some namespaces.
+#[derive(Default)]
+struct Timers {
+    by_name: BTreeMap<Namespace, Micros>,
+    by_time: BTreeSet<(Micros, Namespace)>,
+}
+
+impl Timers {
+    fn set(&mut self, namespace: Namespace, at: Micros) {
+        let old = match at {
+            Micros::MAX => self.by_name.remove(&namespace),
+            _ => self.by_name.insert(namespace, at),
+        };
+        if old != Some(at) {
+            self.by_time.remove(&(old.unwrap_or(Micros::MAX), namespace));
+            self.by_time.extend((at < Micros::MAX).then_some((at, namespace)));
+        }
+    }
+
+    fn next(&self) -> Micros {
+        self.by_time.first().map_or(Micros::MAX, |(at, _)| *at)
+    }
+
+    fn due(&self, now: Micros) -> impl Iterator<Item = Namespace> {
+        self.by_time.iter().take_while(move |(at, _)| *at <= now).map(|(_, namespace)| *namespace)
+    }
+}
+
+/// How one peer's session stands over all namespaces, as of the last poll.
+#[derive(Default)]
+struct Sessions {
+    /// When each is due a listing.
+    unlisted: Timers,
+    /// The hints in each that has any, and their sum.
+    hints: BTreeMap<Namespace, usize>,
+    all_hints: usize,
+    /// Those that are being listed, and whose hints are half full.
+    congested: BTreeSet<Namespace>,
+}
+
+impl Sessions {
+    fn set(&mut self, namespace: Namespace, due: Option<Micros>, hints: usize, is_congested: bool) {
+        self.unlisted.set(namespace, due.unwrap_or(Micros::MAX));
+        let old = if hints == 0 {
+            self.hints.remove(&namespace)
+        } else {
+            self.hints.insert(namespace, hints)
+        };
+        self.all_hints = self.all_hints + hints - old.unwrap_or(0);
+        set_member(&mut self.congested, namespace, is_congested);
+    }
+}
+
+fn set_member(set: &mut BTreeSet<Namespace>, namespace: Namespace, is_member: bool) {
+    match is_member {
+        true => set.insert(namespace),
+        false => set.remove(&namespace),
+    };
+}
+
+#[derive(Default)]
+pub(super) struct Namespaces {
+    passes: BTreeMap<Namespace, Pass>,
+    /// Those that have had an event since they were last polled.
+    touched: BTreeSet<Namespace>,
+    polls: Timers,
+    commits: Timers,
+    lookups: Timers,
+    /// By member.
+    peers: BTreeMap<usize, Sessions>,
+    /// What those were last told of each namespace. Most polls change none of it.
+    indexed: BTreeMap<Namespace, Vec<(Option<Micros>, usize, bool)>>,
+    /// Those that have fresh keys for a lookup that can begin.
+    fresh: BTreeSet<Namespace>,
+    /// The last to have had a lookup.
+    last_served: Option<Namespace>,
+}
+
+impl Namespaces {
+    pub(super) fn names(&self) -> impl Iterator<Item = Namespace> {
+        self.passes.keys().copied()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.passes.len()
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Pass> {
+        self.passes.values()
+    }
+
+    pub(super) fn get(&self, namespace: &Namespace) -> Option<&Pass> {
+        self.passes.get(namespace)
+    }
+
+    pub(super) fn get_mut(&mut self, namespace: &Namespace) -> Option<&mut Pass> {
+        let pass = self.passes.get_mut(namespace)?;
+        self.touched.insert(*namespace);
+        Some(pass)
+    }
+
+    pub(super) fn for_each(&mut self, edit: impl FnMut(&mut Pass)) {
+        self.touched.extend(self.passes.keys());
+        self.passes.values_mut().for_each(edit);
+    }
+
+    pub(super) fn insert(&mut self, namespace: Namespace, pass: Pass) {
+        assert!(self.passes.insert(namespace, pass).is_none(), "a namespace is opened once");
+        self.touched.insert(namespace);
+    }
+
+    pub(super) fn remove(&mut self, namespace: &Namespace) {
+        self.passes.remove(namespace);
+        self.touched.remove(namespace);
+        self.indexed.remove(namespace);
+        self.fresh.remove(namespace);
+        for timers in [&mut self.polls, &mut self.commits, &mut self.lookups] {
+            timers.set(*namespace, Micros::MAX);
+        }
+        self.peers.values_mut().for_each(|sessions| sessions.set(*namespace, None, 0, false));
+    }
+
+    /// Polls those that are due. Returns the ones whose reports have changed.
+    pub(super) fn poll(
+        &mut self,
+        now: Now,
+        cx: Context,
+        out: &mut Vec<Output>,
+    ) -> Result<Vec<Namespace>, Damaged> {
+        self.touched.extend(self.polls.due(cx.now));
+        let (patience, least) =
+            (cx.view.settings.patience, TICK_EACH * self.passes.len() as Micros);
+        let mut changed = Vec::new();
+        while let Some(namespace) = self.touched.pop_first() {
+            let pass = self.passes.get_mut(&namespace).expect("only open namespaces are touched");
+            // Clients may be waiting for a merge.
+            let tick = least.max(if pass.books().is_merging() { patience / 10 } else { patience });
+            self.polls.set(namespace, pass.poll(now, cx, tick, out)?);
+            changed.extend(pass.has_new_report(cx.view).then_some(namespace));
+            self.commits.set(namespace, pass.books().commit_by());
+            let lookup = pass.lookup_due(cx.view);
+            self.lookups.set(namespace, lookup.unwrap_or(Micros::MAX));
+            set_member(&mut self.fresh, namespace, lookup.is_some() && pass.has_fresh_keys());
+            let indexed = self.indexed.entry(namespace).or_default();
+            indexed.resize(indexed.len().max(cx.view.size()), Default::default());
+            for (member, indexed) in indexed.iter_mut().enumerate().take(cx.view.size()) {
+                let (due, session) = (pass.listing_due(cx.view, member), pass.session(member));
+                let hints = session.hints.len();
+                let is_congested = session.is_listing() && hints > cx.view.settings.hints / 2;
+                if std::mem::replace(indexed, (due, hints, is_congested)) != *indexed {
+                    self.peers.entry(member).or_default().set(namespace, due, hints, is_congested);
+                }
+            }
+        }
+        Ok(changed)
+    }
+
+    pub(super) fn next_wake(&self) -> Micros {
+        if self.touched.is_empty() { self.polls.next() } else { 0 }
+    }
+
+    /// When a commit must begin, as of the last poll.
+    pub(super) fn commit_by(&self) -> Micros {
+        self.commits.next()
+    }
+
+    /// Those that may have something to commit.
+    pub(super) fn take_uncommitted(&mut self) -> BTreeSet<Namespace> {
+        std::mem::take(&mut self.commits)
+            .by_name
+            .into_keys()
+            .chain(self.touched.iter().copied())
+            .collect()
+    }
+
+    pub(super) fn next_lookup(&self) -> Micros {
+        self.lookups.next()
+    }
+
+    /// A namespace that is due a lookup. They take turns.
+    pub(super) fn take_turn(&mut self, now: Micros) -> Option<Namespace> {
+        let after = self.last_served.map_or(Unbounded, Excluded);
+        let mut order = self.lookups.by_name.range((after, Unbounded)).chain(&self.lookups.by_name);
+        let namespace = *order.find(|(_, at)| **at <= now)?.0;
+        self.lookups.set(namespace, Micros::MAX);
+        self.fresh.remove(&namespace);
+        self.last_served = Some(namespace);
+        Some(namespace)
+    }
+
+    pub(super) fn has_fresh_keys(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    /// The namespaces that are due a listing by this member.
+    pub(super) fn unlisted(&self, now: Micros, view: &View, member: usize) -> Vec<Namespace> {
+        let due = self.peers.get(&member).into_iter().flat_map(|it| it.unlisted.due(now));
+        due.filter(|it| self.passes[it].listing_due(view, member).is_some()).collect()
+    }
+
+    /// The hints against this member, and the namespaces that it has yet to list.
+    pub(super) fn lag(&self, member: usize) -> u64 {
+        self.peers.get(&member).map_or(0, |it| (it.all_hints + it.unlisted.by_name.len()) as u64)
+    }
+
+    pub(super) fn is_congested(&self, member: usize) -> bool {
+        self.peers.get(&member).is_some_and(|sessions| !sessions.congested.is_empty())
+    }
+
+    /// How many hints against this member one namespace may hold now. Once they hold too many in all, each
+    /// keeps its share.
+    pub(super) fn most_hints(&self, view: &View, member: usize) -> usize {
+        let (each, in_all) = (view.settings.hints, 4 * view.settings.hints);
+        let held = self.peers.get(&member).map_or(0, |sessions| sessions.all_hints);
+        if held < in_all { each } else { in_all.div_ceil(self.passes.len()).min(each) }
+    }
+}

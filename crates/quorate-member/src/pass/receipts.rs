@@ -1,0 +1,176 @@
+//! Tallies what each member has accepted of a namespace's recent batches. No key is compared for that.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::view::View;
+use crate::SessionId;
+use quorate_protocol::crypto::Digest;
+use quorate_protocol::formats::ballot::Rank;
+use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::votes::{BatchVotes, Bitmap};
+use quorate_protocol::merkle::Tree;
+use quorate_protocol::record::Id;
+use quorate_protocol::table::{Table, table};
+use quorate_protocol::time::Micros;
+
+/// A write's index in its batch, its key and its rank.
+pub(super) type Named = (usize, Id, Rank);
+
+struct Tallied {
+    /// Empty once the replica has accepted them all and they are all chosen.
+    writes: Vec<(Id, Rank)>,
+    /// By member.
+    accepted: Vec<Bitmap>,
+    chosen: Bitmap,
+    /// Votes that its writer has sent. They are checked only once its receipts are late.
+    spare: Option<Arc<BatchVotes>>,
+    is_late: bool,
+}
+
+impl Tallied {
+    fn named(&self, writes: Bitmap) -> Vec<Named> {
+        let named = |index| self.writes.get(index).map(|&(id, rank)| (index, id, rank));
+        writes.iter().map_while(named).collect()
+    }
+}
+
+/// What one receipt brings.
+#[derive(Default)]
+pub(super) struct News {
+    /// The writes that the replica has not been told were chosen since it accepted them.
+    pub(super) chosen: Vec<Named>,
+    /// Those that the member has accepted, and the replica has not.
+    pub(super) missed: Vec<Named>,
+}
+
+/// It holds only batches whose signatures the replica has checked, so no peer can fill it.
+pub(super) struct Receipts {
+    batches: Table<Digest, Tallied>,
+    /// When each was first seen.
+    order: VecDeque<(Micros, Digest)>,
+    /// How many writes they name, and one for each batch.
+    weight: usize,
+    /// When the replica voted for each batch, and its writer's session.
+    voted: VecDeque<(Micros, Digest, SessionId)>,
+}
+
+impl Receipts {
+    pub(super) fn new(seed: u64) -> Self {
+        Self { batches: table(seed), order: VecDeque::new(), weight: 0, voted: VecDeque::new() }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.batches.len() + self.voted.len()
+    }
+
+    pub(super) fn knows(&self, root: &Digest) -> bool {
+        self.batches.contains_key(root)
+    }
+
+    pub(super) fn learn(&mut self, now: Micros, view: &View, batch: &HashedBatch) {
+        self.batches.entry(batch.root()).or_insert_with(|| {
+            self.order.push_back((now, batch.root()));
+            self.weight += batch.writes().len() + 1;
+            let writes = batch.writes().iter().map(|it| (it.key().id, it.rank())).collect();
+            Tallied {
+                writes,
+                accepted: vec![Bitmap::EMPTY; view.size()],
+                chosen: Bitmap::EMPTY,
+                spare: None,
+                is_late: false,
+            }
+        });
+    }
+
+    /// Counts a receipt for a batch that it [knows](Receipts::knows).
+    pub(super) fn count(
+        &mut self,
+        view: &View,
+        root: &Digest,
+        member: usize,
+        bits: Bitmap,
+    ) -> News {
+        let Some(batch) = self.batches.get_mut(root).filter(|it| !it.writes.is_empty()) else {
+            return News::default();
+        };
+        let all = Bitmap::all(batch.writes.len());
+        batch.accepted[member] = batch.accepted[member] | bits & all;
+        let chosen = view
+            .faults()
+            .accepted_by_quorum(batch.accepted.iter().copied().filter(|it| !it.is_empty()));
+        let own = view.me().map_or(Bitmap::EMPTY, |me| batch.accepted[me]);
+        let told = if view.me() == Some(member) { batch.chosen - bits } else { batch.chosen };
+        batch.chosen = batch.chosen | chosen;
+        let news =
+            News { chosen: batch.named(batch.chosen - told), missed: batch.named(bits - own) };
+        if own & batch.chosen == all {
+            batch.spare = None;
+            self.weight -= std::mem::take(&mut batch.writes).len();
+        }
+        news
+    }
+
+    /// Notes that these writes were chosen. Returns those of which that is news.
+    pub(super) fn choose(&mut self, root: &Digest, chosen: Bitmap) -> Vec<Named> {
+        let Some(batch) = self.batches.get_mut(root) else { return Vec::new() };
+        let news = chosen - batch.chosen;
+        batch.chosen = batch.chosen | chosen;
+        batch.named(news)
+    }
+
+    /// Drops what a member has said, since its incarnation has been superseded.
+    pub(super) fn forget(&mut self, member: usize) {
+        self.batches.values_mut().for_each(|batch| batch.accepted[member] = Bitmap::EMPTY);
+    }
+
+    /// The tree of a batch that has writes which are not known to be chosen, and each member's receipts.
+    pub(super) fn undecided(&self, root: &Digest) -> Option<(Tree, &[Bitmap])> {
+        let batch = self.batches.get(root).filter(|it| it.chosen.len() < it.writes.len())?;
+        let leaves = batch.writes.iter().map(|(_, rank)| Digest(rank.fingerprint.0));
+        Some((Tree::new(leaves.collect()), &batch.accepted))
+    }
+
+    /// The place for the spare votes of a batch that is not known to be wholly chosen.
+    pub(super) fn spare(&mut self, root: &Digest) -> Option<&mut Option<Arc<BatchVotes>>> {
+        self.batches.get_mut(root).filter(|it| !it.writes.is_empty()).map(|it| &mut it.spare)
+    }
+
+    pub(super) fn is_late(&self, root: &Digest) -> bool {
+        self.batches.get(root).is_some_and(|batch| batch.is_late)
+    }
+
+    pub(super) fn note_vote(&mut self, now: Micros, root: Digest, writer: SessionId) {
+        self.voted.push_back((now, root, writer));
+    }
+
+    /// Forgets old batches. Returns those whose receipts are late, each with its writer's session.
+    pub(super) fn review(&mut self, now: Micros, view: &View) -> Vec<(SessionId, Digest)> {
+        let settings = &view.settings;
+        let mut late = Vec::new();
+        while let Some((_, root, writer)) =
+            self.voted.pop_front_if(|(at, ..)| *at + settings.lateness <= now)
+        {
+            let Some((batch, me)) = self.batches.get_mut(&root).zip(view.me()) else { continue };
+            batch.is_late = !(batch.accepted[me] - batch.chosen).is_empty();
+            late.extend(batch.is_late.then_some((writer, root)));
+        }
+        while let Some((_, root)) = self.order.pop_front_if(|(at, _)| {
+            *at + Self::memory(view) <= now || self.weight > settings.tallied_writes
+        }) {
+            self.weight -= self.batches.remove(&root).map_or(0, |batch| batch.writes.len() + 1);
+        }
+        late
+    }
+
+    /// By then its open writes are overdue, and are looked up.
+    fn memory(view: &View) -> Micros {
+        view.settings.acceptor.minimum_lag + 2 * view.settings.lateness
+    }
+
+    pub(super) fn next_wake(&self, view: &View) -> Micros {
+        let late = self.voted.front().map(|(at, ..)| at + view.settings.lateness);
+        let old = self.order.front().map(|(at, _)| at + Self::memory(view));
+        late.into_iter().chain(old).min().unwrap_or(Micros::MAX)
+    }
+}

@@ -1,0 +1,212 @@
+//! Applies the rules of `space` to writes and facts, before anything is staged. A commit that finds no
+//! room can't be taken apart, and would hold up every later one.
+
+use std::collections::BTreeMap;
+
+use super::space::{Change, Occupancy, Overdrafts, Room, Source, admits_facts};
+use crate::{Replica, SessionId};
+use quorate_protocol::fact::Fact;
+use quorate_protocol::formats::batch::HashedBatch;
+use quorate_protocol::formats::votes::Bitmap;
+use quorate_protocol::formats::write::HashedWrite;
+use quorate_protocol::record::Namespace;
+use quorate_protocol::storage::{Storage, size};
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::{Refusal, Reply};
+
+/// How many writers of its own speed may share the disk's last free space.
+const RIVALS: u64 = 32;
+/// Once a peer's write has found no room, no others of its namespace are fetched for this long,
+/// unless room comes free.
+const FETCH_PAUSE: Micros = 5 * SECOND;
+
+/// What has been given room, and what has not. Passes see the replica only through a shared reference,
+/// so it is kept in a cell.
+#[derive(Default)]
+pub(super) struct Admissions {
+    overdrafts: Overdrafts,
+    /// Whether several namespaces have records here.
+    is_shared: bool,
+    /// The sizes of peers' writes that wait for a commit to begin.
+    from_peers: u64,
+    /// When fetches may go on, for each namespace that has had no room for one, and what was left of the
+    /// reserve then.
+    turned_away: BTreeMap<Namespace, (Micros, u64)>,
+}
+
+fn size_of_batch(batch: &HashedBatch) -> u64 {
+    batch.writes().iter().map(|write| size(write.ciphertext().len())).sum()
+}
+
+impl<S: Storage> Replica<S> {
+    /// The store's room once all that is staged is on the disk.
+    fn room(&self) -> Room {
+        Room::of(self.store.space()).after(self.staged())
+    }
+
+    fn staged(&self) -> u64 {
+        self.staging.bytes() as u64 + self.serving.admissions.borrow().from_peers
+    }
+
+    fn used(&self, namespace: &Namespace) -> u64 {
+        self.store.usage(namespace).bytes + self.staging.size_of(namespace)
+    }
+
+    fn occupancy(&self, namespace: Namespace) -> Occupancy {
+        let quota = self.quota(namespace);
+        let must_share = quota.is_none() && self.serving.admissions.borrow().is_shared;
+        let used = if quota.is_some() || must_share { self.used(&namespace) } else { 0 };
+        Occupancy { namespace, used, quota, must_share, room: self.room() }
+    }
+
+    /// Why `namespace` can't grow, if it can't.
+    pub(crate) fn shortage(&self, namespace: Namespace) -> Option<Refusal> {
+        self.occupancy(namespace).shortage(size(0))
+    }
+
+    /// Whether it refuses writes that grow, for lack of disk space.
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        self.staging.is_disk_full() || self.room().free < size(0)
+    }
+
+    /// Other programs, and other replicas, may take the free space before a commit does. So as the disk
+    /// fills, it stages no more at once than the reserve could take. A source may fill one in `part` of that.
+    fn check_pace(&self, bytes: u64, part: u64) -> Result<(), Refusal> {
+        let Room { free, reserve_size, .. } = Room::of(self.store.space());
+        let staged = self.staged();
+        let is_safe = staged + bytes <= (reserve_size / 4).max(free / RIVALS) / part;
+        if is_safe || staged <= reserve_size / 64 { Ok(()) } else { Err(Refusal::Overloaded) }
+    }
+
+    fn awaits_compaction(&self, namespace: &Namespace, bytes: u64, part: u64) -> bool {
+        let is_shared = self.serving.admissions.borrow().is_shared;
+        is_shared && self.room().awaits_compaction(self.used(namespace), bytes, part)
+    }
+
+    /// Deletes need not wait, since they make room. Nor need identity writes, since reads wait for them.
+    pub(super) fn outruns_compaction(&self, batch: &HashedBatch) -> bool {
+        let can_wait =
+            |it: &HashedWrite| it.header().inherited_origin.is_none() && !self.change(it).frees();
+        self.awaits_compaction(&batch.writer().namespace, size_of_batch(batch), 1)
+            && batch.writes().iter().any(can_wait)
+    }
+
+    fn change(&self, write: &HashedWrite) -> Change {
+        Change::of(self.store.size(write.key()), size(write.ciphertext().len()))
+    }
+
+    /// Tells a writer whether its namespace is short of room, if that is news to its session.
+    pub(crate) fn tell_shortage(&mut self, session: SessionId, namespace: Namespace) {
+        let shortage = self.occupancy(namespace).warning();
+        if let Some(open) = self.sessions.get(session)
+            && std::mem::replace(&mut open.told.shortage, shortage) != shortage
+        {
+            self.sessions.reply(session, Reply::Shortage(shortage));
+        }
+    }
+
+    /// Finds room for each write of `batch` whose verdict is not yet a refusal, or else makes it one.
+    pub(super) fn admit_batch<T>(
+        &mut self,
+        batch: &HashedBatch,
+        essential: Bitmap,
+        verdicts: &mut [Result<T, Refusal>],
+    ) -> Result<(), Refusal> {
+        let namespace = batch.writer().namespace;
+        let mut occupancy = self.occupancy(namespace);
+        let bytes = size_of_batch(batch);
+        self.check_pace(bytes, 1)?;
+        if occupancy.shortage(bytes).is_none() {
+            return Ok(());
+        }
+        let (used, least) = (self.used(&namespace), self.tuning.limits.quota_overdraft_bytes);
+        let overdrafts = &mut self.serving.admissions.borrow_mut().overdrafts;
+        overdrafts.give_back(namespace, used, occupancy.room);
+        for (at, verdict) in verdicts.iter_mut().enumerate().filter(|(_, it)| it.is_ok()) {
+            let write = &batch.writes()[at];
+            let bytes = size(write.ciphertext().len());
+            let source = match write.header().inherited_origin {
+                Some(_) => Source::Identity,
+                None if essential.contains(at) => Source::Essential,
+                None => Source::Caller,
+            };
+            match overdrafts.draw(&occupancy, (self.change(write), source, bytes), least) {
+                Ok(()) => occupancy.add(bytes),
+                Err(why) => *verdict = Err(why),
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds room on the disk for a write that a pass is about to stage.
+    pub(crate) fn admit_from_peer(&self, write: &HashedWrite, source: Source) -> bool {
+        let (namespace, bytes) = (write.key().namespace, size(write.ciphertext().len()));
+        // The pass tries again later. The other half is for clients.
+        if !self.staging.is_disk_full() && self.check_pace(bytes, 2).is_err() {
+            return false;
+        }
+        if source == Source::Repair
+            && self.awaits_compaction(&namespace, bytes, 2)
+            && !self.change(write).frees()
+        {
+            return false;
+        }
+        let occupancy =
+            Occupancy { namespace, used: 0, quota: None, must_share: false, room: self.room() };
+        let mut admissions = self.serving.admissions.borrow_mut();
+        let mut draw = || {
+            admissions.overdrafts.draw(&occupancy, (self.change(write), source, bytes), 0).is_ok()
+        };
+        let has_room = !self.staging.is_disk_full() && (bytes <= occupancy.room.free || draw());
+        if has_room {
+            admissions.from_peers += bytes;
+        } else {
+            admissions
+                .turned_away
+                .insert(namespace, (self.now.steady + FETCH_PAUSE, occupancy.room.reserve_left));
+        }
+        has_room
+    }
+
+    /// Whether that has lately failed for `namespace`.
+    pub(crate) fn has_turned_away(&self, namespace: &Namespace) -> bool {
+        self.serving.admissions.borrow().turned_away.contains_key(namespace)
+    }
+
+    /// The commit that has just begun counts the peers' writes from now on.
+    pub(crate) fn hand_over_admissions(&mut self) {
+        self.serving.admissions.get_mut().from_peers = 0;
+    }
+
+    /// Finds room for a namespace's own fact.
+    pub(crate) fn draw_for_fact(&mut self, namespace: Namespace, fact: &Fact) -> bool {
+        let (room, is_merging, bytes) = (self.room(), self.is_merging(), fact.bytes());
+        let (own, total) = self.facts.bytes(&namespace);
+        let added = bytes.saturating_sub(self.facts.get(&fact.topic()).map_or(0, Fact::bytes));
+        // A namespace has one charter, and needs that to shut a thief out and to drop its other facts.
+        let own = if fact.certificate().is_some() { added } else { own + added };
+        let overdrafts = &mut self.serving.admissions.get_mut().overdrafts;
+        (added == 0 || admits_facts(own, total + added, self.tuning.limits.fact_bytes, is_merging))
+            && overdrafts.draw_for_fact((namespace, room), is_merging, bytes)
+    }
+
+    /// Renews overdrafts, and lets fetches go on.
+    pub(crate) fn review_space(&mut self) {
+        let mut overdrafts = std::mem::take(&mut self.serving.admissions.get_mut().overdrafts);
+        let stored = self.store.usages();
+        let tenants = stored.iter().filter(|(it, usage)| usage.keys > 0 && !self.is_register(*it));
+        let tenants = tenants.take(2).count();
+        self.serving.admissions.get_mut().is_shared = tenants > 1;
+        overdrafts.has_one_tenant = tenants == 1;
+        overdrafts.renew(stored.len(), |namespace| self.shortage(namespace).is_some());
+        let (is_full, left) = (self.is_out_of_space(), self.room().reserve_left);
+        if !is_full {
+            overdrafts.renew_for_facts();
+        }
+        let admissions = self.serving.admissions.get_mut();
+        admissions.overdrafts = overdrafts;
+        admissions
+            .turned_away
+            .retain(|_, (until, then)| is_full && left <= *then && self.now.steady < *until);
+    }
+}

@@ -1,0 +1,276 @@
+//! A charter that comes back after a restore, and voids a writer that has written since.
+
+use std::ops::Range;
+
+use quorate_engine::client::Operation;
+use quorate_member::Machine;
+use quorate_member::Origin;
+use quorate_protocol::formats::ballot::{Ballot, Era, Form};
+use quorate_protocol::formats::bounds::State;
+use quorate_protocol::formats::era::Charter;
+use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
+use quorate_protocol::wire::Request;
+
+use crate::eras::{self, revoke_for_good, rotation};
+use crate::group::{Group, NEVER, id, key};
+use crate::passes::{held, put, write};
+use crate::restores::{order, recovery};
+use crate::wired::Wired;
+use crate::writes::{Writer, item};
+
+/// The restore's era.
+const RESTORED: u32 = 5;
+
+fn thief(group: &Group) -> Writer {
+    group.writer(1).sibling(key(50))
+}
+
+/// Whether all of `members` take a write of the first key.
+fn store(
+    group: &mut Group,
+    writer: &Writer,
+    mut members: Range<usize>,
+    value: &'static str,
+) -> bool {
+    let item = item(id(1), Ballot::at(Era(RESTORED), group.now), value);
+    members.all(|member| write(group, writer, member, item.clone()))
+}
+
+/// Writers with these seeds leave writes unfinished, and then an erased charter returns. Gives what an update finds.
+fn update_after(writes: &[(u8, Range<usize>, &'static str)]) -> Option<Vec<u8>> {
+    update_under(|group| rotation(group, 2, &[group.writer(1).key.public()]), writes)
+}
+
+fn update_under(
+    erased: impl FnOnce(&Group) -> Charter,
+    writes: &[(u8, Range<usize>, &'static str)],
+) -> Option<Vec<u8>> {
+    let (group, kept) = after_return(erased, writes);
+    update(group, &kept, SECOND)
+}
+
+fn after_return(
+    erased: impl FnOnce(&Group) -> Charter,
+    writes: &[(u8, Range<usize>, &'static str)],
+) -> (Group, Writer) {
+    let mut group = Group::new();
+    let (kept, restore) = (group.writer(1), recovery(&group, 0, RESTORED));
+    order(&mut group, &restore);
+    group.run(SECOND);
+    group.set_script(|_, _, _| NEVER);
+    for (seed, members, value) in writes {
+        assert!(store(&mut group, &kept.sibling(key(*seed)), members.clone(), value));
+    }
+    let erased = Request::Era(eras::sign(&group, erased(&group)));
+    eras::tell(&mut group, 0..4, &erased);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    (group, kept)
+}
+
+/// What an update of the first key finds, while member 3 is silent for so long.
+fn update(group: Group, writer: &Writer, silence: Micros) -> Option<Vec<u8>> {
+    let mut wired = Wired::join(group, writer, 0);
+    wired.up.speeds[3] = 0;
+    wired.submit(1, Operation::update(|_| Some("updated".into())));
+    wired.run(silence);
+    wired.up.speeds[3] = usize::MAX;
+    wired.finish(1).expect("the key is stuck").found
+}
+
+#[test]
+fn a_write_that_two_members_took_before_its_signers_charter_returned_is_finished() {
+    assert_eq!(update_after(&[(50, 0..2, "taken")]), Some("taken".into()));
+}
+
+#[test]
+fn rival_writes_of_one_signer_from_before_its_charter_returned_block_no_key() {
+    assert_eq!(update_after(&[(50, 0..1, "taken"), (50, 1..2, "taken")]), Some("taken".into()));
+}
+
+/// A liar could show it.
+#[test]
+fn a_void_signers_write_that_one_member_holds_is_not_finished() {
+    assert_eq!(update_after(&[(50, 0..1, "stolen")]), None);
+}
+
+#[test]
+fn rival_writes_of_two_signers_from_before_a_charter_returned_block_no_key() {
+    assert_eq!(update_after(&[(50, 0..1, "one"), (51, 1..2, "other")]), Some("other".into()));
+}
+
+fn revoked_in_turn(group: &Group) -> Charter {
+    let first = Charter::first(group.writer(1).namespace).revoke(Era(2), &[key(50).public()]);
+    first.unwrap().revoke(Era(3), &[key(51).public()]).unwrap()
+}
+
+/// The restore may have kept the first revocation, and that signer's holder may lie.
+#[test]
+fn of_two_void_signers_only_the_one_that_was_revoked_later_is_believed() {
+    let mut writes = [(50, 0..1, "earlier"), (51, 1..2, "later")];
+    assert_eq!(update_under(revoked_in_turn, &writes), Some("later".into()));
+    writes.reverse();
+    assert_eq!(update_under(revoked_in_turn, &writes), Some("later".into()));
+}
+
+/// The first rotation leaves out writer 50, and the second 51 and 52.
+fn rotated_twice(group: &Group) -> Charter {
+    let kept = group.writer(1).key.public();
+    let first = rotation(group, 2, &[kept, key(51).public(), key(52).public()]).finish_rotation();
+    first.rotate(Era(3), [(kept, "".into())].into()).unwrap().finish_rotation()
+}
+
+#[test]
+fn a_signer_that_an_earlier_rotation_left_out_replaces_no_later_ones_write() {
+    let writes = [(51, 1..2, "taken"), (50, 0..1, "stolen")];
+    assert_eq!(update_under(rotated_twice, &writes), Some("taken".into()));
+}
+
+#[test]
+fn rival_writes_of_two_signers_that_a_second_rotation_left_out_block_no_key() {
+    let writes = [(51, 0..1, "one"), (52, 1..2, "other")];
+    assert_eq!(update_under(rotated_twice, &writes), Some("other".into()));
+}
+
+#[test]
+#[should_panic(expected = "the key is stuck")]
+fn known_issue_a_write_from_before_a_charter_returned_blocks_its_key_while_a_member_is_down() {
+    let (group, kept) = after_return(revoked_in_turn, &[(50, 0..1, "taken")]);
+    update(group, &kept, 6 * SECOND);
+}
+
+/// The charter no longer shows that they outlasted writer 50.
+#[test]
+#[should_panic(expected = "the key is stuck")]
+fn known_issue_rival_writes_of_two_signers_that_a_charter_has_forgotten_block_their_key() {
+    let thrice = |group: &Group| {
+        let kept = [(group.writer(1).key.public(), "".into())];
+        rotated_twice(group).rotate(Era(4), kept.into()).unwrap().finish_rotation()
+    };
+    update_under(thrice, &[(51, 0..1, "one"), (52, 1..2, "other")]);
+}
+
+/// Member 3 misses a whole revocation, and the thief then shows it a recovery. With a liar it would make two holders.
+#[test]
+fn a_member_that_hears_of_a_recovery_from_a_client_first_asks_its_peers_for_charters() {
+    let mut group = Group::new();
+    let (kept, thief, restore) = (group.writer(1), thief(&group), recovery(&group, 1, RESTORED));
+    group.run(SECOND);
+    group.set_script(|from, to, _| if from == 3 || to == 3 { NEVER } else { MILLISECOND });
+    (0..3).for_each(|member| assert!(write(&mut group, &kept, member, put(0, 1))));
+    revoke_for_good(&mut group, 0..3, &thief);
+    let caller = thief.connect(&mut group, 3);
+    group.send(caller, restore);
+    group.run(SECOND);
+    assert!(!store(&mut group, &thief, 3..4, "stolen"));
+
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    assert!(store(&mut group, &kept, 0..4, "saved"));
+}
+
+/// Member 3 hears only member 0, which might be a liar that has a thief's write.
+#[test]
+fn a_member_that_hears_of_a_recovery_from_one_peer_takes_no_batch_from_it() {
+    let mut group = Group::new();
+    let (writer, restore) = (group.writer(1), recovery(&group, 1, RESTORED));
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.run(SECOND);
+    group.set_script(|from, to, _| if from != 0 && to == 3 { NEVER } else { MILLISECOND });
+    eras::tell(&mut group, 0..3, &restore);
+    group.run(SECOND);
+    group.set_script(|from, to, _| if from == 0 && to == 3 { MILLISECOND } else { NEVER });
+    assert!(store(&mut group, &writer, 0..1, "stolen"));
+    group.run(2 * SECOND);
+    assert_eq!(held(&group, 3, 1), None);
+}
+
+#[test]
+fn a_recovery_from_a_client_delays_writes_by_a_round_trip_to_the_peers() {
+    let mut group = Group::new();
+    let (writer, restore) = (group.writer(1), recovery(&group, 1, RESTORED));
+    group.run(SECOND);
+    eras::tell(&mut group, 0..1, &restore);
+    assert!(store(&mut group, &writer, 0..1, "taken"));
+}
+
+/// The rotation was made before 0.4.0, and arrives before the members have merged.
+#[test]
+fn a_restore_keeps_a_record_of_its_newest_copy_that_an_erased_rotation_voided() {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    let rotated = rotation(&group, 2, &[writer.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from: Era(2), ..rotated });
+    group.set_script(|_, _, _| NEVER);
+    order(&mut group, &Request::Era(rotated));
+    group.disks[3].plant(writer.sign(item(id(1), ballot, "saved")));
+    group.restore(group.disks.clone(), Origin::Restored);
+    group.set_script(|_, _, _| MILLISECOND);
+    group.run(30 * SECOND);
+    assert!((0..4).all(|member| group.is_voting(member)));
+    assert!((0..4).all(|member| held(&group, member, 1).is_some()), "the record was dropped");
+}
+
+/// The rotation was made before 0.4.0. Member 0 lies, and the restore is another group's.
+fn beside_a_voided_record() -> (Group, Writer) {
+    let mut group = Group::new();
+    let (kept, thief, restore) = (group.writer(1), thief(&group), recovery(&group, 1, RESTORED));
+    (0..4).for_each(|member| assert!(write(&mut group, &thief, member, put(0, 1))));
+    let rotated = eras::rotation(&group, 2, &[kept.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from: Era(2), ..rotated });
+    [Request::Era(rotated), restore].iter().for_each(|it| order(&mut group, it));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    group.disks[0].plant(thief.sign(item(id(1), ballot, "stolen")));
+    group.restart(0);
+    (group, kept)
+}
+
+#[test]
+fn a_recovery_lets_no_liar_plant_a_record_that_an_old_rotation_has_voided() {
+    let (mut group, kept) = beside_a_voided_record();
+    group.run(SECOND / 10);
+    assert_eq!(update(group, &kept, SECOND), None);
+}
+
+#[test]
+fn a_recovery_lets_no_merge_copy_a_record_that_an_old_rotation_has_voided() {
+    let (mut group, _) = beside_a_voided_record();
+    group.wipe(2);
+    for _ in 0..100 {
+        group.run(SECOND / 10);
+        assert_eq!(held(&group, 2, 1), None);
+    }
+    assert_eq!(held(&group, 2, 0), Some(1), "it has copied the other key");
+}
+
+/// Member 0 has an unfinished record from before a rotation, which voided those below `records_from`.
+fn rebuilds_beside_a_lone_record(records_from: Era) -> bool {
+    let mut group = Group::new();
+    let writer = group.writer(1);
+    (0..4).for_each(|member| assert!(write(&mut group, &writer, member, put(0, 1))));
+    group.set_script(|_, _, _| NEVER);
+    let rotated = rotation(&group, 2, &[writer.key.public()]).finish_rotation();
+    let rotated = eras::sign(&group, Charter { records_from, ..rotated });
+    order(&mut group, &Request::Era(rotated));
+    let ballot = Ballot { form: Form::Record, ..Ballot::at(Era::FIRST, group.now) };
+    group.disks[0].plant_as(writer.sign(item(id(1), ballot, "unfinished")), State::Accepted);
+    [0, 2, 3].into_iter().for_each(|member| group.reboot(member));
+    group.wipe(1);
+    group.set_script(|_, _, _| MILLISECOND);
+    let mut wired = Wired::connect(group, &writer, 0);
+    wired.run(30 * SECOND);
+    wired.group.is_voting(1) && wired.group.replicas[1].status().wait.is_none()
+}
+
+#[test]
+fn a_lone_record_from_before_a_rotation_stalls_no_rebuild() {
+    assert!(rebuilds_beside_a_lone_record(Era::FIRST));
+}
+
+#[test]
+#[should_panic(expected = "the rebuild has stalled")]
+fn known_issue_a_record_that_an_old_rotation_has_voided_stalls_a_rebuild() {
+    assert!(rebuilds_beside_a_lone_record(Era(2)), "the rebuild has stalled");
+}

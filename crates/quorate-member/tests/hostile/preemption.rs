@@ -1,0 +1,83 @@
+//! What a client does when members preempt or skip its prepares.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use quorate_engine::client::Operation;
+use quorate_protocol::formats::messages::{Tell, Verdict};
+use quorate_protocol::record::Fingerprint;
+use quorate_protocol::time::{Micros, SECOND};
+use quorate_protocol::wire::Reply;
+
+use crate::passes::held;
+use crate::wired::Wired;
+
+/// Has a member give no promise in a column.
+fn skip(reply: &mut Reply) {
+    if let Reply::Found { found, .. } = reply {
+        found.fingerprints.fill(Fingerprint::NO_ANSWER);
+        (found.cells, found.open) = Default::default();
+    }
+}
+
+/// Has it also say that each ballot is `behind` its last promise.
+fn preempt(reply: &mut Reply, behind: Micros) {
+    skip(reply);
+    if let Reply::Tell { tell: Tell::Verdict { ballot, verdict, tail, shown }, .. } = reply {
+        (*verdict, *tail, *shown) = (Verdict::Preempted, *ballot, None);
+        tail.counter += behind;
+    }
+}
+
+/// Each ceiling that the client signs could pass for proof of the liar's next claim.
+#[test]
+fn a_liar_that_preempts_every_ballot_puts_them_only_a_minute_ahead() {
+    let mut wired = Wired::new();
+    wired.tamper = Box::new(|member, replies| {
+        replies.iter_mut().filter(|_| member == 3).for_each(|it| preempt(it, 1000 * SECOND));
+    });
+    let mut lead = 0;
+    for value in 0..20 {
+        wired.down.speeds[0] = 0;
+        wired.submit(value, Operation::put(vec![7]));
+        wired.run(2 * SECOND);
+        wired.down.speeds[0] = usize::MAX;
+        wired.finish(value).unwrap();
+        lead = held(&wired.group, 1, value).unwrap().saturating_sub(wired.group.now);
+        assert!(lead < 61 * SECOND, "{lead} after {value} puts");
+    }
+    assert!(lead > 50 * SECOND, "the liar has pushed them only to {lead}");
+}
+
+/// Rivals that all tried again at once could preempt each other for ever.
+#[test]
+fn a_writer_that_keeps_losing_pauses_between_its_ballots() {
+    let mut wired = Wired::new();
+    wired.tamper = Box::new(|_, replies| replies.iter_mut().for_each(|it| preempt(it, 1)));
+    wired.submit(1, Operation::put(vec![7]));
+    assert!(!wired.finish(1).unwrap_err().outcome_unknown);
+    let prepares = wired.client.counters().prepares;
+    assert!((8..40).contains(&prepares), "{prepares} ballots in five seconds");
+}
+
+/// A client's first update asks one member for the value afterwards, and that may be the one that skipped it.
+#[test]
+fn a_member_that_is_asked_for_a_value_gets_the_prepare_that_it_skipped_at_once() {
+    let reads = Rc::new(Cell::new(0));
+    for skipping in 0..4 {
+        let (mut wired, reads) = (Wired::new(), reads.clone());
+        wired.down.speeds[(skipping + 1) % 4] = 0;
+        wired.tamper = Box::new(move |member, replies| {
+            let is_read = |it: &Reply| matches!(it, Reply::Tell { tell: Tell::Shown(..), .. });
+            if member == skipping {
+                replies.iter_mut().for_each(skip);
+                if replies.iter().any(is_read) {
+                    reads.set(reads.get() + 1);
+                    assert!(replies.iter().any(crate::writes::is_promise), "{replies:?}");
+                }
+            }
+        });
+        wired.perform(1, Operation::update(|_| Some(vec![7])));
+    }
+    assert!(reads.get() > 0, "no such member was asked for the value");
+}

@@ -1,0 +1,257 @@
+//! What a member tells a follower.
+
+use quorate_member::pass::{Group, Phase, Settings};
+use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::State::{self, Accepted, Copied, Final};
+use quorate_protocol::formats::pass::{Body, MAX_ASKED, Page, Reply, Request, Wanted, run_digest};
+use quorate_protocol::map::{NodeId, SlotSet, slot};
+use quorate_protocol::record::Id;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Cursor;
+
+use super::bench::{Bench, put, rank};
+use super::quick;
+use crate::samples::*;
+
+/// It holds ten keys, and its follower wants them all, or all but key 9.
+fn feeding(settings: Settings, wants_all: bool) -> Bench {
+    let (mut bench, all) =
+        (Bench::with(0, settings), batch((0..10).map(|it| write(key(it), 5, &[], b"v"))));
+    (0..10).for_each(|index| bench.member.disk.store(Held::Batched(all.clone(), index), Final));
+    bench.raise_ceiling(ballot(6));
+    bench.run();
+    bench.ask(Request::Open(SlotSet::from_fn(|it| wants_all || it != slot(&key(9).id))));
+    bench
+}
+
+fn pull(bench: &mut Bench, begins: bool, wants_entries: bool) -> (Reply, Page) {
+    let list = Vec::from_iter(begins.then_some(Wanted {
+        namespace: NAMESPACE,
+        least: Ballot::ZERO,
+        from: None,
+    }));
+    let reply =
+        bench.ask(Request::Pull { again: Vec::new(), list, entries: 2 * u32::from(wants_entries) });
+    let Body::Page(page) = reply.body.clone() else { panic!("{reply:?}") };
+    (reply, page)
+}
+
+fn names(page: &Page) -> impl Iterator<Item = u8> {
+    page.entries.iter().flat_map(|entries| &entries.tops).map(|(id, _)| id.0[0])
+}
+
+#[test]
+fn a_listing_has_moved_and_unreadable_tops_but_none_that_a_lookup_has_shown() {
+    let mut bench = feeding(Settings { page: 2, ..quick() }, false);
+    let mut listed = Vec::from_iter(names(&pull(&mut bench, true, true).1));
+    bench.member.disk.relocate(&key(4));
+    bench.member.disk.unreadable.insert(key(5));
+    let expected = Some(vec![run_digest(&[bench.member.top(&key(6)).rank.fingerprint])]);
+    let reply = bench.ask(Request::Lookup {
+        namespace: NAMESPACE,
+        ids: vec![key(6).id],
+        expected,
+        is_for_old_group: false,
+    });
+    assert_eq!(reply.body, Body::Answers(vec![None], Vec::new()));
+    loop {
+        let (_, page) = pull(&mut bench, false, true);
+        listed.extend(names(&page));
+        if page.ends_listing {
+            break;
+        }
+    }
+    assert_eq!(listed, [0, 1, 2, 3, 5, 7, 8, 4]);
+}
+
+#[test]
+fn a_listing_goes_on_from_a_cursor_unless_its_issuer_has_restarted() {
+    let mut bench = feeding(quick(), true);
+    let from = pull(&mut bench, true, true).1.cursor;
+    for (from, first) in [(from, 2), (from.map(|it| Cursor { issuer: !it.issuer, ..it }), 0)] {
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+        let list = vec![Wanted { namespace: NAMESPACE, least: Ballot::ZERO, from }];
+        let reply = bench.ask(Request::Pull { again: Vec::new(), list, entries: 1 });
+        assert!(matches!(reply.body, Body::Page(page) if names(&page).eq([first])));
+    }
+}
+
+#[test]
+fn a_lookup_confirms_only_final_tops() {
+    let (mut bench, open) = (feeding(quick(), true), batch([write(key(20), 10, &[], b"v")]));
+    bench.send(&open);
+    bench.run_for(5 * MILLISECOND);
+    let expected = Some(vec![run_digest(&[open.writes()[0].rank().fingerprint])]);
+    let reply = bench.ask(Request::Lookup {
+        namespace: NAMESPACE,
+        ids: vec![key(20).id],
+        expected,
+        is_for_old_group: false,
+    });
+    let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
+    assert_eq!(runs, [Some(vec![(open.writes()[0].rank(), Accepted)])]);
+}
+
+/// A follower drops the hint of a listed write once the peer shows another top, and its cursor is past that write.
+#[test]
+fn a_lookup_never_takes_back_a_top_that_a_listing_has_shown() {
+    for expected in [None, Some(vec![run_digest(&[rank(&put(20)).fingerprint])])] {
+        let (mut bench, later) = (Bench::new(), put(20));
+        bench.raise_ceiling(ballot(30));
+        bench.send(&put(10));
+        bench.run_for(5 * MILLISECOND);
+        // The store shows the next commit before the member hears that it has landed.
+        bench.has_disk = false;
+        bench.send(&later);
+        bench.run_for(5 * MILLISECOND);
+        bench.member.write_commit();
+        assert_eq!(bench.member.top(&key(1)).rank, rank(&put(10)));
+
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+        let (_, page) = pull(&mut bench, true, true);
+        assert_eq!(page.entries[0].tops, [(key(1).id, rank(&later).fingerprint)]);
+        let reply = bench.ask(Request::Lookup {
+            namespace: NAMESPACE,
+            ids: vec![key(1).id],
+            expected,
+            is_for_old_group: false,
+        });
+        let Body::Answers(runs, _) = reply.body else { panic!("{reply:?}") };
+        let (top, state) = runs[0].as_ref().unwrap()[0];
+        assert_eq!((top.fingerprint, state), (rank(&later).fingerprint, Copied));
+        assert!(top.ballot >= rank(&later).ballot);
+    }
+}
+
+#[test]
+fn a_minimum_ballot_follows_all_earlier_receipts() {
+    let mut bench = feeding(Settings { page: 1, ..quick() }, true);
+    (10..20).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
+    bench.run();
+    let mut receipts = 0;
+    loop {
+        let (reply, page) = pull(&mut bench, false, false);
+        receipts += page.receipts.len();
+        if reply.reports.iter().any(|report| report.stance.bounds.minimum == ballot(20)) {
+            break;
+        }
+    }
+    assert_eq!(receipts, 10);
+}
+
+#[test]
+fn a_follower_that_falls_too_far_behind_loses_its_session() {
+    let mut bench = feeding(Settings { unsent_receipts: 3, ..quick() }, true);
+    (10..14).for_each(|it| bench.send(&batch([write(key(it), it.into(), &[], b"v")])));
+    bench.run();
+    let request = Request::Pull { again: Vec::new(), list: Vec::new(), entries: 0 };
+    assert_eq!(bench.ask(request).body, Body::Closed);
+}
+
+#[test]
+fn a_request_past_the_limits_is_an_offence() {
+    let mut bench = feeding(quick(), true);
+    bench
+        .member
+        .passes
+        .request(NodeId(1), Request::Fetch(NAMESPACE, vec![Id([0; 16]); MAX_ASKED + 1]));
+    bench.step();
+    assert_eq!(bench.offences.len(), 1);
+}
+
+#[test]
+fn a_member_that_serves_clients_gives_its_followers_a_seventh_of_its_time() {
+    let served = |has_clients: bool| {
+        let mut bench = feeding(quick(), true);
+        let (end, mut writes) = (bench.now + SECOND, 0);
+        while bench.now < end {
+            if has_clients {
+                bench.member.passes.note_clients(bench.now, 0);
+            }
+            let Body::Writes(given) =
+                bench.ask(Request::Fetch(NAMESPACE, vec![key(1).id; 250])).body
+            else {
+                panic!("a fetch gets writes");
+            };
+            writes += given.len();
+        }
+        writes
+    };
+    // It counts 4 µs for a write.
+    assert_eq!(served(false), 250_000);
+    assert!((30_000..37_000).contains(&served(true)));
+}
+
+#[test]
+fn a_follower_that_keeps_starting_again_waits_while_there_are_clients() {
+    let mut bench = feeding(quick(), true);
+    let opens = |bench: &mut Bench, has_clients: bool| {
+        if has_clients {
+            bench.member.passes.note_clients(bench.now, 0);
+        }
+        bench.ask(Request::Open(SlotSet::from_fn(|_| true))).body != Body::Closed
+    };
+    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 8);
+    bench.run_for(4 * SECOND);
+    assert_eq!((0..20).filter(|_| opens(&mut bench, false)).count(), 20);
+    assert_eq!((0..20).filter(|_| opens(&mut bench, true)).count(), 1);
+}
+
+fn accept(bench: &mut Bench, names: [u8; 2], counter: u64) {
+    bench.send(&batch(names.map(|name| write(key(name), counter, &[], b"v"))));
+    bench.run_for(5 * MILLISECOND);
+}
+
+fn replace(bench: &mut Bench, old: &Group, epoch: u64, newcomer: u32) {
+    (1..4).for_each(|peer| bench.silence(peer));
+    let mut group = Group { epoch, other_scopes: vec![old.scope.clone()], ..old.clone() };
+    group.scope.members[3].0 = NodeId(newcomer);
+    bench.member.regroup(group);
+}
+
+fn shown(bench: &mut Bench, is_for_old_group: bool) -> Vec<State> {
+    bench.ask(Request::Open(SlotSet::from_fn(|_| true)));
+    let ids = (20..23).map(|name| key(name).id).collect();
+    let lookup = Request::Lookup { namespace: NAMESPACE, ids, expected: None, is_for_old_group };
+    let Body::Answers(runs, _) = bench.ask(lookup).body else { panic!("it gives no answer") };
+    Vec::from_iter(runs[0].iter().flatten().map(|(_, state)| *state))
+}
+
+#[test]
+fn a_member_that_stays_shows_the_old_group_only_its_accepts_from_before_the_switch() {
+    let mut bench = feeding(quick(), true);
+    let old = bench.member.group.clone();
+    accept(&mut bench, [20, 21], 10);
+    replace(&mut bench, &old, 2, 4);
+    accept(&mut bench, [21, 22], 20);
+    assert_eq!(shown(&mut bench, false), [Accepted; 3]);
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    replace(&mut bench, &old, 3, 5);
+    assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    // It is swapped out, and then another is.
+    for epoch in [4, 5] {
+        let phase = Phase::Switched { staying: Vec::new() };
+        bench.member.regroup(Group {
+            epoch,
+            phase,
+            other_scopes: vec![old.scope.clone()],
+            ..old.clone()
+        });
+        assert_eq!(shown(&mut bench, true), [Accepted, Copied, Copied]);
+    }
+    bench.start(None);
+    assert_eq!(shown(&mut bench, true)[1..], [Copied; 2]);
+}
+
+#[test]
+#[should_panic(expected = "its vote is lost")]
+fn known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts() {
+    let mut bench = feeding(quick(), true);
+    let old = bench.member.group.clone();
+    accept(&mut bench, [20, 21], 10);
+    replace(&mut bench, &old, 2, 4);
+    accept(&mut bench, [21, 22], 20);
+    bench.start(None);
+    assert_eq!(shown(&mut bench, true)[0], Accepted, "its vote is lost");
+}

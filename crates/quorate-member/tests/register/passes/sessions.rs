@@ -1,0 +1,176 @@
+//! What a follower keeps from one session to the next, and what a merge does with live writes and with liars.
+
+use quorate_member::pass::Settings;
+use quorate_protocol::formats::batch::Held;
+use quorate_protocol::formats::bounds::State::{Accepted, Final};
+use quorate_protocol::incarnation::Condition::{Lost, Unproven};
+use quorate_protocol::map::NodeId;
+use quorate_protocol::time::{MILLISECOND, SECOND};
+use quorate_protocol::wire::Cursor;
+
+use super::bench::{Bench, PEERS, is_lookup, put, rank};
+use super::quick;
+use crate::samples::*;
+
+const CURSOR: Option<Cursor> = Some(Cursor { issuer: 1, position: 9 });
+
+fn lookups(bench: &mut Bench) -> usize {
+    bench.peer(1).requests.iter().filter(|it| is_lookup(it)).count()
+}
+
+#[test]
+fn a_listing_that_goes_on_in_another_session_keeps_its_hints() {
+    let mut bench = Bench::new();
+    bench.silence(2);
+    bench.peer(1).cursor = CURSOR;
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.seal(PEERS, 20);
+    bench.run();
+    bench.reconnect(1);
+    bench.run();
+    assert!(bench.watermark() <= ballot(10));
+}
+
+#[test]
+fn a_listing_goes_back_for_the_hints_that_it_has_shed() {
+    let mut bench = Bench::with(0, Settings { hints: 2, ..quick() });
+    let saved = batch([1, 2, 3, 4, 5].map(|it| write(key(it), 10, &[], b"v")));
+    bench.each(PEERS, |peer| peer.hold(&saved, Final));
+    bench.each(PEERS, |peer| peer.cursor = CURSOR);
+    bench.seal(PEERS, 20);
+    bench.run_for(5 * SECOND);
+    assert_eq!((bench.watermark(), bench.member.disk.tops().count()), (ballot(20), 5));
+}
+
+#[test]
+fn a_merge_soon_asks_a_liar_again() {
+    let mut bench = Bench::new();
+    bench.start(Some(Lost));
+    let mut forged = Held::Batched(put(10), 0).signed();
+    forged.proof.signature = Held::Batched(put(11), 0).signed().proof.signature;
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.each(PEERS, |peer| peer.forged = Some(forged.clone()));
+    bench.seal(PEERS, 20);
+    bench.run_for(50 * MILLISECOND);
+    bench.each(PEERS, |peer| peer.forged = None);
+    bench.run();
+    assert!(!bench.offences.is_empty() && bench.member.votes());
+}
+
+/// Key 2 raises the bound that the store shows of key 1.
+#[test]
+fn a_merge_takes_live_writes_of_a_busy_key_with_no_lookup() {
+    let mut bench = Bench::new();
+    bench.member.disk.segment_bits = 8;
+    bench.start(Some(Lost));
+    bench.seal(PEERS, 1);
+    bench.each(PEERS, |peer| peer.stance.bounds.endorsed = ballot(99));
+    bench.run();
+    let other = batch([write(key(2), 50, &[], b"v")]);
+    for live in [other, put(10), put(30), put(20)] {
+        bench.send(&live);
+        bench.each(PEERS, |peer| peer.give_receipt(&live, None));
+        bench.run();
+    }
+    assert!(!bench.member.votes());
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(30)), Final), 0));
+}
+
+#[test]
+fn keys_that_are_retried_share_their_lookups() {
+    let mut bench = Bench::new();
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(20));
+    for number in 1..=20 {
+        bench.peer(2).hold(&batch([write(key(number), 10, &[], b"v")]), Accepted);
+        bench.reconnect(2);
+        bench.run_for(70 * MILLISECOND);
+    }
+    bench.run_for(3 * SECOND);
+    let before = lookups(&mut bench);
+    bench.run_for(3 * SECOND);
+    assert!((1..=4).contains(&(lookups(&mut bench) - before)));
+}
+
+/// An operator who saw it vote would take the next disk away. Peer 3 lies, and drops its session now and then.
+#[test]
+fn a_lost_disk_does_not_blame_a_namespace_for_a_lack_of_voters() {
+    let mut bench = Bench::new();
+    bench.member.disk.merging_peers.push(NodeId(3));
+    bench.start(Some(Lost));
+    bench.each([1, 2], |peer| peer.hold(&put(10), Final));
+    bench.peer(3).hold(&put(15), Accepted);
+    (bench.peer(3).stance.condition, bench.peer(3).gives_writes) = (Unproven, false);
+    bench.seal(PEERS, 20);
+    for _ in 0..10 {
+        bench.run_for(700 * MILLISECOND);
+        assert!(!bench.member.passes.has_resumed(bench.now));
+        bench.member.passes.disconnected(NodeId(3));
+        let before = lookups(&mut bench);
+        bench.run_for(500 * MILLISECOND);
+        assert_eq!(lookups(&mut bench), before, "no lookup could have a quorum");
+        bench.reconnect(3);
+    }
+}
+
+/// The listing's bound is above the write that has since replaced the listed one.
+#[test]
+fn a_key_that_is_written_between_its_listing_and_its_lookup_is_looked_up_once() {
+    let mut bench = Bench::new();
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.each(PEERS, |peer| (peer.ignores, peer.least_bound) = (is_lookup, ballot(30)));
+    bench.seal(PEERS, 5);
+    bench.raise_ceiling(ballot(40));
+    bench.run_for(50 * MILLISECOND);
+    bench.each(PEERS, |peer| peer.hold(&put(20), Final));
+    bench.each(PEERS, |peer| peer.ignores = |_| false);
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(20)), Final), 1));
+}
+
+#[test]
+fn a_merge_waits_for_a_slow_voter_rather_than_ask_all_again() {
+    let mut bench = Bench::new();
+    bench.start(Some(Lost));
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.peer(3).ignores = is_lookup;
+    bench.seal(PEERS, 20);
+    bench.run_for(300 * MILLISECOND);
+    bench.peer(3).ignores = |_| false;
+    bench.run();
+    assert_eq!((bench.member.votes(), lookups(&mut bench)), (true, 1));
+}
+
+/// Peer 2 votes, but its minimum ballot is too low for its answer to count.
+#[test]
+fn a_voter_waits_for_a_slow_peer_if_a_quick_ones_answer_does_not_count() {
+    let mut bench = Bench::new();
+    bench.seal([1, 3], 5);
+    bench.run();
+    assert_eq!(bench.watermark(), ballot(5));
+    bench.each(PEERS, |peer| peer.hold(&put(10), Final));
+    bench.peer(3).ignores = is_lookup;
+    bench.seal([1, 3], 20);
+    bench.reconnect(1);
+    bench.run_for(150 * MILLISECOND);
+    bench.peer(3).ignores = |_| false;
+    bench.run();
+    assert_eq!((bench.top(), lookups(&mut bench)), ((rank(&put(10)), Final), 1));
+}
+
+/// Peer 2 hides a saved write. Peer 1's listing leaves the key out, and ends while the
+/// lookup still waits for peers 2 and 3.
+#[test]
+fn answers_are_hints_by_the_time_that_a_listing_ends() {
+    let mut bench = Bench::new();
+    (bench.peer(1).lists, bench.peer(1).ends_listings) = (false, false);
+    bench.peer(1).hold(&put(10), Accepted);
+    bench.peer(3).hold(&put(10), Accepted);
+    bench.each([2, 3], |peer| peer.ignores = is_lookup);
+    bench.seal(PEERS, 20);
+    bench.member.passes.acceptor_mut(&NAMESPACE).unwrap().raise_minimum(ballot(20));
+    bench.run_for(50 * MILLISECOND);
+    bench.peer(1).ends_listings = true;
+    bench.run();
+    assert!(bench.watermark() <= ballot(10));
+}
