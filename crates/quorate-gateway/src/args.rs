@@ -33,6 +33,10 @@ pub struct Args {
     /// Let FLUSHDB and FLUSHALL delete every key of the namespace
     #[arg(long)]
     pub allow_flush: bool,
+    /// Run a connection's commands on different keys concurrently, and so in any order. Pipelines
+    /// are then faster, but a caller must wait for each reply that a later command depends on
+    #[arg(long)]
+    pub unordered_pipelines: bool,
     /// Spread connections over this many threads [default: one for each 256 connections, up to 8]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,

@@ -221,6 +221,7 @@ mod tests {
             tls_key: None,
             metrics: None,
             allow_flush: false,
+            unordered_pipelines: false,
             threads: None,
             peers: Vec::new(),
             peer_listen: None,

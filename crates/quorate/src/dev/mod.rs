@@ -54,6 +54,9 @@ pub struct Args {
     /// Each gateway's --threads, for this run
     #[arg(long, value_name = "N")]
     pub gateway_threads: Option<NonZeroUsize>,
+    /// Give each gateway --unordered-pipelines, for this run
+    #[arg(long)]
+    pub unordered_pipelines: bool,
     /// A line for each replica's tuning table, for this run, such as commit_interval_us=500
     #[arg(long, value_name = "KEY=VALUE")]
     pub replica_tuning: Vec<String>,

@@ -240,6 +240,7 @@ impl<H: Hooks> Cluster<H> {
             if let Some(threads) = args.gateway_threads {
                 command.extend(["--threads".into(), threads.to_string()]);
             }
+            command.extend(args.unordered_pipelines.then(|| "--unordered-pipelines".into()));
             let log = self.site.dir.join(format!("{name}.log"));
             let pid = self.children.spawn(&name, &command, &log)?;
             self.gateways.push(GatewayEntry { address, pid, command });
