@@ -37,7 +37,6 @@ script still fails, or only a part of it is fixed, it is below. The scripts are 
 | Void writes | Void writes from the eras of two recoveries can block a key. On unmarked copies, so can one write once a namespace has had over 8,192 writers | No test | [erased-charter-voids-saved-writes](bugs/erased-charter-voids-saved-writes.md), [offered-charter-drops-needed-credentials](bugs/offered-charter-drops-needed-credentials.md) |
 | Large busy keys | A transaction can starve if keys that hold over 16 MiB together all keep changing | No test | [plain-writes-starve-a-large-transaction](bugs/plain-writes-starve-a-large-transaction.md) |
 | Long pause | After many failed ballots, a call can pause past its deadline, and hold up its client's next call of that key | No test | Nothing: [stalled-seeds](stalled-seeds.md#slow-calls-under-tiny-tables) |
-| Carried settle | A `SETTLE` that a script or a transaction carries fails a `WATCH` of its key | No test | [equal-values-keep-a-scripts-time](bugs/equal-values-keep-a-scripts-time.md) |
 | Untraced seeds | Of 148,000 new seeds, 35 stalled. Few are traced to the end | No test | No fix: [stalled-seeds](stalled-seeds.md#the-sweep-from-seed-10300000) |
 | Full table | A write that peers had no room for keeps a namespace's table of undecided writes full for 10 s | [known_issue_a_write_that_peers_had_no_room_for_keeps_a_table_full](../crates/quorate-member/tests/register/passes/stalls.rs) | [stalled-seeds](stalled-seeds.md) |
 | Lost vote | A saved write that a member missed waits for a writer if one of its voters loses its disk, or stays down, before f+1 others know of that vote. If servers are switched at that moment, a voter's pause or restart can be enough. So can a voter's reboot, if the others then take further writes from a client that soon exits | [known_issue_a_saved_write_needs_a_writer_if_a_voter_is_lost_before_its_vote_is_known](../crates/quorate-member/tests/hostile/passes.rs), [known_issue_a_member_that_stays_forgets_its_old_votes_if_it_accepts_and_then_restarts](../crates/quorate-member/tests/register/passes/feeder.rs) | [restart-forgets-what-is-final](bugs/restart-forgets-what-is-final.md), [switch-discards-votes](bugs/switch-discards-votes.md) |

@@ -7,9 +7,6 @@ A slow script and a quick one both won the same second, by a declared key that e
 
 **The cause,** by reading. `Scope::run` goes back to an earlier run's time, and `try_now` takes a worker's result, if the keys have equal values. A key that was written and is absent again passes that test, as does one that the earlier run never read.
 
-**A carried `SETTLE`** also fails a `WATCH` of a key that nobody writes: 133 of 135 `EXEC`s answered null. It raises the key's cutoff, and a declared transaction gives any changed annotation a new version.
-0.4.0 does that if a failing `MSETNX` carries it. With a script it is a regression, since scripts now carry too. It has no test.
-
 **An unfinished fix** is [a patch](../../experiments/scripts/reuse-runs-by-version.patch) for c3ae0873. It compiles, but no run of its tests is recorded.
 
 **The tests** are `known_issue_a_slow_script_commits_at_a_time_before_its_keys_last_write` and `known_issue_a_script_takes_a_deleted_key_for_one_that_was_never_written`.

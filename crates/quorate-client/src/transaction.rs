@@ -145,7 +145,7 @@ impl Client {
 
     /// The same, for a function that is also given the keys' [annotations](crate::Annotated), and may
     /// change those of the keys that it may write. It sets a key's flag in its last argument to have the key
-    /// count as written, although it is left as it was. It can hand slow work to another thread, and be polled
+    /// count as written, although its content is left as it was. It can hand slow work to another thread, and be polled
     /// again with the same contents. Other writers wait for some 100 ms of that, and otherwise it is called
     /// anew once it is ready. It is refused if it moves a [long list](crate::collections) to another key.
     pub fn transact_annotated<T: Send + 'static>(

@@ -243,7 +243,7 @@ fn tombstones_and_expiring_values_have_discard_times_which_spare_an_annotation_f
     assert_eq!(discard(Update::settle(b"k")), Some(SECOND), "it deletes the expired value");
     assert_eq!(discard(Update::put(b"k", None)), Some(SECOND));
 
-    let annotate = |_: &Version| Ok(Some(Change { annotation: "a".into(), content: None }));
+    let annotate = |_: &Version| Ok(Some(Change { annotation: "a".into(), ..Change::default() }));
     assert_eq!(discard(Update::new(b"k", Mode::Settle, annotate)), Some(SECOND + ANNOTATION_LIFE));
     assert_eq!(discard(put(None)), None);
     assert_eq!(discard(put(Some(2 * SECOND))), Some(SECOND + ANNOTATION_LIFE));

@@ -132,7 +132,7 @@ impl Group {
             let writes =
                 functions.iter().map(|function| lock(function)(&mut cell, &mut annotation));
             let writes = writes.fold(false, std::ops::BitOr::bitor);
-            Ok(writes.then(|| Change { content: cell.into_value(), annotation: annotation.into() }))
+            Ok(writes.then(|| Change { annotation: annotation.into(), ..cell.into_value().into() }))
         };
         let update = match needs_times {
             true => Update::timed(&name, Mode::Modify, move |found, times| run(found, Some(times))),

@@ -141,7 +141,7 @@ impl Update {
 
 impl<B: Into<Bytes>> From<Option<Content<B>>> for Change {
     fn from(content: Option<Content<B>>) -> Self {
-        Self { content: content.map(|it| it.map(B::into)), annotation: Bytes::new() }
+        Self { content: content.map(|it| it.map(B::into)), ..Self::default() }
     }
 }
 

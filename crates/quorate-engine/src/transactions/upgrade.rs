@@ -100,14 +100,12 @@ impl OldStatus {
         else {
             return Some(old.clone());
         };
-        let content = content.clone().map(|Content { kind, deadline, bytes }| Content {
-            kind,
-            deadline,
-            bytes: bytes.into(),
-        });
         // This is the version that the transaction's own cleanup would have had.
         let stamp = Ballot { step: locked.step.wrapping_add(1), ..locked };
-        Some(old.changed(stamp, Change { content, annotation: annotation.clone().into() }))
+        Some(old.changed(
+            stamp,
+            Change { annotation: annotation.clone().into(), ..content.clone().into() },
+        ))
     }
 
     /// The keys of a transaction whose commit may yet surface.

@@ -45,6 +45,18 @@ pub struct Change {
     pub content: Option<Content<Bytes>>,
     /// If this is empty, the key keeps its annotation.
     pub annotation: Bytes,
+    /// Whether it only annotates the key, as a settle does. No watch then counts it as a write.
+    pub keeps_stamp: bool,
+}
+
+impl Change {
+    /// The one change that has the effect of an `earlier` one and then this.
+    #[must_use]
+    pub fn after(self, earlier: Self) -> Self {
+        let annotation =
+            if self.annotation.is_empty() { earlier.annotation } else { self.annotation };
+        Self { annotation, keeps_stamp: self.keeps_stamp && earlier.keeps_stamp, ..self }
+    }
 }
 
 impl Version {
@@ -85,11 +97,13 @@ impl Version {
 
     /// The version that a caller writes over this one at `ballot`.
     #[must_use]
-    pub fn changed(&self, ballot: Ballot, Change { content, annotation }: Change) -> Self {
+    pub fn changed(&self, ballot: Ballot, change: Change) -> Self {
+        let Change { content, annotation, keeps_stamp } = change;
+        let stamp = if keeps_stamp { self.stamp } else { Stamp::Written(ballot) };
         let annotation = if annotation.is_empty() { self.annotation.clone() } else { annotation };
         let deadline = content.as_ref().and_then(|content| content.deadline);
         let is_deadline_shared = self.is_deadline_shared && deadline == self.deadline();
-        Self { stamp: Stamp::Written(ballot), content, annotation, is_deadline_shared }
+        Self { stamp, content, annotation, is_deadline_shared }
     }
 }
 

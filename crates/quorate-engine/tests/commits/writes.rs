@@ -96,7 +96,7 @@ fn an_annotation_outlasts_every_write_that_gives_none() {
     let old = Version { annotation: "n".into(), ..value(1, "v", Some(1)) };
     assert_eq!(old.kept(false).annotation, "n");
     assert_eq!(old.changed(at(2), Change::default()).annotation, "n");
-    let annotated = Change { annotation: "m".into(), content: None };
+    let annotated = Change { annotation: "m".into(), ..Change::default() };
     assert_eq!(old.changed(at(2), annotated).annotation, "m");
 }
 

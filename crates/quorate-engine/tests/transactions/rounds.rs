@@ -116,3 +116,25 @@ fn only_a_key_that_a_transaction_has_written_fails_a_watch() {
         assert_eq!(world.wait(call).unwrap().is_some(), holds);
     }
 }
+
+/// The calls begin together, so the later ones are merged.
+#[test]
+fn an_annotation_alone_fails_no_watch_and_hides_no_write() {
+    for writes in [[false; 3], [false, true, false], [false, false, true]] {
+        let (mut world, client, _) = warm();
+        let required = world.wait(client.watch(world.deadline(), "a".into())).ok();
+        let watched = || vec![Declared { name: "a".into(), may_write: true, required }];
+        let start = |(number, is_written)| {
+            let keys = declare("a b");
+            client.transact_revocably(world.deadline(), keys, move |_, _, notes, written| {
+                (notes[0], written[0]) = (vec![number], is_written);
+                Poll::Ready(())
+            })
+        };
+        let _calls = Vec::from_iter((1..).zip(writes).map(start));
+        for _ in 0..2 {
+            let call = client.transact_declared(world.deadline(), watched(), |_| ());
+            assert_eq!(world.wait(call).unwrap().is_none(), writes.contains(&true), "{writes:?}");
+        }
+    }
+}

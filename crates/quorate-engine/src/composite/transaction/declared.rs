@@ -18,7 +18,7 @@ use crate::transactions::seen::is_unchanged;
 use crate::transactions::version::Change;
 
 /// Is given the keys' contents and annotations, and changes them in place. It sets a key's flag to have it
-/// count as written although it is left as it was.
+/// count as written although its content is left as it was.
 pub trait DeclaredFn<T>:
     FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>], &mut [bool]) -> Poll<T> + 'static
 {
@@ -50,10 +50,11 @@ fn poll<T>(
     }
     let new = contents.into_iter().zip(annotations).zip(written);
     let changes = versions().zip(new).map(|(old, ((content, annotation), is_written))| {
-        let is_same = old.content.as_ref().map(Content::borrowed)
-            == content.as_ref().map(Content::borrowed)
-            && (annotation.is_empty() || annotation == old.annotation);
-        (is_written || !is_same).then(|| Change { annotation: annotation.into(), ..content.into() })
+        let keeps_stamp = !is_written
+            && old.content.as_ref().map(Content::borrowed)
+                == content.as_ref().map(Content::borrowed);
+        let is_same = keeps_stamp && (annotation.is_empty() || annotation == old.annotation);
+        (!is_same).then(|| Change { annotation: annotation.into(), keeps_stamp, ..content.into() })
     });
     Poll::Ready(Ok((value, changes.collect())))
 }

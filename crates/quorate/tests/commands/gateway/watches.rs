@@ -42,3 +42,21 @@ fn every_write_of_the_same_value_fails_a_watch_and_nothing_else_does() {
         assert_eq!(peer.ask("EXEC"), if fails { "*-1" } else { "*0" }, "{commands}");
     }
 }
+
+/// In a crowd each settle would wait for another caller's transaction, so its own caller's takes it along.
+#[test]
+fn a_settle_that_a_transaction_carries_fails_no_watch() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = super::patient_gateway(&dev, "gateway", "--unordered-pipelines");
+    let [mut peer, mut crowd @ ..] = [(); 9].map(|()| Peer::connect(gateway.address));
+    assert_eq!(peer.ask("SET k 1"), "+OK");
+    for carrier in ["MSETNX k 2 j 2", "EVAL redis.call([[incr]],KEYS[2]) 2 k j"].repeat(5) {
+        assert_eq!(peer.ask("WATCH k"), "+OK");
+        crowd.iter_mut().for_each(|other| other.send(&format!("SETTLE k\n{carrier}")));
+        for other in &mut crowd {
+            assert_eq!(other.reply(), "1");
+            assert!(!other.reply().starts_with('-'));
+        }
+        assert_eq!([peer.ask("MULTI"), peer.ask("EXEC")], ["+OK", "*0"], "{carrier}");
+    }
+}

@@ -55,7 +55,8 @@ impl Key {
     fn lacks(&self, claim: &Claim) -> bool {
         let holds = |it: Premise| it.holds(&self.found().version, self.found().is_live);
         let watch = claim.required.map(|version| Premise::of_public(claim.id, version));
-        watch.is_some_and(|watch| self.change.is_some() || !holds(watch))
+        let is_written = self.change.as_ref().is_some_and(|change| !change.keeps_stamp);
+        watch.is_some_and(|watch| is_written || !holds(watch))
     }
 }
 
@@ -125,12 +126,12 @@ impl Owner {
             return Err(Err(error.clone()));
         }
         let part = if changes.is_empty() { Part::Reads } else { Part::Writes };
-        for (claim, mut change) in changes {
+        for (claim, change) in changes {
             let key = self.keys.get_mut(&claim.id).expect("it has the keys of its members");
-            if let Some(earlier) = key.change.take().filter(|_| change.annotation.is_empty()) {
-                change.annotation = earlier.annotation;
-            }
-            key.change = Some(change);
+            key.change = Some(match key.change.take() {
+                Some(earlier) => change.after(earlier),
+                None => change,
+            });
         }
         Ok(part)
     }
