@@ -515,11 +515,18 @@ impl Books {
         (ledger.condition, ledger.endorsed) = (Condition::Voting, endorsed.max(ledger.watermark));
     }
 
-    /// Makes a current candidate the key's top. Returns `false` if no ceiling covers it yet.
+    /// Makes a current candidate the key's top. Returns `false` if no ceiling covers it yet, or if it erases the key
+    /// while a horizon is on its way to the disk. The store may show that commit beside the last one's bounds.
     pub(super) fn install(&mut self, id: Id, write: Option<Held>, state: State) -> bool {
         let is_alive = |write: &Held| !self.dead_by(&self.latest).includes(write.header());
         let write = write.filter(is_alive);
-        self.acceptor.install(id, write, state)
+        (write.is_some() || self.shows_its_horizons()) && self.acceptor.install(id, write, state)
+    }
+
+    fn shows_its_horizons(&self) -> bool {
+        let (staged, shown) = (&self.latest, &self.durable);
+        (staged.horizon, staged.ripe) == (shown.horizon, shown.ripe)
+            && staged.head_starts.iter().all(|it| shown.has_horizon_of(it))
     }
 
     /// The number of the commit that will hold all the tops that are staged now.

@@ -282,6 +282,54 @@ fn a_peer_counts_only_once_the_member_knows_what_it_may_have_dropped() {
     }
 }
 
+/// The store may show a commit before the member hears that it has landed, and so beside the last one's bounds.
+/// The member learns of the drop while a commit is in flight, from the lookup that a liar's listing causes.
+#[test]
+fn a_key_is_erased_only_once_the_horizon_that_explains_it_is_shown() {
+    let (old, dead) = (put(5), batch([tombstone(key(1), 10)]));
+    let dropped_under = Horizon { ballot: ballot(20), clock: SECOND };
+    // What the member holds, whether its peers still hold the delete, and its horizon's ballot, ripe part and clock.
+    for (case, (held, is_kept, (horizon, ripe, clock))) in [
+        (&dead, false, (8, 8, SECOND)),
+        (&dead, false, (20, 8, SECOND)),
+        (&dead, false, (20, 20, SECOND - 1)),
+        (&old, false, (8, 8, SECOND)),
+        (&old, true, (8, 8, SECOND)),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut bench = Bench::new();
+        bench.save(held);
+        bench.seal(PEERS, 20);
+        bench.each(PEERS, |peer| {
+            let bounds = &mut peer.stance.bounds;
+            (bounds.horizon, bounds.ripe) =
+                (Horizon { ballot: ballot(horizon), clock }, ballot(ripe));
+        });
+        bench.run();
+        bench.seal(PEERS, 30);
+        bench.run();
+        bench.has_disk = false;
+        bench.raise_ceiling(ballot(40));
+        bench.step();
+        bench
+            .each([1, 2], |peer| if is_kept { peer.hold(&dead, Final) } else { peer.tops.clear() });
+        bench.peer(3).hold(&put(35), Final);
+        bench.reconnect(3);
+        bench.show_horizon(PEERS, dropped_under.ballot, dropped_under.clock);
+        bench.run();
+        bench.has_disk = true;
+        let mut shown = Horizon::default();
+        while !bench.top().0.is_absent() {
+            assert!(bench.now < 60 * SECOND, "case {case}");
+            shown = bench.member.bounds().ripe_horizon();
+            bench.step();
+        }
+        assert_eq!(shown, dropped_under, "case {case}");
+    }
+}
+
 #[test]
 fn a_horizon_from_before_a_swap_is_taken_during_the_change_and_after_it() {
     // After two swaps too few of its signers are members for their word to do.
