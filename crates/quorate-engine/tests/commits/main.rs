@@ -5,6 +5,7 @@
 mod attempts;
 mod bank;
 mod endings;
+mod horizons;
 mod plaintexts;
 mod reads;
 mod registers;

@@ -160,24 +160,30 @@ impl Tally {
     /// The caller must know that the candidate's ballot is its true one or lower. So
     /// [`Ballot::ZERO`] will do until a header is known.
     pub fn agreeing(&self, candidate: Rank) -> impl Iterator<Item = usize> {
-        self.members(self.agrees_with(candidate))
-    }
-
-    fn agrees_with(&self, candidate: Rank) -> impl Fn(&Answer) -> bool + use<> {
         let reach = self.reach(candidate);
-        move |answer| agrees(answer, candidate, reach)
+        self.members(move |answer| agrees(answer, candidate, reach))
     }
 
-    /// If the candidate is "absent" and current, the lowest ripe horizon that 2f+1 agreeing answers don't
-    /// exceed. One of them is from an honest voter for any chosen write, so that was dropped under it.
+    /// If the candidate is "absent" and current, a ripe horizon under which any chosen write was dropped.
+    ///
+    /// Each part is the lowest at which the answers that don't exceed it make "absent" current by themselves. One of
+    /// those is from an honest voter for the write. If that still holds the write, it agrees only by the reach, and
+    /// an honest one of the f+1 that give the reach has dropped it.
     pub fn missing_under(&self, candidate: Rank) -> Option<Horizon> {
-        let agrees = candidate.is_absent().then(|| self.agrees_with(candidate))?;
-        let shown = || self.answers.iter().filter(|answer| agrees(answer));
-        let ballots = shown().map(|it| (it.member, Reverse(it.bounds.ripe_horizon().ballot)));
-        let clocks = shown().map(|it| (it.member, Reverse(it.bounds.horizon.clock)));
-        let Reverse(ballot) = self.faults.reached_by_quorum(ballots)?;
-        let Reverse(clock) = self.faults.reached_by_quorum(clocks)?;
-        Some(Horizon { ballot, clock })
+        candidate.is_absent().then_some(())?;
+        Some(Horizon {
+            ballot: self.lowest_for_absence(|bounds| bounds.ripe_horizon().ballot)?,
+            clock: self.lowest_for_absence(|bounds| bounds.horizon.clock)?,
+        })
+    }
+
+    fn lowest_for_absence<T: Ord + Copy>(&self, part: impl Fn(&Bounds) -> T) -> Option<T> {
+        let mut shown = Vec::from_iter(self.answers.iter().map(|answer| part(&answer.bounds)));
+        shown.sort_unstable();
+        shown.dedup();
+        let suffices =
+            |most: &T| self.only(|it| part(&it.bounds) <= *most).is_current(Rank::ABSENT);
+        shown.into_iter().find(suffices)
     }
 
     /// Whether 2f+1 members [agree](Tally::agreeing) with a candidate, so that nothing newer was chosen
