@@ -21,6 +21,9 @@ pub struct Args {
     /// A file whose one line is the password that clients must give
     #[arg(long, value_name = "PATH")]
     pub password_file: Option<PathBuf>,
+    /// A file of users with their passwords and rights, in the syntax of Valkey's ACL files
+    #[arg(long, value_name = "PATH", conflicts_with = "password_file")]
+    pub users_file: Option<PathBuf>,
     /// The certificate chain to serve TLS with, as PEM
     #[arg(long, value_name = "PATH", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,

@@ -77,6 +77,7 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("echo", 2, Local(|_, arguments| Reply::Bulk(arguments[0].clone()))),
         command("hello", -1, Local(Session::hello)),
         command("auth", -2, Local(Session::auth)),
+        command("acl", -2, Local(Session::acl)),
         command("client", -2, Local(Session::client)),
         command("select", 2, Local(Session::select)),
         command("quit", -1, Local(Session::quit)),

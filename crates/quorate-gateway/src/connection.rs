@@ -30,10 +30,10 @@ use crate::output::Output;
 use crate::pipeline::Pipeline;
 use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
 use crate::scripts::Scripts;
-use crate::security::Password;
 use crate::session::{Plan, Session};
 use crate::stall::Stall;
 use crate::store::Store;
+use crate::users::Users;
 use crate::window::{InFlight, Window};
 
 /// Reads in one turn, before other connections get theirs.
@@ -49,7 +49,7 @@ const STALL_CHECK: Duration = Duration::from_millis(250);
 pub(crate) struct Shared<S> {
     pub(crate) store: S,
     pub(crate) timeout: Duration,
-    pub(crate) password: Option<Password>,
+    pub(crate) users: Arc<Users>,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
     pub(crate) arrivals: Arc<Arrivals>,
@@ -88,7 +88,7 @@ pub(crate) async fn serve<S: Store>(
         delay,
         paused_before: None,
         account: Account::new(shared.budget.clone()),
-        session: Session::new(id, source, shared.password.clone(), shared.scripts.clone()),
+        session: Session::new(id, source, shared.users.clone(), shared.scripts.clone()),
         is_stranger: true,
         pipeline: Pipeline::new(lanes),
         parser: Parser::new(),

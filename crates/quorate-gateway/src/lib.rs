@@ -6,7 +6,7 @@
 //! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
-//! `order` keeps a write that was given up from taking effect after another connection's later one.
+//! `users` says who may do what. `order` keeps a write that was given up from taking effect after another connection's later one.
 //!
 //! | What is bounded | By |
 //! |---|---|
@@ -65,6 +65,7 @@ mod tests;
 mod threads;
 mod transaction;
 mod unsettled;
+mod users;
 mod window;
 
 pub use args::{Args, Listen};

@@ -12,9 +12,10 @@ pub(crate) const UNSUPPORTED: &str = "UNSUPPORTED";
 
 const SCANS: [&str; 4] = ["scan", "hscan", "sscan", "zscan"];
 /// How the errors begin that Redis gives those too, but for that of a cursor which is no number.
-const MISTAKES: [&str; 8] = [
+const MISTAKES: [&str; 9] = [
     "WRONGTYPE ",
     "NOAUTH ",
+    "NOPERM ",
     "ERR syntax error",
     "ERR wrong number of arguments",
     "ERR value is not an integer",

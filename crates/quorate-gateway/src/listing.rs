@@ -26,6 +26,7 @@ use crate::resp::{Reply, integer};
 use crate::steps::Outcome;
 use crate::store::Failure;
 use crate::unsettled::Unsettled;
+use crate::users::Rights;
 
 /// Each scan has threads and sessions of its own.
 const MOST_RUNNING: usize = 4;
@@ -64,12 +65,13 @@ type Order = (Judge, Received, Arc<Unsettled>);
 enum Purpose {
     Page { cursor: u64, count: usize, filter: Filter },
     Keys(Filter),
-    Count,
+    Count(Filter),
     Flush,
 }
 
-#[derive(Default)]
 struct Filter {
+    /// The command, and the rights of its user.
+    asker: (&'static str, Arc<Rights>),
     pattern: Option<Pattern>,
     kind: Option<&'static str>,
 }
@@ -77,7 +79,8 @@ struct Filter {
 impl Filter {
     fn admit(&self, Entry { name, kind, .. }: Entry) -> Option<Reply> {
         let is_wanted = self.kind.is_none_or(|wanted| wanted == kind.name())
-            && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&name));
+            && self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&name))
+            && self.asker.1.may_list(self.asker.0, &name);
         is_wanted.then(|| Reply::Bulk(name.into()))
     }
 }
@@ -91,15 +94,17 @@ impl Listings {
     /// `name` is that of one of this module's commands. Returns `None` if the gateway does not allow it.
     pub(crate) fn parse(
         self: Arc<Self>,
-        name: &str,
+        name: &'static str,
         arguments: &[Bytes],
+        rights: Arc<Rights>,
     ) -> Result<Option<Listing>, Reply> {
+        let filter = Filter { asker: (name, rights), pattern: None, kind: None };
         let purpose = match (name, arguments) {
-            ("scan", [cursor, options @ ..]) => page(cursor, options)?,
+            ("scan", [cursor, options @ ..]) => page(cursor, options, filter)?,
             ("keys", [pattern]) => {
-                Purpose::Keys(Filter { pattern: Some(Pattern::new(pattern)?), kind: None })
+                Purpose::Keys(Filter { pattern: Some(Pattern::new(pattern)?), ..filter })
             }
-            ("dbsize", _) => Purpose::Count,
+            ("dbsize", _) => Purpose::Count(filter),
             _ if !self.may_flush => return Ok(None),
             (_, []) => Purpose::Flush,
             (_, [mode]) if is(mode, "sync") || is(mode, "async") => Purpose::Flush,
@@ -109,8 +114,8 @@ impl Listings {
     }
 }
 
-fn page(cursor: &[u8], options: &[Bytes]) -> Result<Purpose, Reply> {
-    let (cursor, mut count, mut filter) = (quorate_commands::cursor(cursor)?, 0, Filter::default());
+fn page(cursor: &[u8], options: &[Bytes], mut filter: Filter) -> Result<Purpose, Reply> {
+    let (cursor, mut count) = (quorate_commands::cursor(cursor)?, 0);
     for option in options.chunks(2) {
         match option {
             [word, pattern] if is(word, "match") => filter.pattern = Some(Pattern::new(pattern)?),
@@ -186,10 +191,10 @@ impl Listing {
                 }
                 Ok(Reply::Array(names))
             }
-            Purpose::Count => {
+            Purpose::Count(filter) => {
                 let (mut scan, mut count) = (whole(), 0);
-                while next(&mut scan, deadline).await?.is_some() {
-                    count += 1;
+                while let Some(entry) = next(&mut scan, deadline).await? {
+                    count += i64::from(filter.admit(entry).is_some());
                 }
                 Ok(Reply::Integer(count))
             }

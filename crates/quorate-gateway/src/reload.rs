@@ -1,4 +1,4 @@
-//! Reads the gateway's files again on SIGHUP. No connection is closed for it.
+//! Reads the gateway's files again on SIGHUP. Only the connections of a user that has gone are closed for it.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,8 +13,10 @@ use tokio::sync::{oneshot, watch};
 
 use crate::clients::Clients;
 use crate::limits::DEFAULT_TIMEOUT;
+use crate::order::Arrivals;
 use crate::probe::probe;
-use crate::security::{Password, Tls};
+use crate::security::Tls;
+use crate::users::{Users, UsersFile};
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
@@ -35,7 +37,9 @@ pub(crate) async fn read_access(config: &ClientConfig) -> anyhow::Result<Access>
 /// The files that a gateway reads, each with what it has in use.
 pub(crate) struct Files<'a> {
     pub(crate) config: (&'a Path, ClientConfig),
-    pub(crate) password: Option<(&'a Path, &'a Password)>,
+    /// With whether something other than passwords guards the listener.
+    pub(crate) users_file: Option<(UsersFile, bool)>,
+    pub(crate) users: (&'a Users, &'a Arrivals),
     pub(crate) tls: Option<&'a Tls>,
     /// Made from the map and the credential.
     pub(crate) clients: &'a watch::Sender<Arc<Clients>>,
@@ -46,8 +50,13 @@ impl Files<'_> {
     pub(crate) async fn reload_on_each(&mut self, mut hangups: Signal) {
         let mut is_signalled = false;
         while std::mem::take(&mut is_signalled) || hangups.recv().await.is_some() {
-            if let Some((path, password)) = self.password {
-                logged("password", password.reload(path));
+            if let Some((file, is_guarded)) = &self.users_file {
+                let (users, connections) = self.users;
+                let ended = file.read(*is_guarded).map(|new| users.replace(new));
+                logged(
+                    file.subject(),
+                    ended.map(|ids| ids.into_iter().for_each(|id| _ = connections.kill(id))),
+                );
             }
             if let Some(tls) = self.tls {
                 logged("TLS certificate", tls.reload());

@@ -30,6 +30,7 @@ use self::cache::{Cache, Habits};
 pub(crate) use self::call::{Taken, run};
 use crate::describe::unknown_subcommand;
 use crate::resp::Reply;
+use crate::users::{PackedPermit, Permit};
 
 /// The scripts with which django-redis increments a key, without their indentation. django-valkey has `server`
 /// for `redis`.
@@ -59,6 +60,7 @@ pub(crate) struct Eval {
     invocation: Invocation,
     habits: Arc<Habits>,
     is_read_only: bool,
+    permit: Permit,
 }
 
 /// The same, on its way to another gateway.
@@ -69,6 +71,7 @@ pub(crate) struct PackedEval {
     arguments: Vec<Bytes>,
     seed: i32,
     is_read_only: bool,
+    permit: PackedPermit,
 }
 
 /// The keys among the arguments of an `EVAL`, and what follows them.
@@ -85,7 +88,12 @@ fn no_script() -> Reply {
 }
 
 impl Scripts {
-    pub(crate) fn parse(&self, form: Form, arguments: &[Bytes]) -> Result<Eval, Reply> {
+    pub(crate) fn parse(
+        &self,
+        form: Form,
+        arguments: &[Bytes],
+        permit: Permit,
+    ) -> Result<Eval, Reply> {
         let (keys, rest) = split_keys(arguments)?;
         check_keys(keys)?;
         let (script, habits) = match form.by_digest {
@@ -95,14 +103,14 @@ impl Scripts {
         let is_read_only = form.is_read_only || script.is_read_only();
         let (keys, arguments, seed) = (keys.into(), rest.into(), rand::random());
         let invocation = Invocation { script, keys, arguments, seed };
-        Ok(Eval { invocation, habits, is_read_only })
+        Ok(Eval { invocation, habits, is_read_only, permit })
     }
 
     pub(crate) fn unpack(&self, packed: PackedEval) -> Option<Eval> {
-        let PackedEval { source, keys, arguments, seed, is_read_only } = packed;
+        let PackedEval { source, keys, arguments, seed, is_read_only, permit } = packed;
         let (script, habits) = self.forwarded.add(&source, false).ok()?;
         let invocation = Invocation { script, keys, arguments, seed };
-        Some(Eval { invocation, habits, is_read_only })
+        Some(Eval { invocation, habits, is_read_only, permit: Permit::unpack(permit) })
     }
 
     /// `SCRIPT`.
@@ -151,6 +159,7 @@ impl Eval {
             arguments: arguments.clone(),
             seed: *seed,
             is_read_only: self.is_read_only,
+            permit: self.permit.pack(),
         })
     }
 

@@ -7,8 +7,6 @@ use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
-use aws_lc_rs::constant_time::verify_slices_are_equal;
-use aws_lc_rs::digest::{Digest, SHA256, digest};
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -17,34 +15,42 @@ use x509_cert::certificate::{CertificateInner, Raw};
 use x509_cert::der::Decode;
 
 pub(crate) use self::own_user::OwnUser;
-use crate::guesses::{Guess, Guesses, Source};
+use crate::users::{Definition, Users, UsersFile};
 use crate::{Args, Listen};
 
-const MAX_PASSWORD: usize = 1024;
-/// Guesses of a password this long are not limited. A limit lets a guesser shut out the callers that
-/// share its address, as behind a proxy.
-const LONG_PASSWORD: usize = 32;
-
 pub(crate) struct Security {
-    pub(crate) password: Option<Password>,
+    pub(crate) users: Arc<Users>,
+    /// With whether something other than passwords guards the listener.
+    pub(crate) users_file: Option<(UsersFile, bool)>,
     pub(crate) tls: Option<Tls>,
-    /// Guards a TCP port that has no password. A Unix socket is guarded by its file's mode.
+    /// Guards a TCP port at which some user needs no password. A Unix socket is guarded by its file's mode.
     pub(crate) own_user: Option<OwnUser>,
 }
 
 impl Security {
     pub(crate) fn load(args: &Args) -> anyhow::Result<Self> {
         let tls_files = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        let file = args.users_file.clone().map(UsersFile::Users);
+        let file = file.or(args.password_file.clone().map(UsersFile::Password));
+        let exposed = match args.listen {
+            Listen::Tcp(address) if !address.ip().to_canonical().is_loopback() => Some(address),
+            _ => None,
+        };
+        if let Some(address) = exposed {
+            ensure!(
+                file.is_some() && tls_files.is_some(),
+                "{address} is not a loopback address, and the gateway holds the keys: give \
+                 --password-file or --users-file, --tls-cert and --tls-key, or listen on 127.0.0.1"
+            );
+        }
+        let users = match &file {
+            Some(file) => file.read(exposed.is_none())?,
+            None => vec![Definition::sole(None)],
+        };
         let mut own_user = None;
         if let Listen::Tcp(address) = args.listen {
             ensure!(args.socket_group.is_none(), "--socket-group needs --listen unix:PATH");
-            let protected = args.password_file.is_some() && tls_files.is_some();
-            ensure!(
-                protected || address.ip().to_canonical().is_loopback(),
-                "{address} is not a loopback address, and the gateway holds the keys: \
-                 give --password-file, --tls-cert and --tls-key, or listen on 127.0.0.1"
-            );
-            if args.password_file.is_none() {
+            if !users.iter().all(Definition::needs_password) {
                 own_user = Some(OwnUser::new(address).with_context(|| {
                     format!(
                         "can't tell which user connects to {address}: give --password-file, or \
@@ -53,70 +59,13 @@ impl Security {
                 })?);
             }
         }
+        let is_guarded = own_user.is_some() || matches!(args.listen, Listen::Unix(_));
         Ok(Self {
-            password: args.password_file.as_deref().map(Password::load).transpose()?,
+            users: Users::new(users),
+            users_file: file.map(|file| (file, is_guarded)),
             tls: tls_files.map(|(chain, key)| Tls::load(chain, key)).transpose()?,
             own_user,
         })
-    }
-}
-
-/// Its clones share one secret, so a reload reaches the connections that have yet to log in.
-#[derive(Clone)]
-pub(crate) struct Password(Arc<Mutex<Secret>>);
-
-#[derive(Clone)]
-struct Secret {
-    /// Comparing digests takes the same time whatever the lengths.
-    digest: Digest,
-    guesses: Option<Arc<Guesses>>,
-}
-
-impl Secret {
-    fn new(password: &str) -> Self {
-        let guesses = (password.len() < LONG_PASSWORD).then(Arc::default);
-        Self { digest: digest(&SHA256, password.as_bytes()), guesses }
-    }
-
-    fn load(path: &Path) -> anyhow::Result<Self> {
-        // The path is not repeated, since it may be the password itself, given by mistake.
-        let text = quorate_files::read_text(path)
-            .map_err(|error| anyhow!("--password-file: {}", error.cause))?;
-        let password = text.trim_matches(['\r', '\n']);
-        ensure!(
-            (1..=MAX_PASSWORD).contains(&password.len()) && !password.contains(['\r', '\n']),
-            "{}: expected a password of 1 to {MAX_PASSWORD} bytes, on one line",
-            path.display()
-        );
-        Ok(Self::new(password))
-    }
-}
-
-impl Password {
-    #[cfg(test)]
-    pub(crate) fn new(password: &str) -> Self {
-        Self(Arc::new(Secret::new(password).into()))
-    }
-
-    fn load(path: &Path) -> anyhow::Result<Self> {
-        Ok(Self(Arc::new(Secret::load(path)?.into())))
-    }
-
-    /// Reads the file again. After an error, the old password stays.
-    pub(crate) fn reload(&self, path: &Path) -> anyhow::Result<()> {
-        *self.0.lock().expect("never poisoned") = Secret::load(path)?;
-        Ok(())
-    }
-
-    pub(crate) fn check(&self, given: &[u8], source: Source) -> Guess {
-        let secret = self.0.lock().expect("never poisoned").clone();
-        let given: [u8; 32] = digest(&SHA256, given).as_ref().try_into().expect("it has 32 bytes");
-        let is_right = verify_slices_are_equal(secret.digest.as_ref(), &given).is_ok();
-        match &secret.guesses {
-            Some(guesses) => guesses.count(source, given, is_right),
-            None if is_right => Guess::Right,
-            None => Guess::Wrong,
-        }
     }
 }
 
@@ -211,12 +160,14 @@ fn explain(error: rustls::Error) -> anyhow::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::guesses::Source;
 
     fn args(listen: &str, password_file: Option<&Path>) -> Args {
         Args {
             listen: listen.parse().unwrap(),
             socket_group: None,
             password_file: password_file.map(Into::into),
+            users_file: None,
             tls_cert: None,
             tls_key: None,
             metrics: None,
@@ -280,10 +231,10 @@ mod tests {
         let args = args("127.0.0.1:0", Some(file.path()));
         for saved in ["a secret", "a secret\n", "\u{feff}a secret\r\n\r\n"] {
             std::fs::write(&file, saved).unwrap();
-            let password = Security::load(&args).unwrap().password.unwrap();
-            let guesses =
-                ["a secret", "a secre"].map(|it| password.check(it.as_bytes(), Source::LOCAL));
-            assert_eq!(guesses, [Guess::Right, Guess::Wrong]);
+            let users = Security::load(&args).unwrap().users;
+            let is_taken =
+                |it: &str| users.log_in((1, Source::LOCAL), b"default", it.as_bytes()).is_ok();
+            assert_eq!(["a secret", "a secre"].map(is_taken), [true, false]);
         }
         for saved in ["", "\n", "two\nlines"] {
             std::fs::write(&file, saved).unwrap();

@@ -45,8 +45,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const JUNIOR_SWEEPS: u32 = 64;
 const REFUSAL_TIME: Duration = Duration::from_millis(100);
 const TOO_MANY: &str = "-ERR max number of clients reached\r\n";
-const OTHER_USER: &str = "-DENIED this gateway has no password, so it serves only its own user: \
-    start it with --password-file, or with --listen unix:PATH and --socket-group\r\n";
+const OTHER_USER: &str = "-DENIED this gateway takes logins with no password, so it serves only its own \
+    user: start it with --password-file, with no `nopass` in --users-file, or with --listen unix:PATH and --socket-group\r\n";
 
 /// Serves until SIGINT or SIGTERM, then finishes the commands in flight and returns. On SIGHUP it
 /// reads its files again. If one of its clients dies, it stops in the same way, and returns an error.
@@ -112,7 +112,7 @@ async fn serve(
     let shared = Arc::new(Shared {
         store: Origin::start(homes.clone(), &args.peers, &mut registry),
         timeout: limit,
-        password: security.password,
+        users: security.users,
         in_flight: Arc::default(),
         arrivals: arrivals.context("can't watch for closes")?,
         scripts: Arc::default(),
@@ -122,6 +122,7 @@ async fn serve(
         metrics: Metrics::new(&mut registry).into(),
         stopping,
     });
+    shared.users.register(&mut registry);
     let readings = Readings { clients: clients.clone(), budget: shared.budget.clone() };
     registry.register_collector(Box::new(readings));
 
@@ -151,14 +152,15 @@ async fn serve(
         let (scripts, budget) = (shared.scripts.clone(), shared.budget.clone());
         links.spawn(Arc::new(Agent { homes, scripts, budget, probe }).accept(listener));
     }
-    let (tls, password) = (security.tls.is_some(), shared.password.is_some());
+    let (tls, password) = (security.tls.is_some(), shared.users.need_login());
     let max_connections = max_connections(descriptors, shared.store.links());
     tracing::info!(address = %listener.address()?, tls, password, max_connections, "gateway listening");
 
     let (tls, own_user) = (security.tls.as_ref(), security.own_user);
     let mut files = Files {
         config: (config_file, config.clone()),
-        password: args.password_file.as_deref().zip(shared.password.as_ref()),
+        users_file: security.users_file,
+        users: (&shared.users, &shared.arrivals),
         tls,
         clients: &renewals,
     };
@@ -242,7 +244,7 @@ async fn accept(
         let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
         threads.spawn(connections, |heartbeat| {
             let (accepted, own) = (Accepted { source, heartbeat, delay }, shared.clone());
-            let may_be_stranger = tls.is_some() || shared.password.is_some();
+            let may_be_stranger = tls.is_some() || shared.users.need_login();
             // Each future that wraps this one would hold it twice.
             let talk =
                 Box::pin(async move { converse(stream?()?, tls, (id, accepted), &own).await });

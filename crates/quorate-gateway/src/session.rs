@@ -18,8 +18,8 @@ use crate::metrics::Metrics;
 use crate::order::Arrivals;
 use crate::resp::{Protocol, Reply, integer, quote};
 use crate::scripts::{Scripts, split_keys};
-use crate::security::Password;
 use crate::transaction::Transaction;
+use crate::users::{self, DEFAULT_USER, Login, NOPERM, Rights, Users};
 
 const MAX_CLIENT_NAME: usize = 1024;
 const NO_FLUSH: &str = "this would delete every key, which only a gateway with --allow-flush does";
@@ -27,7 +27,9 @@ const NO_FLUSH: &str = "this would delete every key, which only a gateway with -
 pub(crate) struct Session {
     id: i64,
     source: Source,
-    password: Option<Password>,
+    users: Arc<Users>,
+    /// Present while it is `authenticated`.
+    login: Option<Login>,
     scripts: Arc<Scripts>,
     /// The gateway's connections.
     pub(crate) arrivals: Weak<Arrivals>,
@@ -38,6 +40,8 @@ pub(crate) struct Session {
     transaction: Transaction,
     /// Between MULTI and its EXEC or DISCARD.
     in_transaction: bool,
+    /// Those by which the transaction's commands were checked.
+    rights_at_multi: Option<Arc<Rights>>,
     /// Whether a command of the transaction has been refused, so that EXEC must fail.
     is_spoiled: bool,
     /// Whether phpredis may have raised that refusal. Its caller then never sends EXEC, and would take
@@ -64,17 +68,14 @@ pub(crate) struct Plan<'a> {
 }
 
 impl Session {
-    pub(crate) fn new(
-        id: i64,
-        source: Source,
-        password: Option<Password>,
-        scripts: Arc<Scripts>,
-    ) -> Self {
+    pub(crate) fn new(id: i64, source: Source, users: Arc<Users>, scripts: Arc<Scripts>) -> Self {
+        let login = users.greet(id as u64);
         Self {
             id,
             source,
-            authenticated: password.is_none(),
-            password,
+            authenticated: login.is_some(),
+            users,
+            login,
             scripts,
             arrivals: Weak::new(),
             listings: Weak::new(),
@@ -82,6 +83,7 @@ impl Session {
             name: None,
             transaction: Transaction::default(),
             in_transaction: false,
+            rights_at_multi: None,
             is_spoiled: false,
             may_be_stranded: false,
             wants_other_database: false,
@@ -168,8 +170,8 @@ impl Session {
             }
             return Err(self.refuse(Reply::wrong_arity(name)));
         }
-        if !self.authenticated && !matches!(name, "auth" | "hello" | "quit" | "reset") {
-            return Err(Reply::Error("NOAUTH Authentication required.".into()));
+        if !matches!(name, "auth" | "hello" | "quit" | "reset") {
+            self.admit(name, arguments)?;
         }
         if self.in_transaction && !matches!(name, "exec" | "discard" | "quit" | "reset") {
             return Err(match self.queue(command, arguments) {
@@ -178,6 +180,33 @@ impl Session {
             });
         }
         self.work(command, arguments)
+    }
+
+    /// Fails unless its user may run the command.
+    fn admit(&mut self, name: &str, arguments: &[Bytes]) -> Result<(), Reply> {
+        let Some(login) = &mut self.login else {
+            return Err(Reply::Error("NOAUTH Authentication required.".into()));
+        };
+        let refusal = match (login.admit(name.as_bytes(), arguments), &self.rights_at_multi) {
+            (Err(refusal), _) if name == "exec" => {
+                format!("EXECABORT Transaction discarded because of: {refusal}")
+            }
+            (Err(refusal), _) => refusal,
+            (Ok(()), Some(old)) if name == "exec" && !Arc::ptr_eq(old, login.rights()) => {
+                login.count_refusal();
+                format!("{NOPERM}The user's rights have changed since MULTI, so nothing was run")
+            }
+            (Ok(()), _) => return Ok(()),
+        };
+        if name == "exec" {
+            self.end_transaction();
+        }
+        self.note_refused(name.as_bytes());
+        Err(self.refuse(Reply::Error(refusal)))
+    }
+
+    fn login(&self) -> &Login {
+        self.login.as_ref().expect("the command was admitted")
     }
 
     fn work<'a>(&mut self, command: &Command, arguments: &'a [Bytes]) -> Result<Work<'a>, Reply> {
@@ -193,10 +222,16 @@ impl Session {
                 Err(error)
             }
             Handler::Session(begin) => begin(self, arguments).map(Work::Call),
-            Handler::Script(form) => Transaction::of_script(self.scripts.parse(*form, arguments)?)
-                .map(|it| Work::Call(Call::Transact(it.into()))),
+            Handler::Script(form) => Transaction::of_script(self.scripts.parse(
+                *form,
+                arguments,
+                self.login().permit(),
+            )?)
+            .map(|it| Work::Call(Call::Transact(it.into()))),
             Handler::List => {
-                let listing = self.listings.upgrade().map(|it| it.parse(command.name, arguments));
+                let rights = self.login().rights().clone();
+                let listing =
+                    self.listings.upgrade().map(|it| it.parse(command.name, arguments, rights));
                 let refusal = || self.library.unsupported(self.protocol, NO_FLUSH);
                 Ok(Work::Call(Call::List(
                     listing.transpose()?.flatten().ok_or_else(refusal)?.into(),
@@ -259,7 +294,7 @@ impl Session {
             Handler::Script(form) => {
                 let keys = split_keys(arguments).map(|(keys, _)| keys);
                 keys.iter().try_for_each(|keys| check_keys(*keys))?;
-                match self.scripts.parse(*form, arguments) {
+                match self.scripts.parse(*form, arguments, self.login().permit()) {
                     Ok(eval) => self.transaction.add_script(eval.into()),
                     // phpredis would hide `NOSCRIPT`, and leave the connection inside `MULTI`.
                     Err(Reply::Error(cause))
@@ -344,11 +379,11 @@ impl Session {
 
     pub(crate) fn auth(&mut self, arguments: &[Bytes]) -> Reply {
         let result = match arguments {
-            [_] if self.password.is_none() => Err(Reply::error(
+            [_] if !self.users.need_login() => Err(Reply::error(
                 "AUTH <password> called without any password configured for the default user. \
                  Are you sure your configuration is correct?",
             )),
-            [password] => self.log_in(b"default", password),
+            [password] => self.log_in(DEFAULT_USER.as_bytes(), password),
             [user, password] => self.log_in(user, password),
             _ => Err(Reply::syntax_error()),
         };
@@ -356,20 +391,37 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], given: &[u8]) -> Result<(), Reply> {
-        let guess = match &self.password {
-            _ if user != b"default" => Guess::Wrong,
-            Some(password) => password.check(given, self.source),
-            None => Guess::Right,
-        };
-        self.authenticated |= guess == Guess::Right;
-        match guess {
-            Guess::Right => Ok(()),
-            Guess::Wrong => Err(Reply::Error(
-                "WRONGPASS invalid username-password pair or user is disabled.".into(),
-            )),
-            Guess::TooSoon => Err(Reply::error(
+        let login = self.users.log_in((self.id as u64, self.source), user, given);
+        self.login = Some(login.map_err(|guess| match guess {
+            Guess::TooSoon => Reply::error(
                 "too many wrong passwords have come from this address; try again in a second",
+            ),
+            _ => {
+                Reply::Error("WRONGPASS invalid username-password pair or user is disabled.".into())
+            }
+        })?);
+        self.authenticated = true;
+        Ok(())
+    }
+
+    pub(crate) fn acl(&mut self, arguments: &[Bytes]) -> Reply {
+        let (word, rest) = (&arguments[0], &arguments[1..]);
+        match (["whoami", "cat"].into_iter().find(|name| is(word, name)), rest) {
+            (None, _) => Reply::error(format_args!(
+                "unknown subcommand {}: only --users-file changes the gateway's users",
+                quote(word)
             )),
+            (Some("whoami"), []) => Reply::Bulk(self.login().name().to_owned().into()),
+            (Some("cat"), []) => {
+                Reply::Array(users::CATEGORIES.split(' ').map(Reply::text).collect())
+            }
+            (Some("cat"), [name]) => {
+                match users::members(&String::from_utf8_lossy(name).to_lowercase()) {
+                    Some(members) => Reply::Array(members.map(Reply::text).collect()),
+                    None => Reply::error(format_args!("Unknown category {}", quote(name))),
+                }
+            }
+            (Some(name), _) => Reply::wrong_arity(&format!("acl|{name}")),
         }
     }
 
@@ -446,13 +498,14 @@ impl Session {
             arrivals: self.arrivals.clone(),
             listings: self.listings.clone(),
             metrics: self.metrics.clone(),
-            ..Self::new(self.id, self.source, self.password.take(), self.scripts.clone())
+            ..Self::new(self.id, self.source, self.users.clone(), self.scripts.clone())
         };
         Reply::status("RESET")
     }
 
     pub(crate) fn multi(&mut self, _: &[Bytes]) -> Reply {
         self.in_transaction = true;
+        self.rights_at_multi = Some(self.login().rights().clone());
         Reply::OK
     }
 
@@ -494,6 +547,7 @@ impl Session {
 
     fn end_transaction(&mut self) -> Transaction {
         (self.in_transaction, self.is_spoiled, self.may_be_stranded) = (false, false, false);
+        self.rights_at_multi = None;
         std::mem::take(&mut self.transaction)
     }
 }

@@ -21,6 +21,7 @@ use crate::clients::Current;
 use crate::reading::Reading;
 use crate::resp::Reply;
 use crate::transaction::Transaction;
+use crate::users::NOPERM;
 
 const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
 
@@ -111,6 +112,7 @@ impl Failure {
             (true, cause) => {
                 format!("UNKNOWN {cause}; to learn the outcome, send SETTLE with the key")
             }
+            (false, cause) if cause.starts_with(NOPERM) => cause.to_string(),
             (false, cause) => format!("NOTAPPLIED {cause}"),
         })
     }

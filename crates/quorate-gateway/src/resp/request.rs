@@ -314,8 +314,12 @@ pub fn check_parser(data: &[u8]) {
     for piece in [1, 7] {
         assert_eq!(events(data, piece, ROOM), whole);
     }
-    let mut session =
-        crate::session::Session::new(0, crate::guesses::Source::LOCAL, None, Default::default());
+    let mut session = crate::session::Session::new(
+        0,
+        crate::guesses::Source::LOCAL,
+        crate::users::Users::sole(None),
+        Default::default(),
+    );
     for words in whole.into_iter().flatten().flatten() {
         session.interpret(&words);
     }

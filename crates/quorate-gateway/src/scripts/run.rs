@@ -185,6 +185,7 @@ struct Run<'a> {
 impl Run<'_> {
     /// `None` ends the run.
     fn script(&mut self, eval: &Eval, cells: &mut Vec<Cell>, limits: Limits) -> Option<Reply> {
+        eval.permit.begin_run();
         let seed = (eval.invocation.seed as u64) << 32;
         let mut host = Commands { run: self, eval, cells, seed, refusal: None };
         let ending = match (eval.invocation.run(&mut host, limits), host.refusal) {
@@ -212,7 +213,7 @@ struct Commands<'a, 'run> {
     cells: &'a mut Vec<Cell>,
     /// For the next command's random choices.
     seed: u64,
-    /// Why a command failed that Redis might have run. If the script then fails, it may be half done.
+    /// Why a command failed that Redis might have run, or that its user may not. If the script then fails, it may be half done.
     refusal: Option<String>,
 }
 
@@ -223,6 +224,9 @@ impl Host for Commands<'_, '_> {
             return None;
         }
         let (name, arguments) = words.split_first()?;
+        if let Err(refusal) = self.eval.permit.check(name, arguments) {
+            return Some(Reply::Error(self.refusal.insert(refusal).clone()));
+        }
         let reply = match (find(name), arguments) {
             (Some(spec), _) if spec.accepts(arguments.len()) => {
                 return self.on_keys(spec, arguments);

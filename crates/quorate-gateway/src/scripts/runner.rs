@@ -175,7 +175,7 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         ("return string.find(string.rep('x', 2e3), string.rep('x', 1e3), 1, true)", false),
     ] {
         let form = super::Form { by_digest: false, is_read_only: false };
-        let eval = scripts.parse(form, &[source.into(), "0".into()]).unwrap();
+        let eval = scripts.parse(form, &[source.into(), "0".into()], Default::default()).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
         let scope = Scope {
             transaction,

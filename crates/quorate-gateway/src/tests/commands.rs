@@ -1,5 +1,5 @@
 use super::Gateway;
-use crate::security::Password;
+use crate::users::Users;
 
 /// Checks each exchange, in order, on one connection.
 async fn check(gateway: &Gateway, exchanges: &[(&str, &str)]) {
@@ -156,7 +156,7 @@ async fn a_peer_that_asks_for_fewer_replies_is_told_and_closed() {
 
 #[tokio::test(start_paused = true)]
 async fn the_password_guards_every_command() {
-    let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
+    let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let no_auth = "-NOAUTH Authentication required.|";
     let wrong = "-WRONGPASS invalid username-password pair or user is disabled.|";
     let exchanges = [

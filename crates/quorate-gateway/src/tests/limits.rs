@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use super::{Fate, Gateway, each, request};
 use crate::budget::Budget;
 use crate::limits::{CONNECTION_BYTES, MAX_DEPTH, PATIENCE};
-use crate::security::Password;
+use crate::users::Users;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -161,7 +161,7 @@ async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_command_before_the_password_is_not_waited_for() {
-    let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
+    let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let mut peer = gateway.connect();
     assert_eq!(peer.ask("*100").await, "-ERR Protocol error: unauthenticated multibulk length|");
     peer.closed().await.unwrap();
@@ -170,7 +170,7 @@ async fn a_long_command_before_the_password_is_not_waited_for() {
 
 #[tokio::test(start_paused = true)]
 async fn only_an_idle_peer_that_has_logged_in_may_stay_silent() {
-    let gateway = Gateway::with(|shared| shared.password = Some(Password::new("secret")));
+    let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let [mut idle, mut halfway, mut anonymous] = [(); 3].map(|()| gateway.connect());
     idle.ask("AUTH secret").await;
     halfway.ask("AUTH secret|*2").await;

@@ -1,10 +1,10 @@
 //! Wrong passwords are limited for each address, whatever connections they come on.
 
 use super::Gateway;
-use crate::security::Password;
+use crate::users::Users;
 
 fn gateway(password: &str) -> Gateway {
-    Gateway::with(|shared| shared.password = Some(Password::new(password)))
+    Gateway::with(|shared| shared.users = Users::sole(Some(password)))
 }
 
 /// Sends `login` with each of the passwords at once, and gives the first words of the replies.

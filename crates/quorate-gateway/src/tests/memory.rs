@@ -13,6 +13,7 @@ use crate::guesses::Source;
 use crate::limits::DEFAULT_TIMEOUT;
 use crate::order::{Caller, Judge};
 use crate::session::Session;
+use crate::users::Users;
 
 /// Gives the session each line's words as slices of one buffer, and returns that.
 fn interpret(session: &mut Session, line: &str) -> Bytes {
@@ -24,7 +25,7 @@ fn interpret(session: &mut Session, line: &str) -> Bytes {
 
 #[test]
 fn a_queued_command_keeps_no_input_in_memory() {
-    let mut session = Session::new(0, Source::LOCAL, None, Default::default());
+    let mut session = Session::new(0, Source::LOCAL, Users::sole(None), Default::default());
     for line in ["MULTI", "ECHO x", "SET k v IFEQ old", "MSET a 1 b 2", "MGET c d"] {
         assert!(interpret(&mut session, line).is_unique(), "{line}");
     }
@@ -32,7 +33,7 @@ fn a_queued_command_keeps_no_input_in_memory() {
 
 #[test]
 fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing() {
-    let mut session = Session::new(0, Source::LOCAL, None, Default::default());
+    let mut session = Session::new(0, Source::LOCAL, Users::sole(None), Default::default());
     for line in ["MULTI"].into_iter().chain(["APPEND k y", "GET k"].repeat(100)) {
         interpret(&mut session, line);
     }

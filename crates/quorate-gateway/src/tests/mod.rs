@@ -22,6 +22,7 @@ mod remedies;
 mod stalls;
 mod transactions;
 mod turns;
+mod users;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -58,6 +59,7 @@ use crate::order::{Arrivals, Sender};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::users::Users;
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -362,7 +364,7 @@ impl Gateway {
         let mut shared = Shared {
             store: Memory::default(),
             timeout: DEFAULT_TIMEOUT,
-            password: None,
+            users: Users::sole(None),
             in_flight: Arc::default(),
             arrivals: arrivals(DEFAULT_TIMEOUT, 0),
             scripts: Arc::default(),

@@ -15,6 +15,7 @@ mod renewal;
 mod restores;
 mod stalls;
 mod stopping;
+mod users;
 mod watches;
 
 use std::fs;
