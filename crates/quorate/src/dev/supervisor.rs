@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Map, NodeId, Phase};
+use quorate_protocol::status::Status;
 
 use super::change::Request;
 use super::children::Children;
@@ -90,8 +91,7 @@ impl<H: Hooks> Cluster<H> {
             let status = |id: &NodeId| answers.get(id).and_then(|answer| answer.as_ref().ok());
             nodes.retain(|id| {
                 self.children.is_running(&self.nodes[id].name)
-                    && status(id)
-                        .is_none_or(|status| status.standing.condition != Condition::Voting)
+                    && !status(id).is_some_and(|status| self.is_ready(status))
             });
             for &index in &gateways {
                 let name = gateway_name(index);
@@ -111,6 +111,14 @@ impl<H: Hooks> Cluster<H> {
         }
         self.publish()?;
         Ok(true)
+    }
+
+    /// A new replica votes before it has heard from its peers, and takes no write until then. A resumed
+    /// one may stay behind until a writer comes, so that is not waited for.
+    fn is_ready(&self, status: &Status) -> bool {
+        let is_healthy =
+            !status.standing.behind && status.reached_by as usize >= self.map.quorum() - 1;
+        status.standing.condition == Condition::Voting && (is_healthy || !self.site.is_new)
     }
 
     /// Notices processes that have ended, and plays its part in changes. Call it several times a
