@@ -39,7 +39,7 @@ groups:
       - alert: QuorateReplicaBehind
         expr: quorate_replica_behind == 1
         for: 30m
-        labels: {severity: warning}
+        labels: {severity: warning, seen_by: replica}
         annotations:
           summary: "{{ $labels.instance }} is not catching up"
       - alert: QuorateWatermarkStuck
@@ -72,11 +72,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage in its store"
       - alert: QuorateSlowDisk
-        expr: histogram_quantile(0.99, rate(quorate_replica_commit_seconds_bucket[5m])) > 0.1
+        # The threshold must be a bucket's edge. Those double from 0.125 ms.
+        expr: histogram_quantile(0.99, rate(quorate_replica_commit_seconds_bucket[5m])) > 0.128
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Commits on {{ $labels.instance }} take over 100 ms"
+          summary: "Commits on {{ $labels.instance }} take over 128 ms"
       - alert: QuorateDiskStalled
         # A commit that never ends adds nothing to the histogram above.
         expr: quorate_replica_commit_age_seconds >= 5
@@ -148,7 +149,7 @@ groups:
         # The cause is the replica's word, and a liar could change it, so it is not a label of the alert.
         expr: max by (replica) (quorate_gateway_replica_behind) > 0
         for: 30m
-        labels: {severity: warning}
+        labels: {severity: warning, seen_by: gateway}
         annotations:
           summary: "{{ $labels.replica }} lags on {{ $value }} tested keys; `quorate status` shows the cause"
       - alert: QuorateCredentialExpires

@@ -153,6 +153,10 @@ def check(site: Site) -> None:
     rules = (DEPLOY / "alerts.yml").read_text()
     metrics = sorted(set(re.findall(r"quorate_\w+", rules)))
     wait_until("every metric in the rules exists", lambda: site.without_data(metrics))
+    # Between two edges, a quantile is only a guess.
+    for buckets, threshold in re.findall(r"histogram_quantile.*?(\w+_bucket).* > (\S+)", rules):
+        if not site.query(f'{buckets}{{le="{threshold}"}}'):
+            sys.exit(f"{threshold} is no edge of {buckets}")
     panels = json.loads((DEPLOY / "dashboard.json").read_text())["panels"]
     queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
     wait_until(
@@ -175,6 +179,9 @@ def check(site: Site) -> None:
 
 
 def main() -> None:
+    subprocess.run(
+        ["promtool", "check", "rules", "--lint-fatal", DEPLOY / "alerts.yml"], check=True
+    )
     subprocess.run(["promtool", "test", "rules", DEPLOY / "alerts.test.yml"], check=True)
     with tempfile.TemporaryDirectory() as root, ExitStack() as stack:
         try:
