@@ -78,9 +78,9 @@ pub(crate) struct Tls {
 
 impl Tls {
     fn load(chain: &Path, key: &Path) -> anyhow::Result<Self> {
-        let (acceptor, leaf) = acceptor(chain, key)?;
+        let (acceptor, certificates) = acceptor(chain, key)?;
         // There is no older one to serve, and callers that pin it still connect.
-        if let Err(cause) = check_dates(&leaf) {
+        if let Err(cause) = check_dates(&certificates) {
             tracing::error!(%cause, "callers that check the TLS certificate will refuse it");
         }
         Ok(Self { chain: chain.into(), key: key.into(), acceptor: acceptor.into() })
@@ -88,8 +88,8 @@ impl Tls {
 
     /// Reads the files again. After an error, the old certificate stays.
     pub(crate) fn reload(&self) -> anyhow::Result<()> {
-        let (acceptor, leaf) = acceptor(&self.chain, &self.key)?;
-        check_dates(&leaf).with_context(|| self.chain.display().to_string())?;
+        let (acceptor, certificates) = acceptor(&self.chain, &self.key)?;
+        check_dates(&certificates).with_context(|| self.chain.display().to_string())?;
         *self.acceptor.lock().expect("never poisoned") = acceptor;
         Ok(())
     }
@@ -99,28 +99,31 @@ impl Tls {
     }
 }
 
-/// Fails if `certificate` shows that it is not valid now.
-fn check_dates(certificate: &CertificateDer) -> anyhow::Result<()> {
-    // Rustls has accepted it, and this parser refuses some private extensions that callers pass over.
-    let Ok(certificate) = CertificateInner::<Raw>::from_der(certificate) else { return Ok(()) };
-    let (validity, now) = (certificate.tbs_certificate().validity(), SystemTime::now());
-    let (first, last) = (validity.not_before, validity.not_after);
-    ensure!(first.to_system_time() <= now, "the certificate is not valid before {first}");
-    ensure!(now <= last.to_system_time(), "the certificate expired at {last}");
+/// Fails if a certificate of the chain shows that it is not valid now.
+fn check_dates(chain: &[CertificateDer]) -> anyhow::Result<()> {
+    for (certificate, number) in chain.iter().zip(1..) {
+        // This parser refuses some private extensions that callers pass over.
+        let Ok(certificate) = CertificateInner::<Raw>::from_der(certificate) else { continue };
+        let (validity, now) = (certificate.tbs_certificate().validity(), SystemTime::now());
+        let (first, last) = (validity.not_before, validity.not_after);
+        let name = format!("certificate {number} of the chain");
+        ensure!(first.to_system_time() <= now, "{name} is not valid before {first}");
+        ensure!(now <= last.to_system_time(), "{name} expired at {last}");
+    }
     Ok(())
 }
 
-/// Also returns the gateway's own certificate, which is the first of its chain.
+/// Also returns the chain.
 fn acceptor(
     chain_path: &Path,
     key_path: &Path,
-) -> anyhow::Result<(TlsAcceptor, CertificateDer<'static>)> {
+) -> anyhow::Result<(TlsAcceptor, Vec<CertificateDer<'static>>)> {
     let no_chain = || format!("{}: expected certificates in PEM", chain_path.display());
     let chain: Vec<CertificateDer> =
         CertificateDer::pem_slice_iter(quorate_files::read_text(chain_path)?.as_bytes())
             .collect::<Result<_, _>>()
             .with_context(no_chain)?;
-    let leaf = chain.first().with_context(no_chain)?.clone();
+    ensure!(!chain.is_empty(), no_chain());
     let key_text = quorate_files::read_text(key_path)?;
     ensure!(
         !["BEGIN ENCRYPTED PRIVATE KEY", "Proc-Type: 4,ENCRYPTED"]
@@ -138,12 +141,12 @@ fn acceptor(
     let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, key)
+        .with_single_cert(chain.clone(), key)
         .map_err(explain)
         .with_context(|| {
             format!("can't serve TLS with {} and {}", chain_path.display(), key_path.display())
         })?;
-    Ok((Arc::new(config).into(), leaf))
+    Ok((Arc::new(config).into(), chain))
 }
 
 /// Rustls words this fault as one of a peer's certificate, and gives it no variant of its own.
