@@ -11,7 +11,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | Replicas repair and merge by passes, up to a watermark | [passes](passes.md), [replica-and-passes](replica-and-passes.md), [dropping-dead-keys](dropping-dead-keys.md), [pipelined-sessions](pipelined-sessions.md) |
 | A revocation, rotation or restore begins an era | [eras](eras.md), [credential-bounds](credential-bounds.md) |
 | A transaction takes three rounds, and runs in its client | [commits](commits.md), [composite-operations](composite-operations.md) |
-| A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [what-a-client-keeps](what-a-client-keeps.md) |
+| A read compares fingerprints, and takes each value from one member | [read-rule](read-rule.md), [fingerprint-width](fingerprint-width.md), [listing](listing.md), [listing-by-slot](listing-by-slot.md), [what-a-client-keeps](what-a-client-keeps.md) |
 | One Ed25519 signature covers a batch, and clients encrypt names and values | [certificates](certificates.md), [sealing](sealing.md) |
 | Deadlines need no trusted clock | [expiry](expiry.md) |
 | The operator signs one map, and clients talk to each group directly | [placement](placement.md), [routing](routing.md), [many-groups](many-groups.md), [dialling](dialling.md), [copies-of-a-server](copies-of-a-server.md) |

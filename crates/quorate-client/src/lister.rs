@@ -1,9 +1,8 @@
-//! Lists one group's ids for a scan, on a thread and sessions of its own, so that long lists and
-//! temporary files don't delay the client's other operations.
+//! Lists one group's ids for a scan, a few slots at a time, so that the first come at once. It has a thread and
+//! sessions of its own, so that long lists don't delay the client's other operations.
 
 use std::io;
 use std::path::PathBuf;
-use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::time::Duration;
 
 use futures_channel::mpsc::{self, Receiver, Sender};
@@ -12,9 +11,9 @@ use quorate_engine::client::Operation;
 use quorate_engine::composite::{Listed, Runtime};
 use quorate_engine::listing::{Census, Ending, Listing, Pass, Witnesses};
 use quorate_net::{Endpoint, Event};
-use quorate_protocol::map::{Map, SLOTS};
+use quorate_protocol::map::{Map, SLOTS, SlotSet};
 use quorate_protocol::record::Id;
-use quorate_protocol::time::Now;
+use quorate_protocol::time::{Micros, Now};
 
 use crate::Client;
 use crate::client::Direct;
@@ -23,11 +22,8 @@ use crate::error::Reason;
 use crate::roll::Roll;
 
 const TICK: Duration = Duration::from_millis(2);
-/// How many ids go to the scan at a time.
-const CHUNK: usize = 4096;
-const PAGES_WAITING: usize = 8;
-
-type Page = (Witnesses, Vec<Id>);
+/// About how many ids it lists at a time, unless one slot has more.
+const RANGE: usize = 1 << 16;
 
 pub(crate) struct Lister {
     pub(crate) client: Client,
@@ -35,6 +31,14 @@ pub(crate) struct Lister {
     pub(crate) pass: Pass,
     pub(crate) max_ids: usize,
     pub(crate) temp_dir: PathBuf,
+}
+
+/// A listing, and its sessions with one group.
+struct Sessions {
+    listing: Listing,
+    endpoint: Endpoint,
+    /// It stands still while the scan is behind.
+    now: Micros,
 }
 
 /// Waits for room. Fails if the scan has been dropped.
@@ -60,91 +64,93 @@ impl Lister {
     }
 
     fn run(mut self, scan: &mut Sender<Listed>) -> Result<(), Reason> {
-        // Only a newer map makes it go round again.
-        loop {
-            let (ending, roll) = self.gather(scan)?;
-            match ending {
-                Ending::Listed(census) => return self.hand_over(roll, &census, scan),
-                Ending::Moved(map) => self.map = map,
-                Ending::Failed(cause) => return Err(Reason::Protocol(cause)),
-            }
+        let mut covered = SlotSet::from_fn(|_| false);
+        // Ids must keep rising, so under a newer map it goes on with the group of the next slot.
+        while let Some(newer) = self.list_group(&mut covered, scan)? {
+            self.map = newer;
         }
+        Ok(())
     }
 
-    /// Another thread keeps the roll: replicas drop a session that is left unread for the seconds
-    /// that a merge of its files can take.
-    fn gather(&self, scan: &Sender<Listed>) -> Result<(Ending, Roll<Witnesses>), Reason> {
-        let (clerk, inbox) = sync_channel::<Page>(PAGES_WAITING);
-        let mut roll = Roll::new(self.max_ids, self.temp_dir.clone());
-        let keeper = std::thread::Builder::new().name("quorate-roll".into()).spawn(move || {
-            let mentions = |(witness, ids): Page| ids.into_iter().map(move |id| (id, witness));
-            roll.add(inbox.into_iter().flat_map(mentions)).map(|()| roll)
-        })?;
-        let ending = self.listen(clerk, scan);
-        let roll = keeper.join().map_err(|_| Reason::Stopped)??;
-        Ok((ending?, roll))
-    }
-
-    fn listen(&self, clerk: SyncSender<Page>, scan: &Sender<Listed>) -> Result<Ending, Reason> {
-        let mut listing = Listing::new(0, self.map.clone(), self.pass.clone());
+    /// Lists the wanted slots of one group, and adds them to `covered`. It stops at a newer map.
+    fn list_group(
+        &mut self,
+        covered: &mut SlotSet,
+        scan: &mut Sender<Listed>,
+    ) -> Result<Option<Map>, Reason> {
+        let listing = Listing::new(0, self.map.clone(), self.pass.clone());
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         listing.members().for_each(|node| endpoint.connect(node, &self.map.nodes[&node]));
-        let (mut requests, mut pages, mut now) = (Vec::new(), Vec::new(), 0);
         // A call to the group has the client learn a newer map, from other groups if this one is gone.
         let call = Direct(&self.client).start(first_id(self.pass.first), Operation::Peek.into());
+        let (all, mut call) = (listing.slots().clone(), Some(call));
+        let (mut sessions, mut left, mut ids) =
+            (Sessions { listing, endpoint, now: 0 }, all.clone(), 0);
+        while let Some(first) = left.first() {
+            self.pass.first = first.into();
+            let count = (all.count() - left.count()) * RANGE / (ids + 1);
+            sessions.listing.turn_to(sessions.now, left.lowest(count.max(1)));
+            let mut roll = Roll::new(self.max_ids, self.temp_dir.clone());
+            let census = match self.gather(&mut sessions, &mut roll, scan)? {
+                Ending::Listed(census) => census,
+                Ending::Moved(map) => return Ok(Some(map)),
+                Ending::Failed(cause) => return Err(Reason::Protocol(cause)),
+            };
+            // It takes room that the scan's own gets need.
+            _ = call.take().map(|call| call.wait());
+            (left, *covered) = (left.without(&census.slots), covered.union(&census.slots));
+            ids += sessions.listing.attested() as usize;
+            send(scan, Listed::Slots(Box::new(covered.clone())))?;
+            hand_over(roll, &census, scan)?;
+        }
+        Ok(None)
+    }
+
+    fn gather(
+        &self,
+        Sessions { listing, endpoint, now }: &mut Sessions,
+        roll: &mut Roll<Witnesses>,
+        scan: &Sender<Listed>,
+    ) -> Result<Ending, Reason> {
+        let (mut requests, mut pages) = (Vec::new(), Vec::new());
         while !scan.is_closed() {
             let newest = self.client.map();
             if newest.epoch() > self.map.epoch() {
                 return Ok(Ending::Moved(newest));
             }
-            let began = Now::read().steady;
-            while let Some(page) = pages.pop() {
-                match clerk.try_send(page) {
-                    Ok(()) => {}
-                    Err(TrySendError::Full(page)) => {
-                        pages.push(page);
-                        break;
-                    }
-                    Err(TrySendError::Disconnected(_)) => return Err(Reason::Stopped),
-                }
-            }
-            // While the roll is behind, nothing is asked, and the listing's clock stands still.
-            let is_behind = !pages.is_empty();
-            if !is_behind && let Some(ending) = listing.poll(now, &mut requests) {
-                if matches!(ending, Ending::Listed(_)) {
-                    // It takes room that the scan's own gets need.
-                    _ = call.wait();
-                }
-                return Ok(ending);
-            }
+            let (began, ending) = (Now::read().steady, listing.poll(*now, &mut requests));
             requests.drain(..).for_each(|(node, request)| endpoint.send(node, &request));
             endpoint.flush();
+            if let Some(ending) = ending {
+                return Ok(ending);
+            }
             endpoint.poll(Some(TICK), |event| match event {
-                Event::Receiving(node) => listing.receiving(now, node),
-                event => pages.extend(client_event(event).and_then(|it| listing.handle(now, it))),
+                Event::Receiving(node) => listing.receiving(*now, node),
+                event => pages.extend(client_event(event).and_then(|it| listing.handle(*now, it))),
             })?;
-            now += if is_behind { 0 } else { Now::read().steady - began };
+            *now += Now::read().steady - began;
+            for (witness, ids) in pages.drain(..) {
+                roll.add(ids.into_iter().map(|id| (id, witness)))?;
+            }
         }
         Err(Reason::Stopped)
     }
+}
 
-    fn hand_over(
-        &self,
-        roll: Roll<Witnesses>,
-        census: &Census,
-        scan: &mut Sender<Listed>,
-    ) -> Result<(), Reason> {
-        send(scan, Listed::Slots(Box::new(census.slots.clone())))?;
-        let mut ids = Vec::new();
-        for mention in roll.finish()? {
-            let (id, witnesses) = mention?;
-            if census.includes(witnesses) {
-                ids.push(id);
-            }
-            if ids.len() == CHUNK {
-                send(scan, Listed::Ids(std::mem::take(&mut ids)))?;
-            }
+fn hand_over(
+    roll: Roll<Witnesses>,
+    census: &Census,
+    scan: &mut Sender<Listed>,
+) -> Result<(), Reason> {
+    let mut ids = Vec::new();
+    for mention in roll.finish()? {
+        let (id, witnesses) = mention?;
+        if census.includes(witnesses) {
+            ids.push(id);
         }
-        send(scan, Listed::Ids(ids))
+        if ids.len() == 2 * RANGE {
+            send(scan, Listed::Ids(std::mem::take(&mut ids)))?;
+        }
     }
+    send(scan, Listed::Ids(ids))
 }

@@ -146,8 +146,8 @@ impl Scan {
         Self(composite::Scan::new(&client.map(), position, (purpose, room), worker))
     }
 
-    /// Sets how many ids it keeps in memory, 900,000 by default, at 40 to 70 bytes each. The rest go
-    /// to unnamed files in [`Scan::temp_dir`].
+    /// Sets how many ids it keeps in memory, 900,000 by default, at 40 to 70 bytes each. It lists a few
+    /// slots at a time, so only a slot that has more needs unnamed files in [`Scan::temp_dir`].
     pub fn max_ids(mut self, max_ids: usize) -> Self {
         self.0.runtimes().for_each(|worker| worker.max_ids = max_ids);
         self

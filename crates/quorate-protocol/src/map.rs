@@ -83,6 +83,12 @@ impl SlotSet {
         Some(64 * index + word.trailing_zeros() as u16)
     }
 
+    /// Its lowest members, of which it takes `count` at most.
+    pub fn lowest(&self, count: usize) -> Self {
+        let end = (0..SLOTS).filter(|slot| self.contains(*slot)).nth(count).unwrap_or(SLOTS);
+        Self::from_fn(|slot| slot < end && self.contains(slot))
+    }
+
     /// The slots in either set.
     pub fn union(&self, other: &Self) -> Self {
         Self(Box::new(std::array::from_fn(|word| self.0[word] | other.0[word])))

@@ -9,7 +9,8 @@ use std::task::Poll;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use self::writes::{Update, WriteStore};
+use self::writes::{Listing, Update, WriteStore};
+use crate::formats::ballot::Ballot;
 use crate::formats::batch::SignedWrite;
 use crate::formats::write::{Header, Write};
 use crate::map::SlotSet;
@@ -147,6 +148,16 @@ pub trait Storage: WriteStore {
     /// Like [`WriteStore::try_write`], but without the proof, which may lie in another page of the disk.
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         Ok(self.try_write(key)?.map(|found| found.map(|signed| signed.write)))
+    }
+
+    /// Like [`WriteStore::try_entries`] for every top of a namespace, but it may leave out those of other slots.
+    fn try_slots(
+        &self,
+        (namespace, _): (Namespace, &SlotSet),
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
+        self.try_entries(&[(namespace, Ballot::ZERO)].into(), from, limit)
     }
 
     /// The feed's end. Positions only grow, and survive restarts.

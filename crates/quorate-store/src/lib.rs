@@ -20,6 +20,7 @@ use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::bounds::State;
 use quorate_protocol::formats::write::Write;
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Commit, Damaged, Position, Space, Storage, Usage};
@@ -236,6 +237,15 @@ impl Storage for Reader {
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         self.watch(self.source.try_value(key))
+    }
+
+    fn try_slots(
+        &self,
+        wanted: (Namespace, &SlotSet),
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
+        self.watch(self.source.try_slots(wanted, from, limit.max(1)))
     }
 
     fn feed_end(&self) -> Position {

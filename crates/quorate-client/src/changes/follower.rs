@@ -1,6 +1,6 @@
 //! The thread of a stream of changes. It gives every key once, and then what the groups' trackers name.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_channel::mpsc::Sender;
 use futures_util::StreamExt;
@@ -19,7 +19,7 @@ use super::ceilings::Ceilings;
 use super::gets::{BATCH, Gets};
 use super::group::Group;
 use super::suspects::Suspects;
-use super::{ChangesError, Cursor, Event, Item, Spooled};
+use super::{ChangesError, Cursor, Event, Item, Scanned, Spooled};
 use crate::client::Direct;
 use crate::driver::client_event;
 use crate::lister::first_id;
@@ -27,6 +27,10 @@ use crate::spooled::{Head, Whole};
 use crate::{Client, Error, ErrorKind, Reason};
 
 const TICK: Duration = Duration::from_millis(5);
+/// A scan's turn lasts this long, or this many times as long as the changes took before it.
+const LEAST_TURN: Duration = Duration::from_secs(10);
+const SCAN_SHARE: u32 = 4;
+const CURSOR_INTERVAL: Duration = Duration::from_micros(REVIEW_INTERVAL);
 
 type Outlet = Sender<Vec<Item>>;
 
@@ -57,22 +61,45 @@ fn delay(error: Error) -> Result<Item, ChangesError> {
 
 /// Scans the namespace, unless that has been done. The cursor is found first, so that the scan sees every
 /// write below it. It is given first too, so that a stream which resumes has the deletes of the keys so far.
+///
+/// The scan takes turns with the changes, which keeps the cursor within the grace. Each turn begins its own gets,
+/// so no key goes backward.
 fn begin(
     client: &Client,
     cursor: Option<Cursor>,
     outlet: &mut Outlet,
 ) -> Result<Cursor, ChangesError> {
-    let cursor = match cursor {
+    let mut cursor = match cursor {
         Some(it) if it.subject != (client.map().cluster, client.namespace()) => {
             return Err(ChangesError::Foreign);
         }
-        Some(it) if it.has_scanned => return Ok(it),
         Some(it) => it,
-        None => follow(client, guess_cursor(client)?, outlet, Goal::Cursor)?,
+        None => {
+            let cursor = follow(client, guess_cursor(client)?, outlet, Goal::Cursor)?;
+            send(outlet, vec![Ok(Spooled::Other(Event::Cursor(cursor.clone())))])?;
+            scan(client, cursor, outlet, LEAST_TURN)?
+        }
     };
-    send(outlet, vec![Ok(Spooled::Other(Event::Cursor(cursor.clone())))])?;
-    let mut entries = client.scan().heads_only().ready_chunks(BATCH / 16);
-    while let Some(entries) = block_on(entries.next()) {
+    while cursor.scan != Scanned::All {
+        let began = Instant::now();
+        cursor = follow(client, cursor, outlet, Goal::Turn)?;
+        cursor = scan(client, cursor, outlet, LEAST_TURN.max(began.elapsed() * SCAN_SHARE))?;
+    }
+    Ok(cursor)
+}
+
+/// Goes on with the cursor's scan for a `turn`, and gives a cursor now and then.
+fn scan(
+    client: &Client,
+    mut cursor: Cursor,
+    outlet: &mut Outlet,
+    turn: Duration,
+) -> Result<Cursor, ChangesError> {
+    let position =
+        if let Scanned::Until(it) = &cursor.scan { it.clone() } else { Default::default() };
+    let mut scan = client.scan_from(position).heads_only().ready_chunks(BATCH / 16);
+    let (began, mut given) = (Instant::now(), Instant::now());
+    while let Some(entries) = block_on(scan.next()) {
         let (mut chunk, mut heads) = (Vec::new(), Vec::new());
         for entry in entries {
             match entry.map(Whole::of) {
@@ -83,8 +110,15 @@ fn begin(
         }
         send(outlet, chunk)?;
         give_lists(client, heads, outlet)?;
+        if given.elapsed() >= CURSOR_INTERVAL {
+            (cursor.scan, given) = (Scanned::Until(scan.get_ref().position()), Instant::now());
+            send(outlet, vec![Ok(Spooled::Other(Event::Cursor(cursor.clone())))])?;
+            if began.elapsed() >= turn {
+                return Ok(cursor);
+            }
+        }
     }
-    Ok(Cursor { has_scanned: true, ..cursor })
+    Ok(Cursor { scan: Scanned::All, ..cursor })
 }
 
 /// A scan can't get past a key, so it fails unless that may be read the next time.
@@ -132,7 +166,7 @@ fn guess_cursor(client: &Client) -> Result<Cursor, ChangesError> {
         subject: (map.cluster, client.namespace()),
         recovered,
         ballots,
-        has_scanned: false,
+        scan: Scanned::Nothing,
     })
 }
 
@@ -140,6 +174,8 @@ fn guess_cursor(client: &Client) -> Result<Cursor, ChangesError> {
 enum Goal {
     /// It gives no event, and ends once members have vouched for its cursor.
     Cursor,
+    /// It ends once it has caught up, and does not say so, since a scan has yet to end.
+    Turn,
     Stream,
 }
 
@@ -155,6 +191,9 @@ fn follow(
         Follower { client, outlet, goal, cursor, unsent, given_cursor, has_caught_up };
     while let Some(newer) = follower.follow_map(&map)? {
         map = newer;
+    }
+    if goal == Goal::Turn {
+        send(follower.outlet, follower.unsent)?;
     }
     Ok(follower.cursor)
 }
@@ -181,7 +220,7 @@ impl Follower<'_> {
         let mut endpoint = Endpoint::new(&self.client.access().key)?;
         groups.iter().flat_map(Group::members).for_each(|it| endpoint.connect(it, &map.nodes[&it]));
         let mut ceilings = Ceilings::new(map, self.client.namespace());
-        let mut suspects = Suspects::new(self.goal == Goal::Stream);
+        let mut suspects = Suspects::new(self.goal != Goal::Cursor);
         while !self.outlet.is_closed() {
             let now = Now::read().steady;
             if next_review <= now {
@@ -191,7 +230,9 @@ impl Follower<'_> {
                 let had_caught_up = self.has_caught_up;
                 self.review(now, &mut groups, &mut ceilings, &suspects)?;
                 ceilings.pass_on(Now::read(), &mut endpoint, self.has_caught_up && !had_caught_up);
-                if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor) {
+                if self.goal == Goal::Cursor && groups.iter().all(Group::has_a_cursor)
+                    || self.goal == Goal::Turn && self.has_caught_up
+                {
                     return Ok(None);
                 } else if self.client.map().epoch() > map.epoch() {
                     return Ok(Some(self.client.map()));
@@ -267,12 +308,14 @@ impl Follower<'_> {
             self.unsent.push(Ok(Spooled::Other(Event::Cursor(cursor))));
         }
         self.has_caught_up |= catches_up;
-        self.unsent.extend(catches_up.then_some(Ok(Spooled::Other(Event::CaughtUp))));
+        if catches_up && self.goal == Goal::Stream {
+            self.unsent.push(Ok(Spooled::Other(Event::CaughtUp)));
+        }
         Ok(())
     }
 
     fn pass_on(&mut self) {
-        self.unsent.retain(|item| self.goal == Goal::Stream || item.is_err());
+        self.unsent.retain(|item| self.goal != Goal::Cursor || item.is_err());
         if !self.unsent.is_empty()
             && let Err(refused) = self.outlet.try_send(std::mem::take(&mut self.unsent))
         {

@@ -18,7 +18,7 @@ use quorate_protocol::formats::ballot::{Ballot, Era};
 use quorate_protocol::map::SlotSet;
 
 use crate::spooled::Whole;
-use crate::{Client, Entry, Error, Namespace};
+use crate::{Client, Entry, Error, Namespace, ScanPosition};
 
 /// What a stream of changes gives.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,8 +41,15 @@ pub struct Cursor {
     /// The era of the last restore or salvage.
     recovered: Option<Era>,
     ballots: Vec<(SlotSet, Ballot)>,
-    /// Whether the stream has given every key once.
-    has_scanned: bool,
+    scan: Scanned,
+}
+
+/// How far a stream has come with giving every key once. Cursors before 0.5.0 have only the first two.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Scanned {
+    Nothing,
+    All,
+    Until(ScanPosition),
 }
 
 /// Why a stream gives no event.

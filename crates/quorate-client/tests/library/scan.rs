@@ -6,11 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt};
+use quorate_client::changes::{self, Cursor};
 use quorate_client::keys::{Owner, Role};
 use quorate_client::rotation::Rotator;
 use quorate_client::{Cause, Client, Error, Options, Reason, Scan, ScanPosition};
 use quorate_member::{Event, Machine, Output};
-use quorate_protocol::map::Map;
+use quorate_protocol::map::{Map, SLOTS, slot};
 use quorate_protocol::placement;
 use quorate_protocol::record::{Fingerprint, Id};
 use quorate_protocol::time::Now;
@@ -124,6 +125,100 @@ fn a_liar_that_the_quorum_needs_adds_no_key_and_no_endless_wait() {
     assert!(matches!(error, Error::NotApplied(Reason::Protocol(Cause::Unavailable { .. }))));
     assert!(error.to_string().contains("server-0"), "{error}");
     assert_eq!(scan.position(), ScanPosition::default());
+}
+
+/// A replica that answers no list of the last slot, while it is told to.
+struct Unlisted(Arc<AtomicBool>, Vec<Event>);
+
+impl Meddler for Unlisted {
+    fn handle(&mut self, replica: &mut Replica, now: Now, event: Event) {
+        match &event {
+            Event::Request(_, Request::List { slots, .. }) if slots.contains(SLOTS - 1) => {
+                self.1.push(event);
+            }
+            _ => replica.handle(now, event),
+        }
+    }
+
+    fn poll(&mut self, replica: &mut Replica, now: Now, outputs: &mut Vec<Output>) {
+        if !self.0.load(Relaxed) {
+            self.1.drain(..).for_each(|event| replica.handle(now, event));
+        }
+        replica.poll(now, outputs);
+    }
+}
+
+#[test]
+fn a_scan_gives_its_first_slots_before_it_has_listed_the_last() {
+    let (mut cluster, is_stuck) = (TestCluster::start(1), Arc::new(AtomicBool::new(true)));
+    let client = cluster.client();
+    let mut contents = fill(&client, 1000);
+    // These make the namespace look large.
+    for name in (0..).map(|n: u32| n.to_string()).filter(|it| slot(&client.id(it)) == 0).take(60) {
+        client.put(&name, "").wait().unwrap();
+        contents.insert(name.into(), Vec::new());
+    }
+    cluster.servers[0].start(|replica| Meddled(replica, Liar(HIDE)));
+    for server in &mut cluster.servers[1..] {
+        let is_stuck = is_stuck.clone();
+        server.start(move |replica| Meddled(replica, Unlisted(is_stuck.clone(), Vec::new())));
+    }
+    cluster.wait_until_voting();
+    let (mut scan, mut found) = (client.scan(), Contents::new());
+    assert_eq!(take(&mut scan, 160, &mut found), 160);
+    is_stuck.store(false, Relaxed);
+    take(&mut scan, usize::MAX, &mut found);
+    assert!(found == contents);
+}
+
+/// Applies a stream's events to `copy` until it has caught up, or gives a cursor after `most` keys. Returns the last
+/// cursor, and how many keys came.
+fn follow(
+    client: &Client,
+    mut cursor: Option<Cursor>,
+    most: usize,
+    copy: &mut Contents,
+) -> (Option<Cursor>, usize) {
+    let (mut stream, mut count) = (client.changes(cursor.clone()), 0);
+    loop {
+        match stream.wait_next().unwrap().unwrap() {
+            changes::Event::Written(entry) => {
+                copy.insert(entry.name, entry.value);
+                count += 1;
+                if count == most / 2 {
+                    // A cursor is due by the time that it goes on.
+                    std::thread::sleep(Duration::from_secs(1));
+                }
+            }
+            changes::Event::Deleted(name) => _ = copy.remove(&name),
+            changes::Event::Cursor(next) if count >= most / 2 => return (Some(next), count),
+            changes::Event::Cursor(next) => cursor = Some(next),
+            changes::Event::CaughtUp => return (cursor, count),
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_is_stopped_in_its_first_reading_goes_on_from_there() {
+    const KEYS: usize = 6000;
+    let cluster = TestCluster::start(2);
+    let (client, began) = (cluster.client(), Instant::now());
+    let (mut contents, mut copy) = (fill(&client, KEYS), Contents::new());
+    // A stream repeats the writes that the watermark has yet to pass.
+    while follow(&client, None, usize::MAX, &mut Contents::new()).1 > KEYS {
+        assert!(began.elapsed() < 4 * PATIENCE);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let (cursor, first) = follow(&client, None, KEYS / 2, &mut copy);
+    assert!(first < KEYS, "no cursor came among the keys");
+    let given = Vec::from_iter(copy.keys().take(2).cloned());
+    client.delete(&given[0]).wait().and(client.put(&given[1], "new").wait()).unwrap();
+    contents.remove(&given[0]);
+    contents.insert(given[1].clone(), "new".into());
+
+    let stored = borsh::to_vec(&cursor).unwrap();
+    let (_, rest) = follow(&client, borsh::from_slice(&stored).unwrap(), usize::MAX, &mut copy);
+    assert!(copy == contents && first + rest < KEYS + 10, "{first} and {rest}");
 }
 
 /// A replica that leaves the prepares of one key unanswered, while it is told to.

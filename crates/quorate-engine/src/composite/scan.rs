@@ -35,7 +35,8 @@ pub struct Entry {
     pub deadline: Option<Micros>,
 }
 
-/// What a listing gives: the slots that it covers, then their ids in order, then the end.
+/// What a listing gives: its ids in order, and then the end. Before any id it names all the slots that it has
+/// come to.
 #[allow(missing_docs)]
 pub enum Listed {
     Slots(Box<SlotSet>),

@@ -4,7 +4,7 @@
 //! one that has it. An id is therefore left out only if 2f+1 finished lists lack it. What is left
 //! may still hold ids that liars made up; reading each id weeds those out.
 //!
-//! Each member's feed is read once. The driver keeps the ids, and what it must keep is bounded: no
+//! A driver may list a few slots at a time, over the same sessions. It keeps the ids, and what it must keep is bounded: no
 //! member may run far ahead of the f+1 longest lists, one of which is honest.
 
 #[cfg(test)]
@@ -107,6 +107,8 @@ struct Member {
     is_at_start: bool,
     /// Whether the last request was made before the last [`Listing::go_on`].
     is_outdated: bool,
+    /// Whether it was for the slots before the last [`Listing::turn_to`].
+    is_void: bool,
     /// Since when it has owed a page.
     heard: Micros,
     obstacle: Option<Obstacle>,
@@ -141,6 +143,7 @@ impl Member {
             state,
             is_at_start: true,
             is_outdated: false,
+            is_void: false,
             heard: now,
             obstacle,
             bounds: None,
@@ -262,6 +265,24 @@ impl Listing {
         }
     }
 
+    /// Begins a pass over other slots of the same group. A member that owes a page is asked once that has come,
+    /// so one that is silent times out only once.
+    pub fn turn_to(&mut self, now: Micros, slots: SlotSet) {
+        (self.slots, self.began, self.progressed_at) = (slots, now, now);
+        (self.quorate_at, self.last_few_at, self.attested) = (None, None, 0);
+        for member in self.members.values_mut() {
+            (member.sent, member.is_void) = (0, matches!(member.state, State::Asked(_)));
+            if !member.is_void {
+                (member.state, member.heard) = (State::Start(now), now);
+            }
+        }
+    }
+
+    /// The slots that it covers.
+    pub fn slots(&self) -> &SlotSet {
+        &self.slots
+    }
+
     /// The members whose lists are finished, as of the last [`Listing::poll`].
     pub fn finished(&self) -> Witnesses {
         self.members.values().filter(|it| it.is_finished()).fold(0, |all, it| all | it.bit)
@@ -351,6 +372,10 @@ impl Listing {
             Event::Reply(_, Reply::Listed { request, mut ids, mut fingerprints, next, more })
                 if member.state == State::Asked(request) =>
             {
+                if member.is_void {
+                    (member.state, member.heard) = (State::Start(now), now);
+                    return None;
+                }
                 if !member.is_at_start && member.may_have_dropped() {
                     member.state = State::Start(now);
                     return None;
@@ -437,7 +462,8 @@ impl Listing {
             self.last_request += 1;
             let (request, slots) = (self.last_request, self.slots.clone());
             member.is_at_start = matches!(member.state, State::Start(_));
-            (member.state, member.is_outdated) = (State::Asked(request), false);
+            (member.state, member.is_outdated, member.is_void) =
+                (State::Asked(request), false, false);
             let Self { with_fingerprints, since, .. } = *self;
             requests
                 .push((node, Request::List { request, slots, cursor, with_fingerprints, since }));

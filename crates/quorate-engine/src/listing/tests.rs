@@ -354,3 +354,15 @@ fn a_list_of_fingerprints_begins_again_once_a_delete_may_have_been_dropped_unlis
         assert_eq!(stage.asked[&stage.node(0)].1, begins_again, "{horizon} at {clock}");
     }
 }
+
+#[test]
+fn a_page_of_the_last_slots_is_no_list_of_the_next() {
+    let mut stage = Stage::new();
+    stage.listing.turn_to(0, SlotSet::from_fn(|slot| slot == 8));
+    // All four answer for the earlier slots, and one of them is then silent.
+    (0..4).for_each(|member| stage.page(member, [], false));
+    stage.page(0, [], false);
+    stage.page(1, [], false);
+    stage.page(2, [id(7, 0), id(8, 0)], false);
+    assert_eq!(stage.listed(), [id(8, 0)]);
+}

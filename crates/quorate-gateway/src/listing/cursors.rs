@@ -1,7 +1,7 @@
 //! The cursors of `SCAN`.
 //!
 //! A scan's position does not fit the 64 bits that libraries expect, so a cursor is a random number for
-//! which the gateway keeps one. The scan itself is kept too for a while, which saves listing ids again.
+//! which the gateway keeps one. The scan itself is kept too for a while, which saves opening its sessions again.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};

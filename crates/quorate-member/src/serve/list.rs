@@ -2,8 +2,8 @@
 //!
 //! All listings together get one page of the feed a millisecond, so live traffic never waits for
 //! more than a page. Namespaces take turns, so that none can crowd out another. A reply gathers
-//! several pages, so that distance does not set the pace. Pages that hold nothing of the namespace
-//! are skipped.
+//! several pages, so that distance does not set the pace. A page skips what the store knows to be of
+//! other namespaces or slots.
 
 use std::collections::BTreeSet;
 use std::task::Poll;
@@ -122,9 +122,11 @@ impl<S: Storage> Replica<S> {
         let is_own = asked.cursor.issuer == issuer && asked.cursor.position <= storage.feed_end();
         let from = if is_own { asked.cursor.position } else { 0 };
         asked.cursor = Cursor { issuer, position: from };
-        let Poll::Ready(page) =
-            storage.try_entries(&[(namespace, asked.since)].into(), from, limit)?
-        else {
+        let page = match asked.since {
+            Ballot::ZERO => storage.try_slots((namespace, &asked.slots), from, limit)?,
+            since => storage.try_entries(&[(namespace, since)].into(), from, limit)?,
+        };
+        let Poll::Ready(page) = page else {
             if asked.stall.go_on(self.now.steady) {
                 self.serving.lists.next_page = self.serving.lists.next_page.min(asked.stall.until);
             }

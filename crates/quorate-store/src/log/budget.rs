@@ -48,8 +48,9 @@ pub fn garbage_bytes(state: &State) -> u64 {
 /// The pressure from the log's budget alone, on a disk that has `free` bytes.
 pub fn pressure(state: &State, slack_percent: u32, free: u64) -> Pressure {
     let segments = state.segments.read();
-    let needed =
-        (segments.live_bytes() + summary::size(state.index.keys() as usize, Form::Record)) as f64;
+    let keys = state.index.keys() as usize;
+    let summaries = summary::size(keys, Form::Record) + (keys * super::listing::ROW) as u64;
+    let needed = (segments.live_bytes() + summaries) as f64;
     let allowed = segments.order.iter().map(|segment| segment.live_size()).sum::<u64>() as f64;
     let (allowed, used) =
         (allowed.clamp(needed, needed * MAX_UNUSED), segments.disk_bytes() as f64);

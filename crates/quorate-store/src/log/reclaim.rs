@@ -1,5 +1,5 @@
 //! Background upkeep: sweeps dropped records, writes summaries, and compacts the emptiest segments
-//! and all those of the format `log-1`.
+//! and all those of the format `log-1` or with no id lists.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -138,7 +138,7 @@ fn is_worth_compacting(segment: &Segment, pressure: Pressure, appender: &Appende
     };
     live == 0
         || segment.has_bad_block.load(Acquire)
-        || (segment.name.is_log1() && may_migrate)
+        || ((segment.name.is_log1() || segment.lacks_id_lists()) && may_migrate)
         || segment.dropped.load(Acquire) * DROPPED_SHARE >= all
         || (pressure >= Pressure::Due && cost() * 100 <= segment.length() * MAX_LIVE_PERCENT)
         // Its garbage may be notes.

@@ -297,7 +297,7 @@ fn read_sealed(
             log1::check_lineage(&mut state.notes.lock(), segment, &found);
         }
         if !suspect || !drop_damaged(segment, trailer.length, &mut entries)? {
-            segment.adopt(trailer);
+            segment.adopt(trailer)?;
             sound = Some(entries);
         } else {
             lose(directory, segment, "some records are unreadable")?;

@@ -5,6 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::task::Poll;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use quorate_protocol::formats::ballot::Form;
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::write::Write;
-use quorate_protocol::record::{Fingerprint, Key};
+use quorate_protocol::record::{Fingerprint, Id, Key};
 use quorate_protocol::storage::{Damaged, Position};
 use rustix::fs::{Advice, FallocateFlags, OFlags, fadvise, fallocate, fcntl_setfl};
 use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
@@ -23,7 +24,7 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2, retry_on_intr};
 use super::block::{self, Reader};
 use super::frame::Seal;
 use super::index::{Location, Size};
-use super::listing::IdLists;
+use super::listing::{Fences, IdLists};
 use super::live::Live;
 use super::summary::{self, CHUNK, Entry, Layout, Summary, TRAILER_END, Totals, Trailer};
 use crate::name::Name;
@@ -52,6 +53,8 @@ pub struct Segment {
     pub live: Mutex<Live>,
     /// Whether its summary is on disk.
     summarized: AtomicBool,
+    /// Absent until then, and if they are damaged or an earlier release wrote the summary.
+    fences: OnceLock<Fences>,
     pub totals: Mutex<Totals>,
     /// Repeats [`Totals::form`], so that a get takes no lock to learn how much to read.
     has_writes: AtomicBool,
@@ -76,6 +79,7 @@ impl Segment {
             count: 0.into(),
             live: Mutex::default(),
             summarized: false.into(),
+            fences: OnceLock::new(),
             totals: Mutex::default(),
             has_writes: false.into(),
             dropped: 0.into(),
@@ -143,6 +147,15 @@ impl Segment {
         self.summarized.load(Acquire)
     }
 
+    pub fn fences(&self) -> Option<&Fences> {
+        self.fences.get()
+    }
+
+    /// Whether a listing of any slot must read several pages of its summary.
+    pub fn lacks_id_lists(&self) -> bool {
+        self.is_summarized() && self.fences().is_none() && self.count() > PAGE
+    }
+
     /// Whether only its summary of the format `log-1` tells which records its bad blocks held. Writing
     /// a new summary cuts that one off first, so it waits for compaction instead.
     pub fn needs_old_summary(&self) -> bool {
@@ -150,9 +163,8 @@ impl Segment {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        let id_lists = self.totals.lock().bounds.last().map_or(0, |last| last.id_list.1);
-        self.length()
-            + u64::from(self.is_summarized()) * (self.layout().bytes() + u64::from(id_lists))
+        let lists = self.totals.lock().id_lists();
+        self.length() + u64::from(self.is_summarized()) * (self.layout().bytes() + lists)
     }
 
     pub fn location(&self, ordinal: usize, entry: &Entry) -> Location {
@@ -239,6 +251,18 @@ impl Segment {
         }
     }
 
+    /// The ordinals and ids of the records in `range` that are picked, unless the entries have left memory.
+    pub fn pick_recent(
+        &self,
+        range: Range<usize>,
+        is_picked: impl Fn(&Key) -> bool,
+    ) -> Option<Vec<(u32, Id)>> {
+        let recent = self.recent.lock();
+        let entries = (range.start as u32..).zip(&recent.as_ref()?[range]);
+        let picked = entries.filter(|(_, entry)| is_picked(&entry.key) && !entry.is_hole);
+        Some(picked.map(|(ordinal, entry)| (ordinal, entry.key.id)).collect())
+    }
+
     fn recent(&self, range: Range<usize>) -> Option<Vec<Entry>> {
         self.recent.lock().as_ref().map(|entries| entries[range].to_vec())
     }
@@ -288,13 +312,19 @@ impl Segment {
     }
 
     /// Takes the summary on disk as its own.
-    pub fn adopt(&self, trailer: Trailer) {
+    pub fn adopt(&self, trailer: Trailer) -> io::Result<()> {
+        let at = trailer.length + trailer.layout().bytes() + trailer.totals.id_lists();
+        let bytes = if_sound(self.read(at..at + Fences::length(&trailer.totals), Vec::new()))?;
+        if let Some(fences) = bytes.and_then(|bytes| Fences::decode(&bytes, self.name.seed(at))) {
+            _ = self.fences.set(fences);
+        }
         self.has_writes.store(trailer.totals.form == Form::Write, Release);
         *self.totals.lock() = trailer.totals;
         *self.recent.lock() = None;
         self.length.store(trailer.length, Release);
         self.count.store(trailer.entries, Release);
         self.summarized.store(true, Release);
+        Ok(())
     }
 
     /// Writes its summary after its frames. It must be sealed. A failure spoils nothing.
@@ -310,7 +340,7 @@ impl Segment {
             self.file.set_len(at)?;
         }
         let mut totals = self.totals.lock().clone();
-        let mut lists = IdLists::new(&totals, self.count());
+        let mut lists = IdLists::new(&totals);
         for page in self.pages() {
             let entries = self.entries(page.clone()).map_err(io::Error::other)?;
             lists.extend(&totals, page.start, &entries);
@@ -319,7 +349,7 @@ impl Segment {
             at += bytes.len() as u64;
             bytes.clear();
         }
-        let lists = lists.finish(&mut totals, at, |offset| self.name.seed(offset));
+        let (lists, fences) = lists.finish(&mut totals, at, |offset| self.name.seed(offset));
         self.file.write_all_at(&lists, at)?;
         at += lists.len() as u64;
         self.file.set_len(at)?;
@@ -330,6 +360,7 @@ impl Segment {
         let trailer = Trailer { length, entries, feed_end: feed_end(), totals };
         self.file.write_all_at(&trailer.encode(self.name.seed(at)), at)?;
         self.file.sync_data()?;
+        _ = self.fences.set(fences);
         *self.totals.lock() = trailer.totals;
         self.summarized.store(true, Release);
         Ok(())

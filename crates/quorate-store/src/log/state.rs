@@ -13,7 +13,9 @@ use parking_lot::{Mutex, RwLock};
 use prefetch_index::prefetch_index;
 use quorate_protocol::formats::batch::SignedWrite;
 use quorate_protocol::formats::write::Write;
+use quorate_protocol::map::SlotSet;
 use quorate_protocol::record::{Fingerprint, Key, Namespace};
+use quorate_protocol::storage::writes::Listing;
 use quorate_protocol::storage::{Damaged, Position, RecordRef, Space, Storage, Usage};
 
 use super::bitmap::Saved;
@@ -356,6 +358,15 @@ impl Storage for State {
 
     fn try_value(&self, key: &Key) -> Result<Poll<Option<Write>>, Damaged> {
         self.read(key, |segment, location| segment.try_value(key, location)).map(transpose)
+    }
+
+    fn try_slots(
+        &self,
+        wanted: (Namespace, &SlotSet),
+        from: Position,
+        limit: usize,
+    ) -> Result<Poll<Listing>, Damaged> {
+        self.list_slots(wanted, from, limit)
     }
 
     fn feed_end(&self) -> Position {

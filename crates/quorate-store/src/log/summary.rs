@@ -214,6 +214,11 @@ impl Totals {
         self.find(namespace).ok().map(|at| self.bounds[at])
     }
 
+    /// How long the id lists are.
+    pub fn id_lists(&self) -> u64 {
+        self.bounds.last().map_or(0, |last| last.id_list.1.into())
+    }
+
     fn cover(&mut self, new: Bound) {
         match self.find(new.namespace) {
             Ok(at) => {

@@ -11,6 +11,7 @@ use quorate_protocol::record::{Fingerprint, Key, Namespace};
 use quorate_protocol::storage::writes::{Entry, Listing, WriteStore};
 use quorate_protocol::storage::{Damaged, Position};
 
+use super::listing::Wanted;
 use super::segment::{self, Segment};
 use super::state::{State, transpose};
 use super::summary::{self, Totals};
@@ -161,7 +162,7 @@ impl WriteStore for State {
         });
         // An id list has no ballots.
         if let (1, Some((namespace, &Ballot::ZERO))) = (wanted.len(), wanted.first_key_value())
-            && let Some(listing) = self.read_id_list(namespace, from, limit)
+            && let Some(listing) = self.read_id_list(&Wanted::all_of(*namespace), from, limit)
         {
             return Ok(listing);
         }

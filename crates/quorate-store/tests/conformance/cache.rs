@@ -94,10 +94,11 @@ fn listing_a_namespace_that_is_in_every_page_of_the_feed_reads_a_page_for_each_s
     model.commit(&mut store, &Commit { keep_only, ..Commit::default() });
     assert_eq!(keys_of(&store.reader, OTHER, 2048).0, own(&model));
 
-    // The lists come just before the trailer. A bad one is passed over.
+    // Its list has the last copy of each of its ids. A bad one is passed over.
     for (name, bytes) in Image::of(dir.path()).data_files().take(2) {
         let file = File::options().write(true).open(dir.path().join(name)).unwrap();
-        file.write_all_at(b"rot", bytes.len() as u64 - 300).unwrap();
+        let last = (0..300).filter_map(|it| memchr::memmem::rfind(bytes, &key(it).id.0)).max();
+        file.write_all_at(b"rot", last.unwrap() as u64).unwrap();
     }
     let (keys, more_pages) = keys_of(&store.reader, OTHER, 2048);
     assert!(keys == own(&model) && more_pages > pages && store.reader.damage().is_none());

@@ -10,7 +10,7 @@ use quorate_protocol::storage::{Commit, Storage};
 use quorate_store::Options;
 
 use crate::author::Author;
-use crate::harness::{Image, Model, eventually, listing, open, options, puts};
+use crate::harness::{Image, Model, eventually, in_summary, listing, open, options, puts};
 use crate::unreadable::mend;
 
 /// A closed store of several files, none of which needs compacting.
@@ -193,7 +193,7 @@ fn two_bad_records_of_one_commit_are_not_taken_for_one() {
 fn a_summary_that_goes_bad_in_service_costs_nothing() {
     let (image, model) = filled();
     let (name, bytes) = image.data_files().next().unwrap();
-    let at = bytes.len() as u64 - 200;
+    let at = in_summary(bytes);
     for is_cut in [false, true] {
         let dir = image.restore();
         let scrubbing = Options { scrub_bytes_per_second: 1 << 30, ..options() };
@@ -218,7 +218,7 @@ fn a_bad_summary_hides_no_later_loss() {
         file.set_len(length as u64).unwrap();
     };
     let (oldest, bytes) = image.data_files().next().unwrap();
-    cut(oldest, bytes.len() - 200);
+    cut(oldest, in_summary(bytes) as usize);
     let wanted = [(crate::author::NAMESPACE, Default::default())].into();
     eventually(|| store.reader.try_entries(&wanted, 0, usize::MAX).is_err());
     // The next open would take this for a torn write.
@@ -241,7 +241,7 @@ fn the_scrub_finds_a_bad_summary_and_the_next_open_honours_it() {
     let file = File::options().write(true).open(dir.path().join(name)).unwrap();
     // With one bad record, the frames would still give the whole summary.
     file.write_all_at(&[0; 500], value as u64 + 9).unwrap();
-    file.write_all_at(b"rot", bytes.len() as u64 - 200).unwrap();
+    file.write_all_at(b"rot", in_summary(bytes)).unwrap();
     eventually(|| store.reader.damage().is_some());
     // A commit clears only the damage that was there at the open.
     store.writer.commit(&Commit::default(), || Ok(())).unwrap();

@@ -115,6 +115,9 @@ impl Model {
         let namespaces = self.usages().into_iter().map(|(namespace, _)| namespace);
         let keys = namespaces.flat_map(|namespace| keys_of(reader, namespace, 7).0);
         assert!(keys.eq(self.fingerprints()));
+        let (slots, mut own) = (SlotSet::from_fn(|slot| slot / 256 == 7), self.fingerprints());
+        own.retain(|key, _| key.namespace == NAMESPACE && slots.contains(slot(&key.id)));
+        assert_eq!(keys_in(reader, &slots, 7).0, own);
         assert_eq!(BTreeMap::from_iter(reader.notes().unwrap()), self.notes);
         assert_eq!(reader.damage(), None);
     }
@@ -158,6 +161,37 @@ pub fn keys_of(
             return (keys, read);
         }
     }
+}
+
+/// Lists some slots of [`NAMESPACE`] as a replica does. Also returns how many pages that read.
+pub fn keys_in(
+    reader: &Reader,
+    slots: &SlotSet,
+    limit: usize,
+) -> (BTreeMap<Key, Fingerprint>, u64) {
+    let (mut keys, mut from, mut read) = (BTreeMap::new(), 0, 0);
+    loop {
+        let Poll::Ready(page) = reader.try_slots((NAMESPACE, slots), from, limit).unwrap() else {
+            continue;
+        };
+        let own = page.entries.iter().filter(|it| slots.contains(slot(&it.key.id)));
+        keys.extend(own.map(|it| (it.key, it.fingerprint)));
+        (read, from) = (read + 1, page.next);
+        if page.is_last {
+            return (keys, read);
+        }
+    }
+}
+
+/// Where a sealed segment's trailer begins.
+pub fn trailer_of(segment: &[u8]) -> usize {
+    segment.len()
+        - u32::from_le_bytes(*segment[segment.len() - 8..].first_chunk().unwrap()) as usize
+}
+
+/// A place among the entries of its summary.
+pub fn in_summary(segment: &[u8]) -> u64 {
+    u64::from_le_bytes(*segment[trailer_of(segment)..].first_chunk().unwrap()) + 30
 }
 
 pub fn listing(reader: &Reader) -> BTreeMap<Key, Fingerprint> {

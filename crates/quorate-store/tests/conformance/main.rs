@@ -13,6 +13,7 @@ mod lineage;
 mod model;
 mod moved;
 mod retention;
+mod slots;
 mod space;
 mod strays;
 mod tops;
