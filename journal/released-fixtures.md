@@ -29,4 +29,17 @@ The script's 40 kills of a 0.2.0 gateway left no sample of increments open, in e
 Each has archives that were killed amid a rotation, the replacement of a server, the addition of a group, and 24 transactions. 0.4.0 has two more. One is the rotated group.
 The other is a group that was restored, dropped 100 keys and then grew, so it has a recovery's era, horizons and their certificates. It also has each kind of collection, a trimmed long list, and a cursor.
 
-A future archive must leave out each store's file `birth`, or its servers will know that they are copies.
+## Release 0.4.1
+
+It has ten archives, of 4.6 MB in all. Six are those of 0.4.0 again. Its unfinished rotation also has a bookmark, and its restored group has an incremental backup, a copy of a long list, and collections with deadlines.
+
+| New archive | What the release left |
+|---|---|
+| `marked` | Marked copies that have merged, before `cluster restore` |
+| `restoring` | A restore's era that waits for a writer, since one copy has 20 keys more than the others |
+| `recovered` | A restore that erased a rotation, the owner's repeat of it, and a salvage after two lost disks |
+| `importing` | The checkpoint of an import that stopped at a bad line, and one with the versions of a begun batch |
+
+The archives leave out each store's file `birth`, or their servers would know that they are copies.
+
+The script used to stop a rotation by watching a left-out credential lose keys. In 0.4.1 that credential loses all of them at once, so the script now waits for the bookmark.

@@ -1,6 +1,8 @@
 //! Opens what a released build stored. `../fixtures/make` made the archives, with that build.
 
 mod horizons;
+mod imports;
+mod recoveries;
 mod rotating;
 mod transactions;
 
@@ -27,7 +29,8 @@ const COUNTERS: &str = "counter/";
 /// Starts the name of each key that a killed gateway's transactions were writing.
 const CRASHED: &str = "crashed/";
 /// The archives with unfinished writes, which a reader can export only while a writer is connected.
-const UNFINISHED: &[&str] = &["9b5a03a/growing.tar.gz"];
+const UNFINISHED: &[&str] =
+    &["9b5a03a/growing.tar.gz", "ee12be6/restoring.tar.gz", "35692f8/restoring.tar.gz"];
 
 /// An unpacked archive, and its running servers.
 struct Site {
@@ -206,6 +209,11 @@ impl Site {
         quorate_files::read_public(&self.path("shop.owner.rotation"), "charter").unwrap()
     }
 
+    /// That of the data key, by the rotation record.
+    fn generation(&self) -> u32 {
+        self.rotation_record().charter().unwrap().keyring.current.0
+    }
+
     fn put(&mut self, key: &str) {
         self.run(&format!("put {key} new")).ok();
         self.expected.insert(serde_json::json!({"key": key, "value": "new"}).to_string());
@@ -250,7 +258,7 @@ impl Drop for Site {
 }
 
 /// The entries of an export in one spelling, without the keys of a killed gateway.
-fn entries(export: &str) -> BTreeSet<String> {
+pub fn entries(export: &str) -> BTreeSet<String> {
     let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let is_in_doubt = |line: &Value| {
         line["key"].as_str().is_some_and(|k| k.starts_with(COUNTERS) || k.starts_with(CRASHED))
@@ -332,7 +340,7 @@ fn a_group_that_was_killed_while_it_replaced_a_server_upgrades() {
 #[test]
 fn a_rotated_group_of_the_fourth_release_upgrades() {
     let mut site = upgrade_in_place("ee12be6/rotated.tar.gz");
-    site.carry_on(site.rotation_record().charter().unwrap().keyring.current.0);
+    site.carry_on(site.generation());
 }
 
 #[test]
@@ -343,6 +351,29 @@ fn a_growing_cluster_of_the_fourth_release_upgrades() {
 #[test]
 fn a_group_of_the_fourth_release_that_was_replacing_a_server_upgrades() {
     let mut site = upgrade_in_place("ee12be6/replacing.tar.gz");
+    fs::remove_file(site.path("server-1/replica.toml")).unwrap();
+    site.carry_on(1);
+}
+
+#[test]
+fn a_rotated_group_of_the_fifth_release_upgrades() {
+    let mut site = upgrade_in_place("35692f8/rotated.tar.gz");
+    site.carry_on(site.generation());
+}
+
+#[test]
+fn a_growing_cluster_of_the_fifth_release_upgrades_in_place() {
+    upgrade_in_place("35692f8/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_growing_cluster_of_the_fifth_release_upgrades_with_a_reboot() {
+    upgrade_with_a_reboot("35692f8/growing.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_group_of_the_fifth_release_that_was_replacing_a_server_upgrades() {
+    let mut site = upgrade_in_place("35692f8/replacing.tar.gz");
     fs::remove_file(site.path("server-1/replica.toml")).unwrap();
     site.carry_on(1);
 }

@@ -3,6 +3,7 @@
 use super::{Site, upgrade_in_place, upgrade_with_a_reboot};
 
 const ARCHIVE: &str = "ee12be6/horizons.tar.gz";
+const FIFTH: &str = "35692f8/horizons.tar.gz";
 
 fn carry_on(mut site: Site) {
     site.run("put after-upgrade new").ok();
@@ -20,4 +21,15 @@ fn a_restored_and_grown_cluster_with_dropped_keys_upgrades_in_place() {
 #[test]
 fn a_restored_and_grown_cluster_with_dropped_keys_upgrades_with_a_reboot() {
     carry_on(upgrade_with_a_reboot(ARCHIVE));
+}
+
+/// Its backup is incremental. It also has a copy of a long list, and collections with deadlines.
+#[test]
+fn one_of_the_fifth_release_upgrades_in_place() {
+    carry_on(upgrade_in_place(FIFTH));
+}
+
+#[test]
+fn one_of_the_fifth_release_upgrades_with_a_reboot() {
+    carry_on(upgrade_with_a_reboot(FIFTH));
 }

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use quorate_client::rotation::Bookmark;
+
 use super::{OWNER, Site, upgrade_in_place, upgrade_with_a_reboot};
 
 const ARCHIVE: &str = "9b5a03a/rotating.tar.gz";
@@ -29,4 +31,13 @@ fn it_is_finished_after_a_reboot_with_no_record() {
 #[test]
 fn one_of_the_fourth_release_is_finished() {
     finish_and_carry_on(upgrade_in_place("ee12be6/rotating.tar.gz"));
+}
+
+#[test]
+fn one_of_the_fifth_release_is_finished_from_its_bookmark() {
+    let site = upgrade_in_place("35692f8/rotating.tar.gz");
+    let path = site.path("shop.owner.rotation.bookmark");
+    let bookmark: Bookmark = quorate_files::read_public(&path, "rotation-bookmark").unwrap();
+    assert!(0.0 < bookmark.progress() && bookmark.progress() < 0.5, "{bookmark:?}");
+    finish_and_carry_on(site);
 }

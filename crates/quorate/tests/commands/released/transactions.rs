@@ -94,3 +94,8 @@ fn a_group_of_the_third_release_with_crashed_transactions_upgrades() {
 fn a_group_of_the_fourth_release_with_crashed_transactions_upgrades() {
     carry_on(upgrade_in_place("ee12be6/transactions.tar.gz"));
 }
+
+#[test]
+fn a_group_of_the_fifth_release_with_crashed_transactions_upgrades() {
+    carry_on(upgrade_in_place("35692f8/transactions.tar.gz"));
+}

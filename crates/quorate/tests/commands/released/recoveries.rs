@@ -1,0 +1,41 @@
+//! Restores of a group's disks and salvages, which a release finished or left unfinished.
+
+use super::{Site, upgrade_in_place, upgrade_with_a_reboot};
+
+/// The release ended its restore with a rotation, which shut a credential out.
+fn carry_on_after_recoveries(mut site: Site) {
+    site.run("--config dropped.toml get first/0").fails(2, "was not given it");
+    site.carry_on(site.generation());
+}
+
+#[test]
+fn a_restored_and_salvaged_group_upgrades_in_place() {
+    carry_on_after_recoveries(upgrade_in_place("35692f8/recovered.tar.gz"));
+}
+
+#[test]
+fn a_restored_and_salvaged_group_upgrades_with_a_reboot() {
+    carry_on_after_recoveries(upgrade_with_a_reboot("35692f8/recovered.tar.gz"));
+}
+
+#[test]
+fn a_restore_that_waited_for_a_writer_ends_after_an_upgrade_in_place() {
+    upgrade_in_place("35692f8/restoring.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_restore_that_waited_for_a_writer_ends_after_an_upgrade_with_a_reboot() {
+    upgrade_with_a_reboot("35692f8/restoring.tar.gz").carry_on(1);
+}
+
+#[test]
+fn marked_copies_serve_nobody_until_their_restore_is_ended() {
+    let mut site = Site::unpack("35692f8/marked.tar.gz");
+    site.keep_markers();
+    site.start();
+    site.run("cluster apply --timeout 60s").ok();
+    site.run("get first/0").fails(3, "no quorum");
+    site.run("cluster restore --group 0").ok();
+    site.wait_until_healthy();
+    site.carry_on(1);
+}
