@@ -26,7 +26,7 @@ The manual promises that the last line of a key wins, so the import must tell it
 | Refuse a key that recurs in a later batch | Whether a file imports would depend on where its batches happen to end |
 | Remember a fingerprint of each value put | Chosen. It stops at seven million, or 140 MB. Past that a recurring key is refused, which loses nothing |
 
-The condition is on the content and not on the version. A rotation changes every version, so a swap on the version would need a loop that reads again, and would protect nothing more.
+The condition is on the content and not on the version. A rotation changes every version, so a swap on the version would need a loop that reads again, and would protect nothing more. That was [wrong](resumed-import-takes-an-expiry-for-a-write.md).
 
 ## Tests
 

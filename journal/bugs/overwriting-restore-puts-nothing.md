@@ -20,4 +20,4 @@ With `--overwrite` it puts every key. Without the flag it still skips what it fi
 
 ## Cost
 
-An interrupted overwriting restore begins again from its first key. A checkpoint would have avoided that, and was removed in 0.2.0 because it vouched for work that had been undone.
+An interrupted overwriting restore began again from its first key, [until 0.5.0](overwriting-restore-needs-spare-room.md). A checkpoint would have avoided that, and was removed in 0.2.0 because it vouched for work that had been undone.

@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_util::TryFutureExt;
 use quorate_commands::List;
-use quorate_engine::composite::Window;
+use quorate_engine::composite::{Mode, Update, Window};
 use quorate_protocol::time::{Micros, Now};
 
 use crate::lanes::Lanes;
-use crate::lists::LARGEST_PUT;
-use crate::{Client, Content, Entry, Error, Kind, Pending, Running, Updated};
+use crate::lists::{self, LARGEST_PUT};
+use crate::pending::Finish;
+use crate::{Client, Content, Entry, Error, Kind, Pending, Running, Updated, Version};
 
 /// Puts many keys, about as fast as the cluster takes them. Its methods block this thread.
 ///
@@ -51,7 +52,7 @@ enum Call {
     Plain(Running<()>),
     Conditional(Pending<Updated>, Arc<Mutex<Replacement>>),
     /// Its result is whether the key took the content.
-    Whole(Running<bool>),
+    Decided(Running<bool>),
 }
 
 type Condition = Box<dyn Fn(Option<&Content>) -> bool + Send>;
@@ -103,7 +104,7 @@ impl Loader {
         let bytes = content.bytes.len();
         if content.kind == Kind::List && bytes > LARGEST_PUT {
             return self.start(name, bytes, |client, name| {
-                Call::Whole(client.replace_whole(name.into(), content, Some(may_replace)))
+                Call::Decided(client.replace_whole(name.into(), content, Some(may_replace)))
             });
         }
         let replacement =
@@ -120,6 +121,34 @@ impl Loader {
         };
         self.start(name, bytes, |client, name| {
             Call::Conditional(client.update_content(name, replace), replacement)
+        })
+    }
+
+    /// Like [`put_if`](Self::put_if), but it leaves a key that has been written `since` it had that version,
+    /// whatever it holds. An expiry is no write, and nor is one that has been deleted and dropped.
+    #[doc(hidden)]
+    pub fn put_unless_written(&mut self, entry: Entry, since: Version) -> Result<(), Error> {
+        let (name, content) = split(entry);
+        self.start(name, content.bytes.len(), |client, name| {
+            if content.kind == Kind::List && content.bytes.len() > LARGEST_PUT {
+                let (own, name) = (client.clone(), name.to_vec());
+                return Call::Decided(Running::new(client.spawner().spawn(async move {
+                    own.replace_unless_written(&name, lists::Replacement::of(content)?, since).await
+                })));
+            }
+            let put = Update::new(name, Mode::Modify, move |found| {
+                Ok((!since.is_replaced_by(found)).then(|| Some(content.clone()).into()))
+            });
+            Call::Decided(Running::new(update(client, name, put).map_ok(|it| it.wrote())))
+        })
+    }
+
+    /// Writes a key again as it is, which outranks its writes of unknown outcome. A long list keeps its pages.
+    #[doc(hidden)]
+    pub fn rewrite(&mut self, name: Vec<u8>, bytes: usize) -> Result<(), Error> {
+        self.start(name, bytes, |client, name| {
+            let same = Update::new(name, Mode::Modify, |it| Ok(Some(it.content.clone().into())));
+            Call::Plain(Running::new(update(client, name, same).map_ok(drop)))
         })
     }
 
@@ -174,7 +203,7 @@ impl Loader {
             self.names.remove(&name);
             let is_taken = match call {
                 Call::Plain(running) => running.wait().map(|()| true)?,
-                Call::Whole(running) => running.wait()?,
+                Call::Decided(running) => running.wait()?,
                 Call::Conditional(pending, replacement) => {
                     pending.wait()?;
                     let is_allowed = lock(&replacement).is_allowed;
@@ -186,6 +215,10 @@ impl Loader {
         }
         Ok(())
     }
+}
+
+fn update(client: &Client, name: &[u8], update: Update) -> Pending<Updated> {
+    client.start(name, [], || (update.into(), Finish::update_content()))
 }
 
 fn split(Entry { name, kind, value, deadline }: Entry) -> (Vec<u8>, Content) {

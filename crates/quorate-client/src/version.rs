@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_engine::composite::Answer;
-use quorate_engine::transactions::seen::{is_unchanged, was_written};
+use quorate_engine::transactions::seen::{is_unchanged, public, was_written};
+use quorate_engine::transactions::version::Version as Stored;
+use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record;
 
 /// Names one state of one key. Every write gives the key another, even if the value stays the same, and so
@@ -35,6 +37,11 @@ impl Version {
     #[doc(hidden)]
     pub fn was_written_before(self, later: Self) -> Option<bool> {
         was_written(self.0, later.0)
+    }
+
+    /// Whether the key, of which an update has `found` this, has surely been written since.
+    pub(crate) fn is_replaced_by(self, found: &Stored) -> bool {
+        was_written(self.0, public(found, found.content.is_some(), Ballot::ZERO)) == Some(true)
     }
 }
 

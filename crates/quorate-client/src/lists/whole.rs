@@ -154,6 +154,23 @@ impl Client {
         }))
     }
 
+    /// Gives the key `new`, unless it has surely been written `since` it had that version.
+    pub(crate) async fn replace_unless_written(
+        &self,
+        name: &[u8],
+        new: Replacement<'_>,
+        since: Version,
+    ) -> Result<bool, Error> {
+        let judge = || async {
+            let (_, version) = self.get_versioned_content(name).await?;
+            Ok(match since.was_written_before(version) {
+                Some(true) => ControlFlow::Break(false),
+                Some(false) | None => ControlFlow::Continue(Some(version)),
+            })
+        };
+        self.replace_if(name, new, judge).await
+    }
+
     /// Gives the key `new` at one instant, if `judge` lets it.
     pub(crate) async fn replace_if<J: Future<Output = Result<Judgement, Error>>>(
         &self,

@@ -12,7 +12,7 @@ use super::elements::sections;
 use super::{DAMAGED, Elements, Head, MOST_IN_MEMORY, Whole, failed};
 use crate::lists::{LARGEST, Replacement, get_pages, join};
 use crate::spool::{Place, Spool};
-use crate::{Client, Content, Entry, Error, MAX_VALUE};
+use crate::{Client, Content, Entry, Error, MAX_VALUE, Version};
 use quorate_engine::composite::Answer;
 
 /// [`Client::read_lists`] reads at most so many lists at once, and begins none past so many bytes.
@@ -98,6 +98,12 @@ impl Client {
     pub fn put_spooled(&self, new: &Whole) -> Result<(), Error> {
         let always = || async { Ok(ControlFlow::Continue(None)) };
         block_on(self.replace_if(new.name(), replacement(new)?, always)).map(drop)
+    }
+
+    /// The same, with the condition of [`Loader::put_unless_written`](crate::Loader::put_unless_written). Returns
+    /// whether it did.
+    pub fn put_spooled_unless_written(&self, new: &Whole, since: Version) -> Result<bool, Error> {
+        block_on(self.replace_unless_written(new.name(), replacement(new)?, since))
     }
 
     /// The same, but only while `may_replace` accepts what the key holds. Returns whether it did.

@@ -181,11 +181,11 @@ impl Archive {
     }
 
     /// Reads all of it, and passes each entry to `visit`.
-    pub(super) fn check(&self, mut visit: impl FnMut(Whole)) -> Result<()> {
+    pub(super) fn check(&self, mut visit: impl FnMut(Whole) -> Result<()>) -> Result<()> {
         let (progress, mut keys) = (Progress::new(), 0);
         for part in self.parts() {
             for entry in part? {
-                visit(entry);
+                visit(entry)?;
                 progress.update(keys, || keys as f64 / self.manifest.keys as f64);
                 keys += 1;
             }

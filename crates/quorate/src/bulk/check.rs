@@ -16,7 +16,7 @@ pub(crate) struct CheckBackup {
 impl CheckBackup {
     pub(super) fn run(self, global: &Global) -> Result<()> {
         let backup = self.opening.open(global)?;
-        backup.check(drop)?;
+        backup.check(|_| Ok(()))?;
         backup.report("Checked", json!({}), global.json)
     }
 }

@@ -2,7 +2,7 @@
 
 use quorate_client::collections::Data;
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Content, Entry, Error, Kind};
+use quorate_client::{Content, Entry, Error, Kind};
 use sha2::{Digest as _, Sha256};
 
 /// It is not keyed, so it must stay in memory.
@@ -18,7 +18,7 @@ fn add(hash: Sha256, element: impl AsRef<[u8]>) -> Sha256 {
     hash.chain_update(element.as_ref().len().to_le_bytes()).chain_update(element)
 }
 
-pub(super) fn of(name: &[u8], Content { kind, deadline, bytes }: Content<&[u8]>) -> Digest {
+fn of(name: &[u8], Content { kind, deadline, bytes }: Content<&[u8]>) -> Digest {
     let hash = match (kind == Kind::List).then(|| Data::decode(kind, bytes.into())) {
         Some(Some(Data::List(all))) => all.iter().fold(begin(name, kind, deadline, true), add),
         _ => begin(name, kind, deadline, false).chain_update(bytes),
@@ -39,17 +39,4 @@ pub(super) fn of_entry(entry: &Whole) -> Result<Digest, Error> {
             Ok(hash.finalize().into())
         }
     }
-}
-
-/// Puts an entry while its key holds what is `expected`, or that entry. Returns whether it did. Either may be a
-/// spooled list, which a [`Loader`](quorate_client::Loader) can't take.
-pub(super) fn put_if_holds(
-    client: &Client,
-    entry: &Whole,
-    expected: Option<Digest>,
-) -> Result<bool, Error> {
-    client.put_spooled_if(entry, |held| {
-        let held = held.as_ref().map(of_entry).transpose()?;
-        Ok(held == expected || held == Some(of_entry(entry)?))
-    })
 }

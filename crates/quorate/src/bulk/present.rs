@@ -1,17 +1,71 @@
 //! Compares what a namespace holds with a backup.
 
-use anyhow::Result;
-use quorate_client::Client;
+use anyhow::{Context, Result};
 use quorate_client::spooled::Whole;
+use quorate_client::{Client, Entry, Error, Loader};
 use quorate_protocol::record::Id;
 
 use super::archive::Archive;
-use super::digest;
+use super::{WRITE_FAILED, digest};
 
-/// The most heads of long lists that it keeps.
-const HEADS: usize = 64;
+/// The most entries of a scan that it keeps.
+const ENTRIES: usize = 64;
+
+/// The id and the fingerprint of each of a backup's entries, in order.
+pub(super) struct Wanted(Vec<(Id, Id)>);
+
+impl Wanted {
+    /// Reads and checks all of the backup.
+    pub(super) fn read(backup: &Archive, client: &Client) -> Result<Self> {
+        let mut wanted = Vec::new();
+        backup.check(|entry| {
+            wanted.push((client.id(entry.name()), fingerprint(client, &entry)?));
+            Ok(())
+        })?;
+        wanted.sort_unstable();
+        Ok(Self(wanted))
+    }
+
+    fn fingerprint_of(&self, key: Id) -> Option<Id> {
+        self.0.binary_search_by_key(&key, |(id, _)| *id).ok().map(|place| self.0[place].1)
+    }
+
+    /// Deletes each key that holds anything else. Returns what is left, and how many of those keys the backup lacks.
+    pub(super) fn delete_rest(self, client: &Client) -> Result<(Present, usize)> {
+        let (mut scan, mut loader) =
+            (client.scan().heads_only().skip_unreadable(), Loader::new(client));
+        let mut entries = std::iter::from_fn(|| scan.wait_next()).fuse().peekable();
+        let (mut present, mut lacked) = (Vec::new(), 0);
+        while entries.peek().is_some() {
+            let (mut shared, mut wanted) = (Vec::new(), Vec::new());
+            for entry in entries.by_ref().take(ENTRIES) {
+                let entry = entry?;
+                if let Some(fingerprint) = self.fingerprint_of(client.id(&entry.name)) {
+                    wanted.push((entry.name.clone(), fingerprint));
+                    shared.push(entry);
+                } else {
+                    loader.delete(entry.name).context(WRITE_FAILED)?;
+                    lacked += 1;
+                }
+            }
+            for ((name, wanted), found) in wanted.into_iter().zip(fingerprints(client, shared)) {
+                match found {
+                    Ok(Some(found)) if found == wanted => present.push(found),
+                    Err(error) if !error.reason().is_unreadable_record() => {
+                        return Err(error.into());
+                    }
+                    _ => loader.delete(name).context(WRITE_FAILED)?,
+                }
+            }
+        }
+        loader.drain().context(WRITE_FAILED)?;
+        present.sort_unstable();
+        Ok((Present(present), lacked))
+    }
+}
 
 /// The entries that a namespace holds, as sorted fingerprints.
+#[derive(Default)]
 pub(super) struct Present(Vec<Id>);
 
 impl Present {
@@ -23,15 +77,9 @@ impl Present {
     ) -> Result<Self> {
         let (mut entries, mut present) = (entries.fuse().peekable(), Vec::new());
         while present.len() as u64 <= backup.manifest.keys && entries.peek().is_some() {
-            let mut heads = Vec::new();
-            for entry in entries.by_ref().take(HEADS) {
-                match Whole::of(entry?.into_entry()?) {
-                    Ok(entry) => present.push(Self::fingerprint(client, &entry)?),
-                    Err(head) => heads.push(head),
-                }
-            }
-            for list in client.read_lists(&heads).filter_map(Result::transpose) {
-                present.push(Self::fingerprint(client, &list?)?);
+            let some = entries.by_ref().take(ENTRIES).map(|entry| Ok(entry?.into_entry()?));
+            for found in fingerprints(client, some.collect::<Result<_>>()?) {
+                present.extend(found?);
             }
         }
         present.sort_unstable();
@@ -79,14 +127,26 @@ impl Present {
         Ok(!is_foreign.contains(&true))
     }
 
-    fn fingerprint(client: &Client, entry: &Whole) -> Result<Id> {
-        Ok(client.id(digest::of_entry(entry)?))
-    }
-
     pub(super) fn find(&self, client: &Client, entry: &Whole) -> Result<Option<usize>> {
         if self.0.is_empty() {
             return Ok(None);
         }
-        Ok(self.0.binary_search(&Self::fingerprint(client, entry)?).ok())
+        Ok(self.0.binary_search(&fingerprint(client, entry)?).ok())
     }
+}
+
+fn fingerprint(client: &Client, entry: &Whole) -> Result<Id, Error> {
+    Ok(client.id(digest::of_entry(entry)?))
+}
+
+/// Those of a scan's entries, after reading its long lists. A list that has been deleted meanwhile has none.
+fn fingerprints(client: &Client, entries: Vec<Entry>) -> Vec<Result<Option<Id>, Error>> {
+    let entries = Vec::from_iter(entries.into_iter().map(Whole::of));
+    let heads = Vec::from_iter(entries.iter().filter_map(|it| it.as_ref().err().cloned()));
+    let mut lists = client.read_lists(&heads);
+    let wholes = entries.into_iter().map(|entry| match entry {
+        Ok(whole) => Ok(Some(whole)),
+        Err(_) => lists.next().expect("each head gives a result"),
+    });
+    wholes.map(|whole| whole?.map(|it| fingerprint(client, &it)).transpose()).collect()
 }

@@ -8,17 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Entry, Loader};
+use quorate_client::{Client, Error, Loader, MAX_VALUE};
 use quorate_protocol::credential::Holder;
-use quorate_protocol::record::Id;
 use serde_json::json;
 
 use super::archive::{Archive, Opening};
-use super::digest::put_if_holds;
 use super::expired::Expired;
-use super::present::Present;
+use super::present::{Present, Wanted};
 use super::source::Reading;
-use super::{Progress, WRITE_FAILED};
+use super::{Progress, WRITE_FAILED, digest};
 use crate::cli::Global;
 use crate::output::{count, note};
 
@@ -75,11 +73,9 @@ impl Restore {
         let backup = self.opening.open(global)?;
         let (mut loader, mut summary) = (Loader::new(client), json!({}));
         self.check_signer(&backup, client)?;
-        let (present, mut is_stuck) = (self.present(&backup, client)?, false);
-        if self.overwrite {
-            let mut kept = Vec::new();
-            backup.check(|entry| kept.push(client.id(entry.name())))?;
-            kept.sort_unstable();
+        let mut is_stuck = false;
+        let present = if self.overwrite {
+            let wanted = Wanted::read(&backup, client)?;
             // No scan shows a key whose only write is unfinished, so no delete would outrank that.
             is_stuck = !client.end_unfinished_writes(LONGEST_WAIT)?;
             if is_stuck {
@@ -87,27 +83,36 @@ impl Restore {
                 let mut scan = client.scan().heads_only().skip_unreadable();
                 while scan.wait_next().transpose().context(BLOCKED)?.is_some() {}
             }
-            // Deleting comes first, since the other keys may be what has filled the quota.
-            let deleted = delete_others(client, &mut loader, &kept)?;
+            // Deleting comes first, so that the namespace needs no more room than it has or the backup takes.
+            let (present, deleted) = wanted.delete_rest(client)?;
             note(format_args!("Deleted {} that the backup lacks.", count(deleted, "key")));
             summary["deleted"] = deleted.into();
+            sweep_lists(client);
+            present
         } else if self.merge {
-            backup.check(drop)?;
-        }
+            backup.check(|_| Ok(()))?;
+            Present::default()
+        } else {
+            Present::within(&backup, client)?.context(FOREIGN)?
+        };
 
+        let replaces = self.overwrite || self.merge;
         let (progress, mut expired, mut keys) = (Progress::new(), Expired::default(), 0);
         for part in backup.parts() {
             let mut is_refused = false;
             for entry in part? {
                 expired.count(&entry);
-                match (&present, entry) {
-                    (None, Whole::InMemory(entry)) => loader.put(entry),
-                    (None, list) => client.put_spooled(&list),
-                    (Some(present), entry) if present.find(client, &entry)?.is_some() => Ok(()),
-                    (_, Whole::InMemory(entry)) => loader.put_if(entry, |held| held.is_none()),
-                    (_, list) => {
-                        put_if_holds(client, &list, None).map(|is_put| is_refused |= !is_put)
+                let is_present = present.find(client, &entry)?.is_some();
+                match entry {
+                    // In a namespace that was in use, a paused gateway may still have a write of the key.
+                    _ if is_present && replaces => {
+                        loader.rewrite(entry.name().to_vec(), entry.weight().min(MAX_VALUE))
                     }
+                    _ if is_present => Ok(()),
+                    Whole::InMemory(entry) if replaces => loader.put(entry),
+                    list if replaces => client.put_spooled(&list),
+                    Whole::InMemory(entry) => loader.put_if(entry, |held| held.is_none()),
+                    list => put_if_absent(client, &list).map(|is_put| is_refused |= !is_put),
                 }
                 .context(WRITE_FAILED)?;
                 progress.update(keys, || keys as f64 / backup.manifest.keys as f64);
@@ -134,16 +139,6 @@ impl Restore {
         backup.report("Restored", summary, global.json)
     }
 
-    /// What an earlier run has put, unless every key is to be put again. In a namespace that was in
-    /// use, an equal value is no proof of such a put, and only a put outranks an application's write
-    /// whose outcome is still unknown.
-    fn present(&self, backup: &Archive, client: &Client) -> Result<Option<Present>> {
-        if self.overwrite || self.merge {
-            return Ok(None);
-        }
-        Present::within(backup, client)?.context(FOREIGN).map(Some)
-    }
-
     /// Makes the checks of a backup's signer that need the cluster.
     fn check_signer(&self, backup: &Archive, client: &Client) -> Result<()> {
         let Some(Holder { namespace, key }) = backup.signer else { return Ok(()) };
@@ -167,19 +162,16 @@ impl Restore {
     }
 }
 
-/// Deletes the keys whose ids are not in `kept`, which is sorted. Returns how many there were.
-fn delete_others(client: &Client, loader: &mut Loader, kept: &[Id]) -> Result<usize> {
-    let (mut scan, mut deleted) = (client.scan().heads_only().skip_unreadable(), 0);
-    while let Some(Entry { name, .. }) = scan.wait_next().transpose()? {
-        if kept.binary_search(&client.id(&name)).is_err() {
-            loader.delete(name).context(WRITE_FAILED)?;
-            deleted += 1;
-        }
-    }
-    loader.drain().context(WRITE_FAILED)?;
-    // The sweep only makes room, and a thief may have left records that fail it or make it endless.
+/// Returns whether the key has taken the list, or had it.
+fn put_if_absent(client: &Client, list: &Whole) -> Result<bool, Error> {
+    client.put_spooled_if(list, |held| {
+        held.map_or(Ok(true), |held| Ok(digest::of_entry(&held)? == digest::of_entry(list)?))
+    })
+}
+
+/// The sweep only makes room, and a thief may have left records that fail it or make it endless.
+fn sweep_lists(client: &Client) {
     let (sweep, (ended, has_ended)) = (client.sweep_lists(), mpsc::channel());
     thread::spawn(move || ended.send(sweep.wait()));
     _ = has_ended.recv_timeout(LONGEST_SWEEP);
-    Ok(deleted)
 }

@@ -20,7 +20,7 @@ fn write_lines(dev: &Dev, pairs: &[(&str, &str)], rest: &str) {
 }
 
 /// The option for a reader whose calls outlast any pause.
-fn reader(dev: &Dev) -> &'static str {
+pub fn reader(dev: &Dev) -> &'static str {
     dev.run("namespace issue reader --owner cluster/client/dev.owner --role reader").ok();
     let settings = "map_file = \"cluster/operator/cluster.map\"\ncredential_file = \"reader\"\n";
     fs::write(dev.path("reader.toml"), format!("{settings}timeout_ms = 120000\n")).unwrap();

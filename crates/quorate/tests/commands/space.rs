@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod orders;
+mod restores;
 mod tenants;
 mod transactions;
 

@@ -1,6 +1,7 @@
 //! What the manual pages of fsync(2) and fallocate(2) ask of their callers, checked under strace.
 
 mod file_systems;
+mod imports;
 mod last_sync;
 mod read_errors;
 
@@ -9,9 +10,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use rustix::process::Signal;
-
-use crate::harness::{Background, Dev, QUORATE, eventually, finish, kill, signal};
+use crate::harness::{Background, Dev, QUORATE, eventually, finish, kill};
 
 /// The directories that the command changed, and did not sync afterwards.
 fn left_unsynced(dev: &Dev, line: &str) -> BTreeSet<String> {
@@ -151,31 +150,4 @@ fn a_backup_that_is_killed_at_its_first_rename_can_be_run_again() {
     assert_eq!(dev.path("b").read_dir().unwrap().count(), 1);
     dev.run(backup).ok();
     dev.run("check-backup b --identity age").ok();
-}
-
-#[test]
-#[ignore = "needs strace; tests/run runs it"]
-fn an_import_does_not_replace_a_key_that_is_written_after_it_has_read_it() {
-    let dev = Dev::start("--gateways 0");
-    fs::write(dev.path("in"), r#"{"key":"k","value":"imported"}"#).unwrap();
-    // It saves its checkpoint between its reads and its puts.
-    let mut strace = Command::new("strace");
-    strace.args([
-        "-D",
-        "-e",
-        "trace=/^rename",
-        "-e",
-        "inject=/^rename:signal=STOP:when=1",
-        QUORATE,
-    ]);
-    strace.args(["--config", "cluster/client/client.toml", "import", "in"]);
-    let mut import = Background::start(strace.current_dir(dev.dir()), &dev.path("log"));
-    let log = || fs::read_to_string(dev.path("log")).unwrap();
-    eventually("it has stopped", || log().contains("stopped by SIGSTOP"));
-    let put = dev.run("put k live");
-    signal(import.0.id(), Signal::CONT);
-    put.ok();
-    assert_eq!(import.0.wait().unwrap().code(), Some(2));
-    assert!(log().contains("(line 1); pass --overwrite"), "{}", log());
-    assert_eq!(dev.run("get k").ok(), "live");
 }

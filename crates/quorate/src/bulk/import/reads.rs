@@ -17,7 +17,7 @@ const READ_FAILED: &str = "can't read what the namespace holds; run the command 
 #[derive(Clone, Copy)]
 pub(super) enum Held {
     Absent(Version),
-    Value { version: Version, digest: Digest, is_spooled: bool },
+    Value { version: Version, digest: Digest },
     Unreadable,
 }
 
@@ -39,16 +39,19 @@ impl Held {
             read => read.context(READ_FAILED)?,
         };
         let Some(entry) = entry else { return Ok(Self::Absent(version)) };
-        let is_spooled = matches!(entry, Whole::Spooled(_));
-        Ok(Self::Value { version, digest: digest::of_entry(&entry)?, is_spooled })
+        Ok(Self::Value { version, digest: digest::of_entry(&entry)? })
     }
 }
 
 /// What each entry's key holds now.
-pub(super) fn read_all(client: &Client, mut entries: &[Whole]) -> Result<Vec<Held>> {
-    let (mut size, mut all) = (FIRST_ROUND, Vec::with_capacity(entries.len()));
-    let get = |entry: &Whole| client.get_versioned_content(entry.name());
-    while let Some(round @ [_, ..]) = entries.split_off(..size.min(entries.len())) {
+pub(super) fn read_all(client: &Client, entries: &[Whole]) -> Result<Vec<Held>> {
+    read_keys(client, &Vec::from_iter(entries.iter().map(Whole::name)))
+}
+
+pub(super) fn read_keys(client: &Client, mut names: &[&[u8]]) -> Result<Vec<Held>> {
+    let (mut size, mut all) = (FIRST_ROUND, Vec::with_capacity(names.len()));
+    let get = |name: &&[u8]| client.get_versioned_content(name);
+    while let Some(round @ [_, ..]) = names.split_off(..size.min(names.len())) {
         let reads = Vec::from_iter(round.iter().map(get));
         let reads = Vec::from_iter(reads.into_iter().map(|read| read.wait()));
         let values = reads.iter().flatten().filter_map(|(content, _)| content.as_ref());
@@ -58,11 +61,11 @@ pub(super) fn read_all(client: &Client, mut entries: &[Whole]) -> Result<Vec<Hel
         size = size.min(MAX_BYTES / largest.max(1)).clamp(1, MAX_ROUND);
 
         let (mut heads, mut places) = (Vec::new(), Vec::new());
-        for (entry, read) in round.iter().zip(reads) {
+        for (name, read) in round.iter().zip(reads) {
             // The round may have been too large. Nothing else is in flight now.
-            let read = if is_refused(&read) { get(entry).wait() } else { read };
+            let read = if is_refused(&read) { get(name).wait() } else { read };
             let read = read.map(|(content, version)| {
-                let held = content.map(|it| Whole::of_content(entry.name().into(), it));
+                let held = content.map(|it| Whole::of_content(name.to_vec(), it));
                 let for_later = |head| {
                     heads.push(head);
                     places.push((all.len(), version));

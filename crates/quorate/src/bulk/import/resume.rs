@@ -136,8 +136,8 @@ pub(super) fn resume(
         } else if was_written.is_none() {
             doubtful.push(batch.numbers[index]);
         } else {
-            steps[index] = match (writer.step(entry, held)?, held) {
-                (Step::Always, Held::Absent(_) | Held::Value { .. }) => Step::IfHolds(held),
+            steps[index] = match (writer.step(entry, held)?, held.version()) {
+                (Step::Always, Some(version)) => Step::UnlessWritten(version),
                 (step, _) => step,
             };
         }
@@ -178,6 +178,7 @@ impl Review<'_> {
     /// Whether the key holds the entry, or nothing if the entry has expired. Only a key's last line
     /// says what it should hold, so this forgets any change that an earlier line showed.
     fn is_imported(&mut self, entry: &Whole, held: Held, writer: &mut Writer) -> Result<bool> {
+        let digest = digest::of_entry(entry)?;
         let has_expired =
             entry.deadline().is_some_and(|at| at <= Now::read().wall + CLOCK_TOLERANCE);
         if has_expired && matches!(held, Held::Absent(_)) {
@@ -185,11 +186,11 @@ impl Review<'_> {
             if !std::mem::replace(&mut self.is_clock_checked, true) {
                 self.client.times(entry.name()).wait()?;
             }
-        } else if held.digest() != Some(digest::of_entry(entry)?) {
+        } else if held.digest() != Some(digest) {
             return Ok(false);
         }
         self.changes.0.remove(&self.client.id(entry.name()));
-        writer.note_own(entry)?;
+        writer.note_own(digest);
         Ok(true)
     }
 

@@ -4,14 +4,14 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail};
 use quorate_client::spooled::Whole;
-use quorate_client::{Client, Loader};
+use quorate_client::{Client, Loader, Version};
 use quorate_protocol::record::Id;
 use serde_json::json;
 
 use super::batch::Batch;
-use super::reads::Held;
+use super::reads::{Held, read_keys};
 use crate::bulk::WRITE_FAILED;
-use crate::bulk::digest::{self, put_if_holds};
+use crate::bulk::digest::{self, Digest};
 use crate::bulk::expired::Expired;
 use crate::output::{count, note, say};
 
@@ -35,8 +35,8 @@ pub(super) struct Policy {
 #[derive(Clone, Copy)]
 pub(super) enum Step {
     Always,
-    /// Only while its key has this value, or is absent if that was.
-    IfHolds(Held),
+    /// Unless its key has been written since it had this version.
+    UnlessWritten(Version),
     /// Its key holds it already.
     Done,
     /// This run has nothing to do with it, since an earlier one came to its key.
@@ -66,21 +66,20 @@ impl<'a> Writer<'a> {
     }
 
     /// Notes a value that this import has put, in this run or an earlier one.
-    pub(super) fn note_own(&mut self, entry: &Whole) -> Result<()> {
+    pub(super) fn note_own(&mut self, digest: Digest) {
         if !self.policy.overwrite && self.own.len() < MAX_OWN {
-            self.own.insert(self.client.id(digest::of_entry(entry)?));
+            self.own.insert(self.client.id(digest));
         }
-        Ok(())
     }
 
     pub(super) fn step(&self, entry: &Whole, held: Held) -> Result<Step> {
         Ok(match held {
             // Even an equal value is put, to outrank any write whose outcome is still unknown.
             _ if self.policy.overwrite => Step::Always,
-            Held::Absent(_) => Step::IfHolds(held),
+            Held::Absent(version) => Step::UnlessWritten(version),
             Held::Value { digest, .. } if digest == digest::of_entry(entry)? => Step::Done,
-            Held::Value { digest, .. } if self.own.contains(&self.client.id(digest)) => {
-                Step::IfHolds(held)
+            Held::Value { digest, version } if self.own.contains(&self.client.id(digest)) => {
+                Step::UnlessWritten(version)
             }
             Held::Value { .. } | Held::Unreadable => Step::Conflict,
         })
@@ -95,41 +94,45 @@ impl<'a> Writer<'a> {
 
     /// Takes each entry's step, and returns once all are saved.
     pub(super) fn put(&mut self, batch: Batch, steps: Vec<Step>) -> Result<()> {
-        let names = Vec::from_iter(batch.entries.iter().map(|entry| entry.name().to_vec()));
         let left = steps.iter().filter(|step| matches!(step, Step::Leave | Step::Conflict)).count();
-        let mut refused = HashSet::new();
-        for (entry, step) in batch.entries.into_iter().zip(steps) {
-            let expected = match step {
+        let (mut conditional, mut refused) = (Vec::new(), HashSet::new());
+        for ((entry, line), step) in batch.entries.into_iter().zip(batch.numbers).zip(steps) {
+            let since = match step {
                 Step::Done => {
-                    self.note_own(&entry)?;
+                    self.note_own(digest::of_entry(&entry)?);
                     continue;
                 }
                 Step::Leave | Step::Conflict => continue,
                 Step::Always => None,
-                Step::IfHolds(expected) => Some(expected),
+                Step::UnlessWritten(since) => Some(since),
             };
             self.expired.count(&entry);
-            self.note_own(&entry)?;
-            let name = entry.name().to_vec();
-            let is_spooled = matches!(expected, Some(Held::Value { is_spooled: true, .. }));
-            match (expected.map(Held::digest), entry) {
+            if since.is_some() {
+                let digest = digest::of_entry(&entry)?;
+                self.note_own(digest);
+                conditional.push((entry.name().to_vec(), digest, line));
+            }
+            match (since, entry) {
                 (None, Whole::InMemory(entry)) => self.loader.put(entry),
                 (None, list) => self.client.put_spooled(&list),
-                (Some(expected), Whole::InMemory(entry)) if !is_spooled => {
-                    self.loader.put_if(entry, move |held| {
-                        held.map(|held| digest::of(&name, held.borrowed())) == expected
-                    })
+                (Some(since), Whole::InMemory(entry)) => {
+                    self.loader.put_unless_written(entry, since)
                 }
-                (Some(expected), entry) => put_if_holds(self.client, &entry, expected)
-                    .map(|is_put| refused.extend((!is_put).then_some(name))),
+                (Some(since), list) => (self.client.put_spooled_unless_written(&list, since))
+                    .map(|is_put| refused.extend((!is_put).then(|| list.name().to_vec()))),
             }
             .context(WRITE_FAILED)?;
         }
         self.loader.drain().context(WRITE_FAILED)?;
         refused.extend(self.loader.take_refused());
-        self.imported += batch.count - left - refused.len();
-        let lines = names.iter().zip(batch.numbers).filter(|(name, _)| refused.contains(*name));
-        self.note_conflicts(lines.map(|(_, line)| line).collect())
+        conditional.retain(|(name, ..)| refused.contains(name));
+        // The write may have been a killed run's, or that of another copy of the import.
+        let names = Vec::from_iter(conditional.iter().map(|(name, ..)| &name[..]));
+        let found = conditional.iter().zip(read_keys(self.client, &names)?);
+        let others = found.filter(|((_, digest, _), held)| held.digest() != Some(*digest));
+        let lines = Vec::from_iter(others.map(|((.., line), _)| *line));
+        self.imported += batch.count - left - lines.len();
+        self.note_conflicts(lines)
     }
 
     /// Says what the import has done, given how it `ended`, and how many keys it found `changed` on resuming.
