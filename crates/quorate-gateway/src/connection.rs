@@ -16,7 +16,7 @@ use crate::budget::{Account, Budget};
 use crate::command::Work;
 use crate::deadlines::{Arrival, Deadlines};
 use crate::guesses::Source;
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Left, Waits, Watch};
 use crate::input::Input;
 use crate::lanes::Lanes;
 use crate::library::Library;
@@ -64,8 +64,8 @@ pub(crate) struct Shared<S> {
 /// What is known of a connection before it is read.
 pub(crate) struct Accepted {
     pub(crate) source: Source,
-    /// Of the thread that serves it.
-    pub(crate) heartbeat: Arc<Heartbeat>,
+    /// It runs the task that serves the connection.
+    pub(crate) watch: Arc<Watch>,
     /// How long its first input may have waited for it to be accepted.
     pub(crate) delay: Duration,
 }
@@ -76,7 +76,7 @@ pub(crate) async fn serve<S: Store>(
     sender: Arc<Sender>,
     shared: &Shared<S>,
 ) -> io::Result<()> {
-    let (id, Accepted { source, heartbeat, delay }) = (sender.id as i64, accepted);
+    let (id, Accepted { source, watch, delay }) = (sender.id as i64, accepted);
     let deadlines = Deadlines::new(shared.timeout, Instant::now() - delay);
     let window = Window::new(shared.in_flight.clone(), shared.timeout);
     let lanes = Lanes::new(shared.store.clone(), deadlines, window, sender.clone());
@@ -84,9 +84,7 @@ pub(crate) async fn serve<S: Store>(
         socket: &mut socket,
         id,
         shared,
-        heartbeat,
-        delay,
-        paused_before: None,
+        waits: Waits::new(watch, delay),
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, source, shared.users.clone(), shared.scripts.clone()),
         is_stranger: true,
@@ -129,11 +127,7 @@ struct Connection<'a, T, S: Store> {
     socket: T,
     id: i64,
     shared: &'a Shared<S>,
-    heartbeat: Arc<Heartbeat>,
-    /// The longest pause of the thread that the next request is known to have waited through.
-    delay: Duration,
-    /// How long the thread had been paused in all at the last poll, if that left work undone.
-    paused_before: Option<Duration>,
+    waits: Waits,
     account: Account,
     session: Session,
     /// Whether it has never logged in.
@@ -164,15 +158,13 @@ enum Intake {
 impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
     fn poll(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let now = Instant::now();
-        let (delay, paused) = self.heartbeat.delay_and_total(now);
-        let pause =
-            delay.max(self.paused_before.map_or(delay, |before| paused.saturating_sub(before)));
-        let arrival = Arrival { read: now, earliest: now - pause.max(self.delay) };
+        let turn = self.waits.begin_turn(now);
+        let arrival = turn.arrival;
         self.pipeline.lanes.deadlines.woke(arrival);
-        self.input.pause = arrival.read - arrival.earliest;
+        self.input.earliest = turn.earliest;
         let mut intake = self.take_requests(cx, arrival)?;
-        if !self.input.pause.is_zero()
-            && (intake != Intake::Drained || !self.parser.is_between_requests())
+        if (intake != Intake::Drained || !self.parser.is_between_requests())
+            && self.input.may_have_waited()
         {
             self.pipeline.lanes.sender.may_hide_close();
         }
@@ -191,15 +183,16 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             self.pipeline.lanes.deadlines.cut_short();
             self.refuse_the_rest(cx);
         }
-        if mid_request {
-            self.delay = self.delay.max(pause);
-        }
         if intake != Intake::Drained {
             self.pipeline.lanes.deadlines.left_unread();
             self.pipeline.lanes.sender.has_read();
         }
-        self.paused_before =
-            (intake != Intake::Drained || !self.pipeline.is_empty()).then_some(paused);
+        let left = Left {
+            input: intake == Intake::TurnOver,
+            part_of_request: mid_request,
+            work: intake != Intake::Drained || !self.pipeline.is_empty(),
+        };
+        self.waits.end_turn(turn, left);
         match intake {
             Intake::Ended if sent && self.pipeline.is_empty() => return Poll::Ready(Ok(())),
             Intake::Drained => self.pipeline.drained(arrival, sent, mid_request),
@@ -303,7 +296,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
                 }
             }
             if self.take_request(arrival) {
-                self.delay = Duration::ZERO;
+                self.waits.took_request();
                 if self.session.authenticated && self.output.is_sent() {
                     self.stall.end();
                 }

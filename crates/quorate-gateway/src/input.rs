@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
+use crate::heartbeat::pause_between;
 use crate::limits::ALLOWANCE;
 use crate::order::{Received, Sender};
 use crate::resp::Parser;
@@ -27,10 +28,10 @@ pub(crate) struct Input {
     pub(crate) buffer: BytesMut,
     /// When the end of `buffer` was received, once that has been asked.
     received: Option<Received>,
-    /// The pause of the thread that it may have waited through.
-    waited: Duration,
+    /// It came no earlier than this.
+    since: Instant,
     /// The same, for what is read next.
-    pub(crate) pause: Duration,
+    pub(crate) earliest: Instant,
     has_grown: bool,
     /// What follows `buffer`, with the time of each part. It is read ahead while the pipeline is full.
     backlog: VecDeque<(BytesMut, Received)>,
@@ -47,8 +48,8 @@ impl Input {
         Self {
             buffer,
             received: None,
-            waited: Duration::ZERO,
-            pause: Duration::ZERO,
+            since: Instant::now(),
+            earliest: Instant::now(),
             has_grown,
             backlog,
             backlog_bytes,
@@ -61,10 +62,15 @@ impl Input {
         self.backlog_bytes
     }
 
+    /// Whether what is read now may have waited through a pause.
+    pub(crate) fn may_have_waited(&self) -> bool {
+        !pause_between(self.earliest, Instant::now()).is_zero()
+    }
+
     /// When the end of the buffer was received. Only writes need that, and it takes a system call. So ask
     /// in the turn that read it, if it may hold one.
     pub(crate) fn received(&mut self, sender: &Sender) -> Received {
-        *self.received.get_or_insert_with(|| sender.receive(self.waited))
+        *self.received.get_or_insert_with(|| sender.receive(self.since))
     }
 
     /// Adds to the buffer, and returns how much: 0 at the end of the input.
@@ -92,8 +98,8 @@ impl Input {
         let missing = parser.wanted().saturating_sub(self.buffer.len());
         let least = if missing > 0 { missing.min(READ_BYTES / 8) } else { READ_BYTES / 8 };
         self.make_room(least, parser.wanted());
-        let read = ready!(poll_read_buf(std::pin::pin!(socket), cx, &mut self.buffer));
-        (self.received, self.waited) = (None, self.pause);
+        let read = ready!(poll_read(cx, socket, &mut self.buffer));
+        (self.received, self.since) = (None, self.earliest);
         Poll::Ready(read)
     }
 
@@ -101,7 +107,7 @@ impl Input {
     pub(crate) fn poll_read_ahead(
         &mut self,
         cx: &mut Context,
-        mut socket: impl AsyncRead + Unpin,
+        socket: impl AsyncRead + Unpin,
         sender: &Sender,
     ) -> Poll<io::Result<usize>> {
         if self.has_ended {
@@ -110,12 +116,12 @@ impl Input {
         if self.spare.capacity() == 0 {
             self.spare = BytesMut::with_capacity(READ_BYTES);
         }
-        let length = ready!(poll_read_buf(Pin::new(&mut socket), cx, &mut self.spare))?;
+        let length = ready!(poll_read(cx, socket, &mut self.spare))?;
         self.has_ended = length == 0;
         if self.has_ended {
             return Poll::Pending;
         }
-        self.backlog.push_back((self.spare.split(), sender.receive(self.pause)));
+        self.backlog.push_back((self.spare.split(), sender.receive(self.earliest)));
         self.backlog_bytes += length + PART_OVERHEAD;
         Poll::Ready(Ok(length))
     }
@@ -153,5 +159,18 @@ impl Input {
             self.buffer = larger;
             self.has_grown |= size > ALLOWANCE;
         }
+    }
+}
+
+/// A TLS peer may end its input without `close_notify`. That can't turn one request into another,
+/// since each marks its own end.
+fn poll_read(
+    cx: &mut Context,
+    mut socket: impl AsyncRead + Unpin,
+    buffer: &mut BytesMut,
+) -> Poll<io::Result<usize>> {
+    match ready!(poll_read_buf(Pin::new(&mut socket), cx, buffer)) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Poll::Ready(Ok(0)),
+        read => Poll::Ready(read),
     }
 }

@@ -108,13 +108,16 @@ pub(crate) fn descriptor(stream: &Stream) -> BorrowedFd<'_> {
     }
 }
 
-/// Whether bytes wait in the socket. It asks the kernel, since the runtime may not know yet.
-pub(crate) fn has_input(stream: &Stream) -> bool {
-    let waiting = match stream {
-        Either::Left(tcp) => rustix::io::ioctl_fionread(tcp),
-        Either::Right(unix) => rustix::io::ioctl_fionread(unix),
-    };
-    waiting != Ok(0)
+/// Whether bytes wait in a new socket. It asks the kernel, and if so returns once the runtime knows too.
+pub(crate) async fn has_input(stream: &Stream) -> io::Result<bool> {
+    if rustix::io::ioctl_fionread(descriptor(stream))? == 0 {
+        return Ok(false);
+    }
+    match stream {
+        Either::Left(tcp) => tcp.readable().await?,
+        Either::Right(unix) => unix.readable().await?,
+    }
+    Ok(true)
 }
 
 /// Discards input until the peer has all that was sent, or has closed. Input that reaches a closed

@@ -14,7 +14,7 @@ use quorate_client::keys::Role;
 use quorate_protocol::time::Now;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, timeout};
@@ -28,6 +28,7 @@ use crate::budget::Budget;
 use crate::clients::{Clients, Current, until_one_stops};
 use crate::connection::{self, Accepted, Shared};
 use crate::forward::{Agent, Homes, Lease, Origin, Settings};
+use crate::heartbeat::{Watch, pause_between};
 use crate::limits::{PATIENCE, SHARED_BYTES, STOCK_TIMEOUT};
 use crate::listener::{Listener, Stream, await_delivery, descriptor, detach, has_input, source};
 use crate::listing::Listings;
@@ -54,6 +55,9 @@ const OTHER_USER: &str = "-DENIED this gateway takes logins with no password, so
 /// It starts its own runtime, so call it from outside one. It logs through `tracing`, and leaves
 /// the choice of a subscriber to the caller.
 pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
+    let mut threads = Threads::new(args.threads)?;
+    // A file may be replaced just after it has been read, so this comes first.
+    let hangups = threads.first().0.block_on(async { signal(SignalKind::hangup()) })?;
     let security = Security::load(&args)?;
     let config = load_config(client_config)?;
     let descriptors =
@@ -63,14 +67,13 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
             "timeout_ms is 2 s or more: a Redis client that waits less may apply a write twice"
         );
     }
-    let mut threads = Threads::new(args.threads)?;
     // Busy connections must not delay the links to other gateways, which would take this one for dead.
     let links = threads::runtime("gateway-links")?;
     let descriptors = descriptors.try_into().unwrap_or(usize::MAX).saturating_sub(args.peers.len());
     threads.first().0.block_on(serve(
         (client_config, &config),
         &args,
-        security,
+        (security, hangups),
         descriptors,
         (&mut threads, links.handle()),
     ))
@@ -79,7 +82,7 @@ pub fn run(client_config: &Path, args: Args) -> anyhow::Result<()> {
 async fn serve(
     (config_file, config): (&Path, &ClientConfig),
     args: &Args,
-    security: Security,
+    (security, hangups): (Security, Signal),
     descriptors: usize,
     (threads, links): (&mut Threads, &Handle),
 ) -> anyhow::Result<()> {
@@ -88,8 +91,6 @@ async fn serve(
     let mut signalled = async || {
         tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
     };
-
-    let hangups = signal(SignalKind::hangup())?;
 
     let map = config.newest_map()?;
     let access = tokio::select! {
@@ -164,8 +165,11 @@ async fn serve(
         tls,
         clients: &renewals,
     };
+    let watch = threads.first().1.watch();
+    let accepting =
+        accept((listener, &watch), threads, tls, own_user, descriptors, &shared, &connections);
     let outcome = tokio::select! {
-        () = accept(listener, threads, tls, own_user, descriptors, &shared, &connections) => Ok(()),
+        () = watch.clone().run(Box::pin(accepting)) => Ok(()),
         () = files.reload_on_each(hangups) => Ok(()),
         () = signalled() => Ok(()),
         () = until_one_stops(&clients) => Err(anyhow!("a client's thread has died, so the gateway can't serve")),
@@ -201,7 +205,7 @@ async fn sweep(clients: Current, homes: Arc<Homes>) {
 }
 
 async fn accept(
-    listener: Listener,
+    (listener, watch): (Listener, &Watch),
     threads: &mut Threads,
     tls: Option<&Tls>,
     mut own_user: Option<OwnUser>,
@@ -209,7 +213,7 @@ async fn accept(
     shared: &Arc<Shared<Origin>>,
     connections: &TaskTracker,
 ) {
-    let (heartbeat, mut pause) = (threads.first().1, Duration::ZERO);
+    let mut paused_since = None;
     // No other gateway has these ids, so a `CLIENT KILL` that reaches the wrong one kills nobody. They are
     // exact as JavaScript's numbers.
     for id in rand::random_range(1..1 << 52).. {
@@ -218,11 +222,12 @@ async fn accept(
         let mut stream = match unconstrained(listener.next()).now_or_never() {
             Some(stream) => stream,
             None => {
-                pause = Duration::ZERO;
+                paused_since = None;
                 listener.next().await
             }
         };
-        pause = pause.max(heartbeat.delay(Instant::now()));
+        let queued = paused_since.unwrap_or(watch.since());
+        paused_since = (!pause_between(queued, Instant::now()).is_zero()).then_some(queued);
         let is_full = connections.len() >= max_connections(descriptors, shared.store.links());
         let refusal = if own_user.as_mut().is_some_and(|own| !is_from(own, &stream)) {
             Some(OTHER_USER)
@@ -237,18 +242,15 @@ async fn accept(
             }
             continue;
         }
-        // Under TLS, a peer sends commands only after the gateway has answered it.
-        let has_waited = !pause.is_zero() && tls.is_none() && has_input(&stream);
-        let delay = if has_waited { pause } else { Duration::ZERO };
         let Ok(source) = source(&stream) else { continue };
         let (stream, tls, shared) = (detach(stream), tls.map(Tls::acceptor), shared.clone());
-        threads.spawn(connections, |heartbeat| {
-            let (accepted, own) = (Accepted { source, heartbeat, delay }, shared.clone());
+        threads.spawn(connections, |watch| {
+            let (accepted, own) =
+                (Accepted { source, watch: watch.clone(), delay: Duration::ZERO }, shared.clone());
             let may_be_stranger = tls.is_some() || shared.users.need_login();
             // Each future that wraps this one would hold it twice.
-            let talk =
-                Box::pin(async move { converse(stream?()?, tls, (id, accepted), &own).await });
-            let talk = shared.strangers.admit(id, talk);
+            let talk = async move { converse(stream?()?, tls, (id, accepted, queued), &own).await };
+            let talk = shared.strangers.admit(id, watch.run(Box::pin(talk)));
             if !may_be_stranger {
                 shared.strangers.forget(id);
             }
@@ -270,10 +272,11 @@ fn is_from(own: &mut OwnUser, stream: &Stream) -> bool {
     tcp.peer_addr().and_then(|from| own.owns(from, tcp.local_addr()?)).unwrap_or(false)
 }
 
+/// The connection has waited to be accepted since no earlier than `queued`.
 async fn converse(
     mut stream: Stream,
     tls: Option<TlsAcceptor>,
-    (id, accepted): (i64, Accepted),
+    (id, mut accepted, queued): (i64, Accepted, Instant),
     shared: &Shared<Origin>,
 ) -> io::Result<()> {
     let sender = shared.arrivals.sender(id as u64, &shared.stopping);
@@ -285,6 +288,10 @@ async fn converse(
         };
         connection::serve(Box::new(secured??), accepted, sender, shared).await?;
     } else {
+        // Under TLS, a peer sends commands only after the gateway has answered it.
+        if has_input(&stream).await? {
+            accepted.delay = pause_between(queued, Instant::now());
+        }
         connection::serve(&mut stream, accepted, sender, shared).await?;
     }
     timeout(PATIENCE, await_delivery(&mut stream)).await?

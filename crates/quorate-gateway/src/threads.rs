@@ -10,7 +10,8 @@ use std::sync::Arc;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::TaskTracker;
 
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Heartbeat, Watch};
+use crate::limits::MAX_CONNECTIONS;
 
 /// Unless told otherwise, it uses up to this many threads.
 const MOST: usize = 8;
@@ -48,7 +49,7 @@ impl Threads {
     pub(crate) fn spawn<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         tracker: &TaskTracker,
-        task: impl FnOnce(Arc<Heartbeat>) -> F,
+        task: impl FnOnce(Arc<Watch>) -> F,
     ) {
         let load = |thread: &&Thread| Arc::strong_count(&thread.token) - 1;
         let has_room = |thread: &&Thread| load(thread) < self.crowd;
@@ -60,7 +61,7 @@ impl Threads {
         }
         let chosen = self.threads.iter().find(has_room).or(self.threads.iter().min_by_key(load));
         let Thread { runtime, heartbeat, token } = chosen.expect("there is a thread");
-        let (task, token) = (task(heartbeat.clone()), token.clone());
+        let (task, token) = (task(heartbeat.watch()), token.clone());
         let counted = async move {
             task.await;
             drop(token);
@@ -72,7 +73,10 @@ impl Threads {
 /// A current-thread runtime would make a system call for every result that a client's thread hands
 /// it. This kind makes one only if its worker sleeps.
 pub(crate) fn runtime(name: &str) -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
+    let mut builder = Builder::new_multi_thread();
+    // A heartbeat relies on each poll to report every socket that is ready.
+    builder.max_io_events_per_tick(2 * MAX_CONNECTIONS);
+    builder.worker_threads(1).thread_name(name).enable_all().build()
 }
 
 fn start() -> io::Result<Thread> {

@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use super::Received;
 use super::cutoffs::{Source, Write};
 use super::line::Line;
+use crate::heartbeat::pause_between;
 
 const EVENTS_AT_ONCE: usize = 64;
 const OPEN: Micros = Micros::MAX;
@@ -175,12 +176,15 @@ impl Sender {
         Ok(())
     }
 
-    /// The time of input that has been read, and may have waited through a `pause`.
-    pub(crate) fn receive(&self, pause: Duration) -> Received {
+    /// The time of input that has been read, and came no earlier than `since`.
+    pub(crate) fn receive(&self, since: Instant) -> Received {
         let mut state = self.all.state();
         self.all.learn_of_closes(&mut state);
-        let at = self.all.tick(&mut state).min(self.closed.load(Relaxed));
-        Received { at, earliest: at.saturating_sub(pause.as_micros() as Micros) }
+        let now = self.all.tick(&mut state);
+        // The thread can be stopped here too, so the pause is measured last.
+        let pause = pause_between(since, Instant::now()).as_micros() as Micros;
+        let at = now.min(self.closed.load(Relaxed));
+        Received { at, earliest: at.min(now.saturating_sub(pause)) }
     }
 
     /// Notes that the connection has ended, so that its writes count as given up.

@@ -163,7 +163,7 @@ async fn a_write_of_a_part_of_a_key_ends_no_other() {
 async fn no_write_is_applied_once_the_servers_may_have_dropped_its_keys_cutoffs() {
     let arrivals = Arrivals::new(DEFAULT_TIMEOUT, || 0, || 100 * SECOND).unwrap();
     let sender = arrivals.sender(1, &Default::default());
-    let received = sender.receive(Duration::ZERO);
+    let received = sender.receive(tokio::time::Instant::now());
     let judge = Caller { sender, due: tokio::time::Instant::now() };
     for (seconds, is_admitted) in [(49, true), (2, false)] {
         sleep(Duration::from_secs(seconds)).await;

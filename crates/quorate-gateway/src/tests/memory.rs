@@ -45,7 +45,7 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     let (before, mut most) = ([Some(Content::string(vec![0; 100_000]))], 0);
     let mut contents = before.clone();
     let sender = super::arrivals(DEFAULT_TIMEOUT, 0).sender(1, &Default::default());
-    let received = sender.receive(Default::default());
+    let received = sender.receive(tokio::time::Instant::now());
     transaction.order =
         Some((Judge::Own(Caller { sender, due: tokio::time::Instant::now() }), received));
     let reply = transaction.run(

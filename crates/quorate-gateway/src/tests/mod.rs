@@ -427,12 +427,20 @@ impl Gateway {
 
     fn connect_as(&self, sender: Arc<Sender>) -> Peer {
         let (stream, theirs) = tokio::io::duplex(1 << 16);
-        let shared = self.0.clone();
+        Peer { stream, task: tokio::spawn(self.serve(theirs, sender)) }
+    }
+
+    fn serve(
+        &self,
+        socket: DuplexStream,
+        sender: Arc<Sender>,
+    ) -> impl Future<Output = io::Result<()>> + Unpin + use<> {
+        let (shared, watch) = (self.0.clone(), self.1.watch());
         let accepted =
-            Accepted { heartbeat: self.1.clone(), delay: Duration::ZERO, source: Source::LOCAL };
-        let task =
-            tokio::spawn(async move { connection::serve(theirs, accepted, sender, &shared).await });
-        Peer { stream, task }
+            Accepted { watch: watch.clone(), delay: Duration::ZERO, source: Source::LOCAL };
+        watch.run(Box::pin(
+            async move { connection::serve(socket, accepted, sender, &shared).await },
+        ))
     }
 }
 

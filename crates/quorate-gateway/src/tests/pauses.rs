@@ -1,8 +1,9 @@
-//! A thread that was paused for less than a timeout reads a remedy before the write that came earlier.
+//! A write that waited for its thread is read after the remedy that came later.
 
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use futures_util::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{advance, sleep};
 
 use super::{Fate, Gateway};
@@ -78,4 +79,57 @@ async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor
             assert_eq!(other.ask("GET k").await, "$3|new|", "rounds of {round} ms");
         }
     }
+}
+
+/// The thread is stopped, and then busy with other connections. Returns what the key holds in the end.
+async fn after_a_late_turn(input: &str, stopped: u64, busy: u64) -> String {
+    let gateway = Gateway::new();
+    let (mut stream, theirs) = tokio::io::duplex(1 << 20);
+    let mut connection = gateway.serve(theirs, gateway.sender());
+    assert!((&mut connection).now_or_never().is_none());
+    stream.write_all(input.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+
+    let mut other = gateway.sibling(0).connect();
+    advance(Duration::from_millis(stopped)).await;
+    // Both gateways share the test's thread, so the other must get over the pause first.
+    sleep(Duration::from_millis(60)).await;
+    other.send("SETTLE k\nSET k new\n").await;
+    sleep(Duration::from_millis(busy)).await;
+    // Other connections also come between its turns.
+    let turns = async {
+        while (&mut connection).now_or_never().is_none() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        drop(connection);
+    };
+    let mut replies = Vec::new();
+    tokio::join!(turns, stream.read_to_end(&mut replies)).1.unwrap();
+    other.replies().await;
+    other.ask("GET k").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_as_old_as_its_pause_however_late_its_connection_is_served() {
+    let ping = format!("PING {}\n", "x".repeat(1000));
+    for input in ["SET k old\n".into(), ping.repeat(400) + "SET k old\n"] {
+        for (stopped, busy) in [(3000, 200), (600, 200), (400, 600), (100, 600)] {
+            let found = after_a_late_turn(&input, stopped, busy).await;
+            assert_eq!(found, "$3|new|", "{} bytes, {stopped} and {busy} ms", input.len());
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_does_not_count_against_what_is_sent_after_it() {
+    let gateway = Gateway::new();
+    let [mut idle, mut busy] = [(); 2].map(|()| gateway.connect());
+    idle.ask("PING").await;
+    advance(Duration::from_secs(3)).await;
+    busy.send("PING\n").await;
+    sleep(Duration::from_millis(100)).await;
+    gateway.connect().send("ERASE k\nERASE j\n").await;
+    sleep(Duration::from_millis(10)).await;
+    idle.send("SET k 1\n").await;
+    assert_eq!([busy.ask("SET j 1").await, idle.replies().await], ["+PONG|+OK|", "+OK|"]);
 }

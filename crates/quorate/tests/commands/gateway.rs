@@ -15,6 +15,7 @@ mod renewal;
 mod restores;
 mod stalls;
 mod stopping;
+mod tls;
 mod users;
 mod watches;
 
@@ -30,9 +31,7 @@ use std::time::Duration;
 use quorate_client::ClientConfig;
 use rustix::process::Signal;
 
-use crate::harness::{
-    Background, Dev, QUORATE, command, eventually, finish, kill, shift_clock, signal,
-};
+use crate::harness::{Background, Dev, QUORATE, command, eventually, kill, shift_clock, signal};
 
 struct Peer(BufReader<TcpStream>);
 
@@ -355,60 +354,6 @@ fn a_renewed_credential_is_taken_without_losing_a_connection_or_a_command() {
             }
         }
     });
-}
-
-#[test]
-fn a_renewed_certificate_is_served_to_new_connections() {
-    let dev = Dev::start("--gateways 0");
-    let openssl = |line: &str, input: &str| {
-        let mut openssl = Command::new("openssl");
-        finish(openssl.args(line.split(' ')).current_dir(dev.dir()), input.as_bytes()).stdout
-    };
-    let issue = |name: &str| {
-        let key =
-            "-newkey ed25519 -nodes -keyout key -out cert -addext subjectAltName=IP:127.0.0.1";
-        openssl(&format!("req -x509 -subj /CN={name} {key}"), "");
-    };
-    issue("first-name");
-    let gateway = Gateway::with(&dev, "gateway.log", "--tls-cert cert --tls-key key");
-    let serves = |name: &str| {
-        let shown = openssl(&format!("s_client -connect {}", gateway.address), "");
-        String::from_utf8_lossy(&shown).contains(name)
-    };
-    issue("second-name");
-    assert!(serves("first-name"));
-    gateway.reload(&dev, "read the TLS certificate again");
-    assert!(serves("second-name"));
-    fs::write(dev.path("key"), "cut short").unwrap();
-    gateway.reload(&dev, "keeping the old TLS certificate");
-    assert!(serves("second-name"));
-    issue("third-name -addext 2.25.329800735698586629295641978511506172918=ASN1:NULL");
-    gateway.reload(&dev, " TLS certificate");
-    assert!(serves("third-name"));
-}
-
-#[test]
-fn a_certificate_that_is_not_valid_today_replaces_no_other() {
-    let dev = Dev::start("--gateways 0");
-    let issue = |name: &str, clock: &str| {
-        let line = format!(
-            "req -x509 -days 30 -subj /CN={name} -newkey ed25519 -nodes \
-             -keyout key -out cert -addext subjectAltName=IP:127.0.0.1"
-        );
-        let mut openssl = Command::new("openssl");
-        finish(shift_clock(&mut openssl, clock).args(line.split(' ')).current_dir(dev.dir()), b"")
-            .ok();
-    };
-    issue("first-name", "+0");
-    let gateway = Gateway::with(&dev, "gateway.log", "--tls-cert cert --tls-key key");
-    for (clock, cause) in [("-31d", "expired at"), ("+1d", "is not valid before")] {
-        issue("second-name", clock);
-        gateway.reload(&dev, cause);
-        let mut openssl = Command::new("openssl");
-        let shown =
-            finish(openssl.args(["s_client", "-connect", &gateway.address.to_string()]), b"");
-        assert!(String::from_utf8_lossy(&shown.stdout).contains("first-name"));
-    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl Scene {
 
     fn caller(&self, connection: u64) -> (Judge, Received) {
         let sender = self.arrivals.sender(connection, &CancellationToken::new());
-        let received = sender.receive(Default::default());
+        let received = sender.receive(tokio::time::Instant::now());
         (Judge::Own(Caller { sender, due: Instant::now() + PATIENCE }), received)
     }
 

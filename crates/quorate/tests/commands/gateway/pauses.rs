@@ -76,3 +76,37 @@ fn a_remedy_ends_the_write_of_a_closed_connection_that_is_still_unread() {
         assert_eq!(other.ask(&format!("GET {key}")), *value);
     }
 }
+
+/// The pings keep the thread busy after the thaw, so that it serves the writers late.
+#[test]
+fn a_gateway_that_thaws_beside_busy_connections_replaces_no_confirmed_value() {
+    let dev = Dev::start("--gateways 0");
+    let frozen = super::Gateway::with(&dev, "frozen.log", "--threads 1");
+    let other = super::patient_gateway(&dev, "other", "");
+    let connect = |_| {
+        let mut peer = Peer::connect(frozen.address);
+        assert_eq!(peer.ask("PING"), "+PONG");
+        peer
+    };
+    let [mut busy, mut writers] = [200, 25].map(|count| Vec::from_iter((0..count).map(connect)));
+    let mut other = Peer::connect(other.address);
+
+    frozen.freeze();
+    busy.iter_mut().for_each(|peer| peer.send(&"PING\r\n".repeat(8000)));
+    writers.extend((0..25).map(|_| Peer::connect(frozen.address)));
+    for (key, writer) in writers.iter_mut().enumerate() {
+        writer.send(&format!("SET {key} old"));
+        writer.0.get_ref().shutdown(Shutdown::Write).unwrap();
+    }
+    thread::sleep(Duration::from_millis(500));
+    for key in 0..writers.len() {
+        assert_eq!(other.ask(&format!("SETTLE {key}")), "$-1");
+        assert_eq!(other.ask(&format!("SET {key} new")), "+OK");
+    }
+    signal(frozen.process.0.id(), Signal::CONT);
+    for (key, writer) in writers.iter_mut().enumerate() {
+        let reply = writer.reply();
+        assert_eq!(other.ask(&format!("GET {key}")), "new", "{key}");
+        assert!(reply.starts_with("-NOTAPPLIED "), "{reply}");
+    }
+}

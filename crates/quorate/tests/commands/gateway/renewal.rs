@@ -1,13 +1,15 @@
 //! What SIGHUP takes from the gateway's files.
 
 use std::fs;
+use std::io::Write;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 
 use super::{Gateway, Peer};
-use crate::harness::{Dev, eventually, signal};
+use crate::harness::{Background, Dev, command, eventually, signal};
 
 #[test]
 fn a_credential_is_taken_only_once_it_has_read() {
@@ -156,4 +158,26 @@ fn a_paused_scan_goes_on_with_the_new_credential() {
             .count();
     }
     assert_eq!(keys, 8000);
+}
+
+/// The configuration is a pipe at first, which holds the gateway up after it has read its password.
+#[test]
+fn a_hangup_during_the_start_is_not_lost() {
+    let dev = Dev::start("--gateways 0");
+    let (slow, config) = (dev.path("cluster/client/slow"), dev.path("cluster/client/client.toml"));
+    mkfifoat(CWD, &slow, Mode::RUSR | Mode::WUSR).unwrap();
+    fs::write(dev.path("password"), "old").unwrap();
+    let line = "--config cluster/client/slow gateway --listen 127.0.0.1:0 --password-file password";
+    let gateway = Background::start(&mut command(dev.dir(), line), &dev.path("gateway.log"));
+    let mut pipe = fs::File::options().write(true).open(&slow).unwrap();
+
+    fs::write(dev.path("password"), "new").unwrap();
+    signal(gateway.0.id(), Signal::HUP);
+    pipe.write_all(&fs::read(&config).unwrap()).unwrap();
+    fs::rename(config, slow).unwrap();
+    drop(pipe);
+    let log = || fs::read_to_string(dev.path("gateway.log")).unwrap();
+    eventually("it reloads", || log().contains("read the configuration again"));
+    let address = super::logged_address(&dev, "gateway.log", "gateway listening");
+    assert_eq!(Peer::connect(address.unwrap()).ask("AUTH new"), "+OK");
 }
