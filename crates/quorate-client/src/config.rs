@@ -35,7 +35,11 @@ pub struct ClientConfig {
     #[serde(default)]
     pub credential_file: PathBuf,
     /// A program that prints the contents of that file, and its arguments. It stands in place of the file.
-    #[serde(default, deserialize_with = "words", skip_serializing_if = "Vec::is_empty")]
+    #[serde(
+        default,
+        deserialize_with = "quorate_files::command_words",
+        skip_serializing_if = "Vec::is_empty"
+    )]
     pub credential_command: Vec<String>,
     /// How long an operation may take. Left out, it is 5,000, but an update
     /// [may wait in line](Options::waits_in_line) for longer.
@@ -50,19 +54,6 @@ pub struct ClientConfig {
     pub certificate_log: Option<PathBuf>,
     /// The provider at which the client runs, as the map names it. Values come from the servers there.
     pub provider: Option<String>,
-}
-
-fn words<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(untagged, expecting = "expected a program, or a list of a program and its arguments")]
-    enum Words {
-        One(String),
-        Many(Vec<String>),
-    }
-    Ok(match Words::deserialize(deserializer)? {
-        Words::One(program) => vec![program],
-        Words::Many(words) => words,
-    })
 }
 
 impl ClientConfig {
@@ -83,23 +74,12 @@ impl ClientConfig {
     /// Reads a configuration file, and resolves its paths against its directory.
     pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
         let mut config: Self = quorate_files::load_toml(path)?;
-        if config.credential_file.as_os_str().is_empty() == config.credential_command.is_empty() {
-            let problem =
-                "expected exactly one of `credential_file` and `credential_command`".into();
-            return Err(quorate_files::Error {
-                path: path.into(),
-                line: None,
-                cause: quorate_files::Cause::Toml(problem),
-            });
-        }
+        let credential = (&mut config.credential_file, &mut config.credential_command[..]);
+        quorate_files::resolve_secret(path, "credential", credential)?;
         let resolve = |named: &Path| quorate_files::relative_to(path, named);
-        if let Some(program) = config.credential_command.first_mut().filter(|it| it.contains('/')) {
-            *program = resolve(Path::new(program)).display().to_string();
-        }
         let cache = config.map_cache_file.as_deref().map(resolve);
         Ok(Self {
             map_file: resolve(&config.map_file),
-            credential_file: resolve(&config.credential_file),
             map_cache_file: Some(cache.unwrap_or_else(|| path.with_added_extension("map-cache"))),
             certificate_log: config.certificate_log.as_deref().map(resolve),
             ..config
@@ -108,10 +88,7 @@ impl ClientConfig {
 
     /// Reads the credential's file, or runs its command.
     pub fn access(&self) -> Result<Access, quorate_files::Error> {
-        match &self.credential_command[..] {
-            [] => Access::load(&self.credential_file),
-            [program, arguments @ ..] => Access::printed_by(Path::new(program), arguments),
-        }
+        Access::configured((&self.credential_file, &self.credential_command))
     }
 
     /// Reads the map file, and returns the cached map instead if that descends from it.

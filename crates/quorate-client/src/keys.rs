@@ -115,13 +115,13 @@ impl Owner {
         Ok(Self { cluster: *cluster, admission, key, secrets })
     }
 
-    /// Reads an owner's file.
+    /// Reads an owner's file, or standard input for `-`.
     pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
         let (cluster, admission, seed, secrets) = quorate_files::read_secret(path, OWNER_FILE)?;
         Ok(Self { cluster, admission, key: SecretKey::from_seed(*Zeroizing::new(seed)), secrets })
     }
 
-    /// Creates an owner's file with mode 0600. Fails if `path` exists.
+    /// Creates an owner's file with mode 0600, or prints it for `-`. Fails if `path` exists.
     pub fn save(&self, path: &Path) -> Result<(), quorate_files::Error> {
         let contents = (&self.cluster, &self.admission, self.key.seed(), &self.secrets);
         quorate_files::write_secret(path, OWNER_FILE, &contents)
@@ -195,17 +195,14 @@ pub struct Access {
 }
 
 impl Access {
-    /// Reads a credential file.
+    /// Reads a credential file, or standard input for `-`.
     pub fn load(path: &Path) -> Result<Self, quorate_files::Error> {
         quorate_files::read_secret(path, CREDENTIAL_FILE).map(Self::of)
     }
 
-    /// Runs a program that prints the contents of a credential file.
-    pub(crate) fn printed_by(
-        program: &Path,
-        arguments: &[String],
-    ) -> Result<Self, quorate_files::Error> {
-        quorate_files::read_printed_secret(program, arguments, CREDENTIAL_FILE).map(Self::of)
+    /// The same for a configuration's file, or its command that prints the contents of one.
+    pub(crate) fn configured(source: (&Path, &[String])) -> Result<Self, quorate_files::Error> {
+        quorate_files::read_configured_secret(source, CREDENTIAL_FILE).map(Self::of)
     }
 
     fn of(
@@ -214,7 +211,7 @@ impl Access {
         Self { cluster, credential, key: SecretKey::from_seed(*Zeroizing::new(seed)), secrets }
     }
 
-    /// Creates a credential file with mode 0600. Fails if `path` exists.
+    /// Creates a credential file with mode 0600, or prints it for `-`. Fails if `path` exists.
     pub fn save(&self, path: &Path) -> Result<(), quorate_files::Error> {
         let contents = (&self.cluster, &self.credential, self.key.seed(), &self.secrets);
         quorate_files::write_secret(path, CREDENTIAL_FILE, &contents)

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 
 use crate::{Cause, Error, disk, holds_secret, without_data};
 
@@ -39,4 +40,38 @@ pub fn load_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 /// Resolves `path`, which the file `config` names, against that file's directory.
 pub fn relative_to(config: &Path, path: &Path) -> PathBuf {
     config.parent().unwrap_or(Path::new("")).join(path)
+}
+
+/// Reads a setting that is a program, or a list of a program and its arguments.
+pub fn command_words<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a program, or a list of a program and its arguments")]
+    enum Words {
+        One(String),
+        Many(Vec<String>),
+    }
+    Ok(match Words::deserialize(deserializer)? {
+        Words::One(program) => vec![program],
+        Words::Many(words) => words,
+    })
+}
+
+/// Checks that the file `config` has one of the settings `NAME_file` and `NAME_command`, and resolves its path.
+pub fn resolve_secret(
+    config: &Path,
+    name: &str,
+    (file, command): (&mut PathBuf, &mut [String]),
+) -> Result<(), Error> {
+    match (file.as_os_str().is_empty(), command.first_mut()) {
+        (false, None) => *file = relative_to(config, file),
+        (true, Some(program)) if program.contains('/') => {
+            *program = relative_to(config, Path::new(program)).display().to_string();
+        }
+        (true, Some(_)) => {}
+        _ => {
+            let problem = format!("expected exactly one of `{name}_file` and `{name}_command`");
+            return Err(Cause::Toml(problem).at(config));
+        }
+    }
+    Ok(())
 }

@@ -4,6 +4,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
@@ -16,9 +17,17 @@ use crate::{Cause, Error};
 pub(crate) const MAX_FILE: u64 = 16 << 20;
 pub(crate) const ALLOW_EXPOSED: &str = "QUORATE_ALLOW_EXPOSED_SECRETS";
 
-/// The file's text, without a byte order mark.
+/// Whether `path` is `-`, which stands for standard input or output.
+pub fn is_standard_stream(path: &Path) -> bool {
+    path.as_os_str() == "-"
+}
+
+/// The text of a file or of standard input, without a byte order mark.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>, Error> {
-    File::open(path).map_err(Cause::from).and_then(text_of).map_err(|cause| cause.at(path))
+    // The standard library's own handle would keep a copy of a secret in its buffer.
+    let stdin = || io::stdin().as_fd().try_clone_to_owned().map(File::from);
+    let file = if is_standard_stream(path) { stdin() } else { File::open(path) };
+    file.map_err(Cause::from).and_then(text_of).map_err(|cause| cause.at(path))
 }
 
 pub(crate) fn text_of(source: impl Read) -> Result<Zeroizing<String>, Cause> {
@@ -34,6 +43,9 @@ pub(crate) fn text_of(source: impl Read) -> Result<Zeroizing<String>, Cause> {
 
 /// Fails if the secret file `path` is open to every user, unless `QUORATE_ALLOW_EXPOSED_SECRETS` is 1.
 pub fn ensure_private(path: &Path) -> Result<(), Error> {
+    if is_standard_stream(path) {
+        return Ok(());
+    }
     let mode = path.metadata().map_err(|error| Cause::Io(error).at(path))?.permissions().mode();
     let is_allowed = std::env::var_os(ALLOW_EXPOSED).is_some_and(|value| value == "1");
     if mode & 0o006 == 0 || is_allowed { Ok(()) } else { Err(Cause::Exposed.at(path)) }
@@ -64,8 +76,13 @@ pub fn spare_secret(path: &Path) -> Result<(), Error> {
     if is_secret { Err(Cause::Exists.at(path)) } else { Ok(()) }
 }
 
-/// Creates `path` atomically and durably, for its owner alone. Fails if it exists.
+/// Creates `path` atomically and durably, for its owner alone. Fails if it exists. `-` is standard output.
 pub fn create_private(path: &Path, contents: &[u8]) -> Result<(), Error> {
+    if is_standard_stream(path) {
+        let stdout = io::stdout().as_fd().try_clone_to_owned().map(File::from);
+        let printed = stdout.and_then(|mut stdout| stdout.write_all(contents));
+        return printed.map_err(|error| Cause::Io(error).at(path));
+    }
     write(path, || staged(path, contents, 0o600)?.persist_noclobber(path).map_err(Into::into))
 }
 

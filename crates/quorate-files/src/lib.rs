@@ -19,10 +19,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use quorate_protocol::crypto::SecretKey;
 use zeroize::Zeroizing;
 
-pub use config::{load_toml, relative_to};
+pub use config::{command_words, load_toml, relative_to, resolve_secret};
 pub use disk::{
-    append, create_dir, create_private, ensure_private, read_text, remove, rename_new, replace,
-    spare_secret, sync_directory,
+    append, create_dir, create_private, ensure_private, is_standard_stream, read_text, remove,
+    rename_new, replace, spare_secret, sync_directory,
 };
 pub use error::{Cause, Error};
 use line::Secrecy;
@@ -35,26 +35,26 @@ pub const NODE_KEY: &str = "node-key";
 /// The kind of the operator's key file.
 pub const OPERATOR_KEY: &str = "operator-key";
 
-/// Creates a file that only its owner can read. Fails if `path` exists.
+/// Creates a file that only its owner can read, or prints its line if `path` is `-`. Fails if `path` exists.
 ///
 /// `kind` is a lower-case label with hyphens, such as `node-key`.
 pub fn write_secret(path: &Path, kind: &str, payload: &impl BorshSerialize) -> Result<(), Error> {
-    disk::create_private(path, line::encode(Secrecy::Secret, kind, payload).as_bytes())
+    create_private(path, line::encode(Secrecy::Secret, kind, payload).as_bytes())
 }
 
-/// Reads what [`write_secret`] wrote, if the file is [still private](ensure_private).
+/// Reads what [`write_secret`] wrote, if the file is [still private](ensure_private). `-` is standard input.
 pub fn read_secret<T: BorshDeserialize>(path: &Path, kind: &str) -> Result<T, Error> {
-    let secret = line::decode(Secrecy::Secret, kind, &disk::read_text(path)?);
+    let secret = line::decode(Secrecy::Secret, kind, &read_text(path)?);
     let secret = secret.map_err(|cause| cause.at(path))?;
     ensure_private(path).map(|()| secret)
 }
 
-/// Runs a program that prints what [`write_secret`] wrote. The secret is never on a disk.
-pub fn read_printed_secret<T: BorshDeserialize>(
-    program: &Path,
-    arguments: &[String],
+/// Reads a secret that a configuration names: by a `command` that prints it, unless that is empty, or else by its `file`.
+pub fn read_configured_secret<T: BorshDeserialize>(
+    (file, command): (&Path, &[String]),
     kind: &str,
 ) -> Result<T, Error> {
+    let Some((program, arguments)) = command.split_first() else { return read_secret(file, kind) };
     let read = || {
         let mut command = Command::new(program);
         let mut child =
@@ -65,7 +65,7 @@ pub fn read_printed_secret<T: BorshDeserialize>(
             (status, _) => Err(io::Error::other(format!("the program failed ({status})")).into()),
         }
     };
-    read().map_err(|cause: Cause| cause.at(program))
+    read().map_err(|cause: Cause| cause.at(Path::new(program)))
 }
 
 /// [`write_secret`] for a signing key.
@@ -75,7 +75,12 @@ pub fn write_key(path: &Path, kind: &str, key: &SecretKey) -> Result<(), Error> 
 
 /// Reads what [`write_key`] wrote.
 pub fn read_key(path: &Path, kind: &str) -> Result<SecretKey, Error> {
-    let seed = Zeroizing::new(read_secret::<[u8; 32]>(path, kind)?);
+    read_configured_key((path, &[]), kind)
+}
+
+/// [`read_configured_secret`] for a signing key.
+pub fn read_configured_key(source: (&Path, &[String]), kind: &str) -> Result<SecretKey, Error> {
+    let seed = Zeroizing::new(read_configured_secret::<[u8; 32]>(source, kind)?);
     Ok(SecretKey::from_seed(*seed))
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use quorate_member::{acceptor, pass};
-use quorate_protocol::crypto::PublicKey;
+use quorate_protocol::crypto::{PublicKey, SecretKey};
 use quorate_protocol::formats::pass::MAX_ASKED;
 use quorate_protocol::time::SECOND;
 use quorate_protocol::wire::MAX_FRAME;
@@ -20,7 +20,17 @@ const MAX_STAGED_BYTES: usize = quorate_store::MAX_COMMIT_BYTES / 2 - 2 * MAX_FR
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Its key. Keep it outside `data_dir`.
+    #[serde(default)]
     pub key_file: PathBuf,
+    /// A program that prints the contents of that file, and its arguments. It stands in place of the file.
+    #[serde(
+        default,
+        deserialize_with = "quorate_files::command_words",
+        skip_serializing_if = "Vec::is_empty"
+    )]
+    pub key_command: Vec<String>,
+    /// Where `format` notes that it has run. The default is beside `key_file`, or else beside the configuration.
+    pub format_record: Option<PathBuf>,
     /// Any map of its cluster.
     pub map_file: PathBuf,
     /// The store.
@@ -67,12 +77,25 @@ impl Config {
     /// Reads a TOML file. Its paths are relative to its own directory.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let mut config: Self = quorate_files::load_toml(path)?;
-        let Self { key_file, map_file, data_dir, runtime_dir, .. } = &mut config;
-        for named in [key_file, map_file, data_dir, runtime_dir] {
+        let Self { key_file, key_command, format_record, map_file, data_dir, runtime_dir, .. } =
+            &mut config;
+        quorate_files::resolve_secret(path, "key", (key_file, key_command))?;
+        for named in [map_file, data_dir, runtime_dir].into_iter().chain(format_record.as_mut()) {
             *named = quorate_files::relative_to(path, named);
+        }
+        if !key_command.is_empty() {
+            format_record.get_or_insert_with(|| path.with_added_extension("formatted"));
         }
         config.check().with_context(|| path.display().to_string())?;
         Ok(config)
+    }
+
+    /// Reads the key's file, or runs its command.
+    pub fn key(&self) -> Result<SecretKey, quorate_files::Error> {
+        quorate_files::read_configured_key(
+            (&self.key_file, &self.key_command),
+            quorate_files::NODE_KEY,
+        )
     }
 
     pub(crate) fn store_options(&self, key: &PublicKey) -> quorate_store::Options {

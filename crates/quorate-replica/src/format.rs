@@ -19,12 +19,13 @@ type Record = (PublicKey, Option<Cluster>);
 /// If the server has been formatted before, the store is left empty, and so counts as a lost disk.
 pub fn format(config: &Config) -> anyhow::Result<()> {
     config.check()?;
-    let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?.public();
+    let key = config.key()?.public();
     let map = match quorate_files::read_map(&config.map_file) {
         Err(error) if error.is_not_found() => None,
         read => Some(read?),
     };
-    let path = config.key_file.with_added_extension("formatted");
+    let beside_key = || config.key_file.with_added_extension("formatted");
+    let path = config.format_record.clone().unwrap_or_else(beside_key);
     let cluster = map.as_ref().map(|map| map.cluster);
     // The key may be a mounted secret, beside which nothing can be written.
     let record = || {

@@ -50,7 +50,7 @@ pub fn serve_until<M: Machine>(
     mut wrap: impl FnMut(Replica) -> M,
 ) -> anyhow::Result<()> {
     config.check()?;
-    let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
+    let key = config.key()?;
     let map = quorate_files::read_map(&config.map_file)?;
     let mut endpoint = Endpoint::new(&key).context("can't set up networking")?;
     let listening = endpoint.listen(config.listen);
@@ -62,7 +62,9 @@ pub fn serve_until<M: Machine>(
     };
     let _http = config.metrics.map(start_http).transpose()?;
     let marker = MarkerFile::open(&config.runtime_dir, &key.public())?;
-    if let Err(error) = File::options().write(true).open(&config.key_file) {
+    if config.key_command.is_empty()
+        && let Err(error) = File::options().write(true).open(&config.key_file)
+    {
         warn!(
             %error,
             "key_file is not writable, so this server can't erase its key when it is retired; \
@@ -85,6 +87,13 @@ pub fn serve_until<M: Machine>(
             Exit::Damaged(damage) => damage,
             Exit::Stopped => {
                 info!("stopped");
+                return Ok(());
+            }
+            Exit::Retired if !config.key_command.is_empty() => {
+                warn!(
+                    "the map has retired this server; erase the key that key_command prints, since until \
+                     you do, it counts toward its group's f"
+                );
                 return Ok(());
             }
             Exit::Retired => {

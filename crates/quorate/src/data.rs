@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStringExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -15,6 +15,7 @@ use futures_executor::block_on;
 use quorate_client::collections::Data;
 use quorate_client::spooled::Whole;
 use quorate_client::{Certificate, Client, Content, Entry, Kind, MAX_VALUE};
+use quorate_files::is_standard_stream;
 use quorate_protocol::time::Now;
 use serde_json::{Value, json};
 
@@ -190,7 +191,8 @@ impl Command {
             }
             Self::Cas { target, new, expected, delete: _ } => {
                 let files = [&new.file, &expected.expect_file];
-                let both_piped = files.iter().all(|file| file.as_deref().is_some_and(is_stdin));
+                let both_piped =
+                    files.iter().all(|file| file.as_deref().is_some_and(is_standard_stream));
                 ensure!(!both_piped, "only one value can come from standard input");
                 let old = bytes(expected.expect, expected.expect_file, "--expect-file")?;
                 let new = new.read()?;
@@ -324,10 +326,6 @@ fn with_value(mut object: Value, value: Option<&[u8]>) -> Value {
     object
 }
 
-fn is_stdin(path: &Path) -> bool {
-    path == "-"
-}
-
 fn bytes(
     argument: Option<OsString>,
     file: Option<PathBuf>,
@@ -335,8 +333,11 @@ fn bytes(
 ) -> anyhow::Result<Option<Vec<u8>>> {
     let Some(path) = file else { return Ok(argument.map(OsString::into_vec)) };
     let read = || {
-        let source: Box<dyn Read> =
-            if is_stdin(&path) { Box::new(io::stdin()) } else { Box::new(File::open(&path)?) };
+        let source: Box<dyn Read> = if is_standard_stream(&path) {
+            Box::new(io::stdin())
+        } else {
+            Box::new(File::open(&path)?)
+        };
         let mut value = Vec::new();
         source.take(MAX_VALUE as u64 + 1).read_to_end(&mut value)?;
         ensure!(value.len() <= MAX_VALUE, "the value is over the limit of {MAX_VALUE} bytes");

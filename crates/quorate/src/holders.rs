@@ -16,9 +16,9 @@ use crate::cli::Global;
 use crate::issued;
 
 /// The namespace whose credentials a command names.
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub(crate) struct Target {
-    /// The namespace owner's file
+    /// The namespace owner's file, or - for standard input
     #[arg(long, value_name = "PATH")]
     pub owner: PathBuf,
     /// Any map of the cluster. The default is the one in --config
@@ -30,6 +30,12 @@ pub(crate) struct Target {
 }
 
 impl Target {
+    /// Reads the owner's file. In the target that it gives, `owner` only says where the owner's records are.
+    pub(crate) fn load(&self) -> anyhow::Result<(Owner, Self)> {
+        let (owner, records) = issued::load_owner(&self.owner)?;
+        Ok((owner, Self { owner: records, ..self.clone() }))
+    }
+
     pub(crate) fn map(&self, global: &Global) -> anyhow::Result<Map> {
         trusted_map(self.map.as_deref(), global)
     }

@@ -32,14 +32,26 @@ pub(crate) struct Entry {
     lacks_data_key: bool,
 }
 
+/// Also gives the path that its list and rotation record are named after. Nothing can lie beside a pipe, so they are
+/// then in the current directory, under the namespace's id.
+pub(crate) fn load_owner(file: &Path) -> anyhow::Result<(Owner, PathBuf)> {
+    let owner = Owner::load(file)?;
+    if file.is_file() && !quorate_files::is_standard_stream(file) {
+        return Ok((owner, file.into()));
+    }
+    let stem = std::path::absolute(owner.namespace().to_string())?;
+    note(format_args!("the owner's records are kept in {}.*", stem.display()));
+    Ok((owner, stem))
+}
+
 /// Beside the file itself, and not a link to it such as `/dev/stdin`.
-fn path(owner_file: &Path) -> io::Result<PathBuf> {
-    Ok(owner_file.canonicalize()?.with_added_extension("issued"))
+fn path(owner_file: &Path) -> PathBuf {
+    owner_file.canonicalize().as_deref().unwrap_or(owner_file).with_added_extension("issued")
 }
 
 fn append(owner_file: &Path, line: &str) -> anyhow::Result<()> {
     // A crash may have left the last line unfinished.
-    Ok(quorate_files::append(&path(owner_file)?, format!("\n{line}").as_bytes())?)
+    Ok(quorate_files::append(&path(owner_file), format!("\n{line}").as_bytes())?)
 }
 
 pub(crate) fn record_grant(owner_file: &Path, access: &Access, label: &str) -> anyhow::Result<()> {
@@ -54,7 +66,7 @@ pub(crate) fn record_revocation(owner_file: &Path, holder: Holder) -> anyhow::Re
 /// another namespace, count for nothing.
 pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<PublicKey, Entry>> {
     let mut entries: BTreeMap<Holder, Entry> = BTreeMap::new();
-    if let Some(path) = path(owner_file).ok().filter(|path| path.exists()) {
+    if let Some(path) = Some(path(owner_file)).filter(|path| path.exists()) {
         let mut read_lines = || {
             for line in BufReader::new(File::open(&path)?).split(b'\n') {
                 add_line(&mut entries, &String::from_utf8_lossy(&line?));
@@ -138,8 +150,8 @@ impl Row {
 
 /// `namespace credentials`.
 pub(crate) fn show(owner_file: &Path, json: bool) -> anyhow::Result<()> {
-    let owner = Owner::load(owner_file)?;
-    let mut entries = read(owner_file, &owner)?;
+    let (owner, owner_file) = load_owner(owner_file)?;
+    let mut entries = read(&owner_file, &owner)?;
     entries.remove(&owner.own_access().key.public());
     let mut rows: Vec<Row> = entries.into_iter().map(|(key, entry)| Row::new(key, entry)).collect();
     rows.sort_by(|one, other| one.label.cmp(&other.label));

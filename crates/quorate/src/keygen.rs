@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use quorate_files::{NODE_KEY, OPERATOR_KEY};
 use quorate_protocol::crypto::SecretKey;
+use serde_json::json;
 
-use crate::output::report;
+use crate::output::{report, report_secret};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
-    /// Where to write the key. It must not exist
+    /// Where to write the key, or - for standard output. It must not exist
     file: PathBuf,
     /// Make the operator's key, which signs maps, instead of a server's
     #[arg(long)]
@@ -22,10 +23,13 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self, json: bool) -> anyhow::Result<()> {
         let kind = if self.operator { OPERATOR_KEY } else { NODE_KEY };
-        if !self.show {
-            quorate_files::write_key(&self.file, kind, &SecretKey::generate(&mut rand::rng()))?;
+        if self.show {
+            let key = quorate_files::read_key(&self.file, kind)?.public();
+            return Ok(report(json, json!({ "key": key.to_string() }), key)?);
         }
-        let key = quorate_files::read_key(&self.file, kind)?.public();
-        Ok(report(json, serde_json::json!({ "key": key.to_string() }), key)?)
+        let secret = SecretKey::generate(&mut rand::rng());
+        quorate_files::write_key(&self.file, kind, &secret)?;
+        let key = secret.public();
+        Ok(report_secret((&self.file, json), json!({ "key": key.to_string() }), key)?)
     }
 }

@@ -11,23 +11,23 @@ use crate::cli::Global;
 use crate::exit::Exit;
 use crate::holders::Target;
 use crate::operator::{Home, quotas};
-use crate::output::{note, report};
+use crate::output::{note, report_secret};
 use crate::{issued, rotate, times};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
     /// Admit a new namespace with the operator's key, and print its id. Needs no network
     Create {
-        /// Where to write the owner's file, which holds the namespace's secrets. Back it up
+        /// Where to write the owner's file, or - for standard output. It holds the namespace's secrets, so back it up
         owner: PathBuf,
         #[command(flatten)]
         home: Home,
     },
     /// Write a credential file, and print the public key that revokes it. Needs no network
     Issue {
-        /// Where to write the credential
+        /// Where to write the credential, or - for standard output
         credential: PathBuf,
-        /// The namespace owner's file
+        /// The namespace owner's file, or - for standard input
         #[arg(long, value_name = "PATH")]
         owner: PathBuf,
         /// What it may do
@@ -42,7 +42,7 @@ pub(crate) enum Command {
     },
     /// List the credentials that were issued beside this copy of the owner's file. Needs no network
     Credentials {
-        /// The namespace owner's file
+        /// The namespace owner's file, or - for standard input
         #[arg(long, value_name = "PATH")]
         owner: PathBuf,
     },
@@ -90,7 +90,7 @@ impl Command {
                 let owner = Owner::create(&home.newest_map()?.cluster, &home.read_key()?)?;
                 owner.save(&path)?;
                 let namespace = owner.namespace().to_string();
-                report(global.json, json!({ "namespace": namespace }), namespace)?;
+                report_secret((&path, global.json), json!({ "namespace": namespace }), namespace)?;
             }
             Self::Issue { credential, owner, role, expires_in, label } => {
                 let role = match role {
@@ -99,8 +99,8 @@ impl Command {
                 };
                 let from_now =
                     |life| SystemTime::now().checked_add(life).context("--expires-in is too long");
-                let access =
-                    Owner::load(&owner)?.issue(role, expires_in.map(from_now).transpose()?);
+                let (issuer, owner) = issued::load_owner(&owner)?;
+                let access = issuer.issue(role, expires_in.map(from_now).transpose()?);
                 access.save(&credential)?;
                 let name = credential.file_name().unwrap_or_default().to_string_lossy();
                 let label = label.as_deref().unwrap_or(&name);
@@ -112,7 +112,7 @@ impl Command {
                     ));
                 }
                 let key = access.key.public().to_string();
-                report(global.json, json!({ "key": key }), key)?;
+                report_secret((&credential, global.json), json!({ "key": key }), key)?;
                 if rotate::last_charter(&owner).is_some_and(|it| it.members_only_from.is_some()) {
                     note("the data key has been rotated, so run `quorate namespace share` next");
                 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 
 /// Prints a result.
 pub(crate) fn say(text: impl Display) -> io::Result<()> {
@@ -11,6 +12,20 @@ pub(crate) fn say(text: impl Display) -> io::Result<()> {
 /// Prints a result as `value` if `json` is set, and otherwise as `text`.
 pub(crate) fn report(json: bool, value: serde_json::Value, text: impl Display) -> io::Result<()> {
     if json { say(value) } else { say(text) }
+}
+
+/// [`report`], for a command that has made a secret. If it has printed that, a pipe must get nothing else.
+pub(crate) fn report_secret(
+    (secret, json): (&Path, bool),
+    value: serde_json::Value,
+    text: impl Display,
+) -> io::Result<()> {
+    match (quorate_files::is_standard_stream(secret), json) {
+        (false, _) => return report(json, value, text),
+        (true, true) => note(value),
+        (true, false) => note(text),
+    }
+    Ok(())
 }
 
 /// Prints progress or advice. A closed terminal must not end a change or a running cluster.

@@ -128,7 +128,7 @@ impl Session {
 }
 
 pub(crate) fn revoke(target: &Target, credential: String, global: &Global) -> anyhow::Result<()> {
-    let owner = Owner::load(&target.owner)?;
+    let (owner, ref target) = target.load()?;
     let key = target.holders(&owner, &[credential])?[0];
     let revoked = Session::open(&owner, target, global)?.run(|rotator| rotator.revoke(&[key]));
     revoked.context("the revocation is not complete; run this again")?;
@@ -145,7 +145,7 @@ pub(crate) fn rotate(
     is_restored: bool,
     global: &Global,
 ) -> anyhow::Result<()> {
-    let owner = Owner::load(&target.owner)?;
+    let (owner, ref target) = target.load()?;
     let keep = target.holders(&owner, keep)?;
     let _lock = lock::take(&record_path(&target.owner).with_added_extension("lock"))?
         .context("another command is rotating this namespace's key")?;
@@ -216,7 +216,7 @@ pub(crate) fn rotate(
 }
 
 pub(crate) fn share(target: &Target, with: &[String], global: &Global) -> anyhow::Result<()> {
-    let owner = Owner::load(&target.owner)?;
+    let (owner, ref target) = target.load()?;
     let with = target.holders(&owner, with)?;
     let mut session = Session::open(&owner, target, global)?;
     session.run(|rotator| rotator.share(&with))?;

@@ -135,7 +135,7 @@ fn main() -> anyhow::Result<()> {
     let numbers: Vec<u64> = words.map(|word| word.parse()).collect::<Result<_, _>>()?;
     ensure!(fault(&mode, &numbers).is_some(), USAGE);
     let config = quorate_replica::Config::load(config.as_ref())?;
-    let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
+    let key = config.key()?;
     quorate_replica::serve_with(&config, |replica| Faulty {
         replica,
         fault: fault(&mode, &numbers).expect("it was checked"),

@@ -47,7 +47,7 @@ impl Args {
     pub fn run(&self) -> anyhow::Result<()> {
         tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).init();
         let config = quorate_replica::Config::load(&self.config)?;
-        let key = quorate_files::read_key(&config.key_file, quorate_files::NODE_KEY)?;
+        let key = config.key()?;
         let script = self.attack.as_deref().map(super::load_script).transpose()?;
         let (seed, rank) = (self.seed, self.rank.into());
         let plot = Plot { script: script.unwrap_or_default(), seed, rank };

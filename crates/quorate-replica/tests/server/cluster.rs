@@ -52,6 +52,8 @@ impl Server {
         let memory = tempfile::tempdir_in("/dev/shm").unwrap();
         let config = Config {
             key_file: path("key"),
+            key_command: Vec::new(),
+            format_record: None,
             map_file: dir.path().join("map"),
             data_dir: path("data"),
             runtime_dir: memory.path().join("run"),

@@ -3,14 +3,14 @@
 use std::io::{self, BufRead, Cursor, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use quorate_client::keys::{Access, is_possible_key};
 use quorate_client::spooled::Whole;
 use quorate_protocol::credential::Holder;
 use quorate_protocol::crypto::PublicKey;
 use serde_json::{Value, json};
 
-use super::backup::read_key_line;
+use super::backup::read_identity;
 use super::directory::{INDEX, PARTS};
 use super::folder::Folder;
 use super::index::Current;
@@ -50,10 +50,7 @@ pub(super) struct Archive {
 impl Opening {
     pub(super) fn open(&self, global: &Global) -> Result<Archive> {
         let directory = &self.directory;
-        let identity: age::pq::Identity = read_key_line(&self.identity)?.parse().map_err(|_| {
-            anyhow!("{:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`", self.identity)
-        })?;
-        quorate_files::ensure_private(&self.identity)?;
+        let identity = read_identity(&self.identity)?;
         let (folder, path) = (Folder::open(directory)?, directory.join(MANIFEST));
         ensure!(
             folder.has(MANIFEST),

@@ -22,7 +22,7 @@ use super::folder::Folder;
 use super::index::Indexer;
 use super::manifest::{MANIFEST, Manifest};
 use super::source::{Reading, Source};
-use crate::output::{count, note};
+use crate::output::{count, note, say};
 
 fn date(seconds: u64) -> String {
     humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
@@ -30,7 +30,7 @@ fn date(seconds: u64) -> String {
 }
 
 /// The one key in a file of age's, which may have comments too.
-pub(super) fn read_key_line(path: &Path) -> Result<String> {
+fn read_key_line(path: &Path) -> Result<String> {
     let is_key = path.to_string_lossy().starts_with("age1") && !path.exists();
     ensure!(!is_key, "give the path of a file that holds the key, not the key");
     let text = quorate_files::read_text(path)?;
@@ -40,19 +40,40 @@ pub(super) fn read_key_line(path: &Path) -> Result<String> {
     Ok(keys[0].to_owned())
 }
 
+pub(super) fn read_identity(path: &Path) -> Result<age::pq::Identity> {
+    let identity = read_key_line(path)?.parse();
+    let identity = identity
+        .map_err(|_| anyhow!("{path:?} is not an age key that starts with `AGE-SECRET-KEY-PQ-`"))?;
+    quorate_files::ensure_private(path)?;
+    Ok(identity)
+}
+
 /// Make an age key for backups: FILE restores them, and FILE.pub makes them
 #[derive(Debug, clap::Args)]
 pub(crate) struct BackupKey {
-    /// The secret file to create
+    /// The secret file to create, or - for standard output
     file: PathBuf,
+    /// Make nothing, and print the public half of the key in FILE
+    #[arg(long)]
+    show: bool,
 }
 
 impl BackupKey {
     pub(super) fn run(self) -> Result<()> {
-        let (identity, public) =
-            (age::pq::Identity::generate(), self.file.with_added_extension("pub"));
-        ensure!(!public.exists(), "{public:?} exists, and a key is never overwritten");
+        if self.show {
+            return Ok(say(read_identity(&self.file)?.to_public())?);
+        }
+        let identity = age::pq::Identity::generate();
         let line = Zeroizing::new([identity.to_string().expose_secret(), "\n"].concat());
+        if quorate_files::is_standard_stream(&self.file) {
+            quorate_files::create_private(&self.file, line.as_bytes())?;
+            note(
+                "`quorate backup-key --show -` prints the public half, which `quorate backup` needs.",
+            );
+            return Ok(());
+        }
+        let public = self.file.with_added_extension("pub");
+        ensure!(!public.exists(), "{public:?} exists, and a key is never overwritten");
         quorate_files::create_private(&self.file, line.as_bytes())?;
         quorate_files::replace(&public, format!("{}\n", identity.to_public()).as_bytes())?;
         note(format_args!("Keep {:?} offline. Give {public:?} to `quorate backup`.", self.file));

@@ -211,6 +211,8 @@ impl Site {
     pub(super) fn replica_config(&self, name: &str) -> quorate_replica::Config {
         quorate_replica::Config {
             key_file: self.node_dir(name).join("node.key"),
+            key_command: Vec::new(),
+            format_record: None,
             map_file: self.home.map_file(),
             data_dir: self.node_dir(name).join("data"),
             runtime_dir: self.runtime_root.join(name),

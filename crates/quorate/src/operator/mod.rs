@@ -23,6 +23,7 @@ mod restore;
 mod server_list;
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -63,15 +64,18 @@ pub struct Home {
     /// The operator's directory, which holds servers.toml and the signed maps
     #[arg(long, global = true, env = "QUORATE_DIR", default_value = ".", value_name = "DIR")]
     dir: PathBuf,
-    /// The operator's key. The default is operator.key in DIR
+    /// The operator's key, or - for standard input. The default is operator.key in DIR
     #[arg(long, global = true, value_name = "PATH")]
     key: Option<PathBuf>,
+    /// A pipe can be read only once.
+    #[arg(skip)]
+    read: OnceLock<SecretKey>,
 }
 
 impl Home {
     /// The directory `dir`, with the key inside it.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
-        Self { dir: dir.into(), key: None }
+        Self { dir: dir.into(), key: None, read: OnceLock::new() }
     }
 
     /// The directory.
@@ -104,8 +108,12 @@ impl Home {
 
     /// Reads the operator's key.
     pub fn read_key(&self) -> anyhow::Result<SecretKey> {
-        quorate_files::read_key(&self.key_file(), quorate_files::OPERATOR_KEY)
-            .context("can't read the operator's key")
+        if let Some(key) = self.read.get() {
+            return Ok(key.clone());
+        }
+        let key = quorate_files::read_key(&self.key_file(), quorate_files::OPERATOR_KEY)
+            .context("can't read the operator's key")?;
+        Ok(self.read.get_or_init(|| key).clone())
     }
 
     /// Reads the operator's key, and checks that it is the one that signed `map`.

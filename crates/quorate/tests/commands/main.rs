@@ -18,6 +18,7 @@ mod offline;
 mod old_maps;
 mod operator_answers;
 mod operator_slips;
+mod piped_secrets;
 mod recovery;
 mod released;
 mod reruns;

@@ -77,6 +77,8 @@ impl Fleet {
         let dir = self.nodes_dir.join(name);
         let mut config = Config {
             key_file: dir.join("node.key"),
+            key_command: Vec::new(),
+            format_record: None,
             data_dir: dir.join("data"),
             runtime_dir: self.runtime_root.join(name),
             listen: dev::free_address()?,

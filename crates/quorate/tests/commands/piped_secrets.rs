@@ -1,0 +1,101 @@
+//! Secrets that are made and used with no file of their own.
+
+use std::fs;
+use std::path::Path;
+
+use crate::harness::{Background, Dev, Ran, empty, eventually, finish, kill};
+
+fn piped(dev: &Dev, line: &str, secret: &str) -> Ran {
+    finish(&mut dev.command(line), secret.as_bytes())
+}
+
+/// The one line that the command prints.
+fn secret_of(ran: &Ran) -> String {
+    let secret = ran.ok();
+    assert!(quorate_files::holds_secret(&secret) && !secret.contains('\n'));
+    assert!(!ran.stderr.contains(&secret));
+    secret
+}
+
+fn take(file: &Path) -> String {
+    let secret = fs::read_to_string(file).unwrap();
+    fs::remove_file(file).unwrap();
+    secret
+}
+
+#[test]
+fn a_namespace_lives_with_all_its_secrets_in_pipes() {
+    let dev = Dev::start("--gateways 0");
+    for kind in ["", "--operator"] {
+        let made = dev.run(&format!("keygen - {kind}"));
+        let shown = piped(&dev, &format!("keygen - --show {kind}"), &secret_of(&made));
+        assert_eq!(shown.ok(), made.stderr.trim());
+    }
+    let operator = take(&dev.path("cluster/operator/operator.key"));
+    let created = piped(&dev, "namespace create - --key - --json", &operator);
+    let (owner, id) = (secret_of(&created), created.stderr.split('"').nth(3).unwrap());
+    // It needs the key twice.
+    piped(&dev, &format!("namespace quota {id} 1GiB --key -"), &operator).ok();
+
+    let issue = || piped(&dev, "namespace issue - --owner - --role writer", &owner);
+    let (kept, lost) = (issue(), issue());
+    let [kept_key, lost_key] = [&kept, &lost].map(|it| it.stderr.lines().last().unwrap());
+    let config =
+        "map_file = 'cluster/operator/cluster.map'\ncredential_command = ['printenv', 'SECRET']";
+    fs::write(dev.path("app.toml"), config).unwrap();
+    let app = |credential: &Ran, line: &str, input: &str| {
+        let mut command = dev.command(&format!("--config app.toml {line}"));
+        finish(command.env("SECRET", secret_of(credential)), input.as_bytes())
+    };
+    app(&lost, "put key value", "").ok();
+    piped(&dev, &format!("namespace revoke {lost_key} --owner -"), &owner).ok();
+    piped(&dev, &format!("namespace rotate --keep {kept_key} --owner /dev/stdin"), &owner).ok();
+    app(&lost, "get key", "").fails(2, "revoked");
+    assert!(piped(&dev, "namespace credentials --owner -", &owner).ok().contains("revoked"));
+
+    let identity = secret_of(&dev.run("backup-key -"));
+    let recipient = piped(&dev, "backup-key --show -", &identity).ok();
+    app(&kept, "backup copy --recipient -", &recipient).ok();
+    app(&kept, "del key", "").ok();
+    app(&kept, "restore copy --identity -", &identity).ok();
+    assert_eq!(app(&kept, "get key", "").ok(), "value");
+
+    for entry in fs::read_dir(dev.dir()).unwrap() {
+        quorate_files::spare_secret(&entry.unwrap().path()).unwrap();
+    }
+}
+
+#[test]
+fn a_server_gets_its_key_from_a_command() {
+    let dev = Dev::start("--gateways 0");
+    let node = &dev.manifest().nodes[0];
+    kill(node.pid);
+    let config = Path::new(node.command.last().unwrap());
+    let key = take(&config.with_file_name("node.key"));
+    let text = fs::read_to_string(config).unwrap();
+    let others =
+        String::from_iter(text.split_inclusive('\n').filter(|it| !it.starts_with("key_file")));
+    let command = |verb: &str| {
+        let mut command = dev.command(&format!("{verb} --config {}", config.display()));
+        command.env("SECRET", &key);
+        command
+    };
+    let both = format!("key_command = 'false'\n{text}");
+    for (text, cause) in
+        [(&both, "exactly one"), (&format!("key_command = 'false'\n{others}"), "failed")]
+    {
+        fs::write(config, text).unwrap();
+        finish(&mut command("serve"), b"").fails(2, cause);
+    }
+    fs::write(config, format!("key_command = ['printenv', 'SECRET']\n{others}")).unwrap();
+    let running = Background::start(&mut command("serve"), &node.log);
+    eventually("it votes", || dev.status_of(&node.name)["state"] == "voting");
+    drop(running);
+
+    // Its key outlives its disk, so the record of its first format must too.
+    for is_repeated in [false, true] {
+        empty(&node.data_dir);
+        let formatted = finish(&mut command("format"), b"");
+        assert_eq!(formatted.stderr.contains("formatted before"), is_repeated, "{formatted:?}");
+    }
+}
