@@ -172,9 +172,9 @@ impl Owner {
         Access { cluster: self.cluster, credential, key, secrets: self.secrets.clone() }
     }
 
-    /// The fact that ends `holder`'s sessions, once delivered by [`crate::admin::Admin::deliver`].
-    /// [`Rotator::revoke`](crate::rotation::Rotator::revoke) does that, and voids its signatures too.
-    pub fn revoke(&self, holder: PublicKey) -> Fact {
+    /// The fact that ends `holder`'s sessions. It voids no signature, so it is only the first step of
+    /// [`Rotator::revoke`](crate::rotation::Rotator::revoke).
+    pub(crate) fn revoke(&self, holder: PublicKey) -> Fact {
         let revocation = Revocation(Holder { namespace: self.namespace(), key: holder });
         let revocation = Signed::new(&self.cluster, &self.key, revocation);
         Fact::Revoked(Box::new((self.admission.clone(), revocation)))

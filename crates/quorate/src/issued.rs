@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use quorate_client::keys::{Access, Owner, Role};
 use quorate_files::{parse_public_line, public_line};
 use quorate_protocol::credential::{Grant, Holder};
@@ -58,8 +58,13 @@ pub(crate) fn record_grant(owner_file: &Path, access: &Access, label: &str) -> a
     append(owner_file, &public_line(GRANTED, &(&access.credential.grant.body, label)))
 }
 
-pub(crate) fn record_revocation(owner_file: &Path, holder: Holder) -> anyhow::Result<()> {
-    append(owner_file, &public_line(REVOKED, &holder))
+pub(crate) fn record_revocations(
+    owner_file: &Path,
+    owner: &Owner,
+    keys: &[PublicKey],
+) -> anyhow::Result<()> {
+    let line = |&key| public_line(REVOKED, &Holder { namespace: owner.namespace(), key });
+    append(owner_file, &String::from_iter(keys.iter().map(line)))
 }
 
 /// The credentials that the list or the last rotation names. Lines that are damaged, or of
@@ -93,6 +98,20 @@ pub(crate) fn read(owner_file: &Path, owner: &Owner) -> anyhow::Result<BTreeMap<
 pub(crate) fn revoked(owner_file: &Path, owner: &Owner) -> impl Iterator<Item = PublicKey> {
     let entries = read(owner_file, owner).inspect_err(|error| note(format_args!("{error:#}")));
     entries.into_iter().flatten().filter_map(|(key, entry)| entry.is_revoked.then_some(key))
+}
+
+/// Those of them that have expired, and have yet to be revoked.
+pub(crate) fn expired(owner_file: &Path, owner: &Owner) -> anyhow::Result<Vec<PublicKey>> {
+    let (entries, now) = (read(owner_file, owner)?, Now::read().wall);
+    ensure!(
+        entries.values().any(|entry| entry.grant.is_some()),
+        "{} lists no credential, so nothing shows which have expired. Use the copy of the owner's file \
+         that issued them",
+        path(owner_file).display()
+    );
+    let is_due =
+        |it: &Entry| !it.is_revoked && it.grant.as_ref().is_some_and(|it| it.has_expired(now));
+    Ok(entries.into_iter().filter_map(|(key, entry)| is_due(&entry).then_some(key)).collect())
 }
 
 fn add_line(entries: &mut BTreeMap<Holder, Entry>, line: &str) {

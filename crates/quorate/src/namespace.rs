@@ -49,7 +49,11 @@ pub(crate) enum Command {
     /// Shut a credential out for good, so that it can plant no write. What it wrote stays
     Revoke {
         /// The public key that `issue` printed, or the credential's file
-        credential: String,
+        #[arg(required_unless_present = "expired")]
+        credential: Option<String>,
+        /// Revoke every credential that `credentials` lists as expired
+        #[arg(long, conflicts_with = "credential")]
+        expired: bool,
         #[command(flatten)]
         target: Target,
     },
@@ -123,7 +127,9 @@ impl Command {
             }
             Self::Operator(command) => return command.run(global),
             Self::Share { with, target } => rotate::share(&target, &with, global)?,
-            Self::Revoke { credential, target } => rotate::revoke(&target, credential, global)?,
+            Self::Revoke { credential, expired: _, target } => {
+                rotate::revoke(&target, credential, global)?
+            }
         }
         Ok(Exit::Success)
     }

@@ -11,14 +11,13 @@ use quorate_client::Options;
 use quorate_client::keys::Owner;
 use quorate_client::rotation::{Charter, Era, EraCertificate, RotationError, Rotator};
 use quorate_files::read_public;
-use quorate_protocol::credential::Holder;
 use quorate_protocol::rotation::Decree;
 use serde_json::json;
 
 use crate::bulk::Progress;
 use crate::cli::Global;
 use crate::holders::Target;
-use crate::output::{note, report};
+use crate::output::{count, note, report};
 use crate::{issued, lock};
 
 /// The kinds of the rotation record, now and before 0.4.0.
@@ -127,16 +126,29 @@ impl Session {
     }
 }
 
-pub(crate) fn revoke(target: &Target, credential: String, global: &Global) -> anyhow::Result<()> {
+/// With no `credential`, it revokes those that have expired.
+pub(crate) fn revoke(
+    target: &Target,
+    credential: Option<String>,
+    global: &Global,
+) -> anyhow::Result<()> {
     let (owner, ref target) = target.load()?;
-    let key = target.holders(&owner, &[credential])?[0];
-    let revoked = Session::open(&owner, target, global)?.run(|rotator| rotator.revoke(&[key]));
+    let keys = match &credential {
+        Some(name) => target.holders(&owner, std::slice::from_ref(name))?,
+        None => issued::expired(&target.owner, &owner)?,
+    };
+    // It runs even for no key, since the record may list those of a run that did not finish.
+    let revoked = Session::open(&owner, target, global)?.run(|rotator| rotator.revoke(&keys));
     revoked.context("the revocation is not complete; run this again")?;
-    let holder = Holder { namespace: owner.namespace(), key };
-    if let Err(error) = issued::record_revocation(&target.owner, holder) {
+    if let Err(error) = issued::record_revocations(&target.owner, &owner, &keys) {
         note(format_args!("can't list the credential as revoked: {error:#}"));
     }
-    Ok(report(global.json, json!({ "revoked": key.to_string() }), format_args!("revoked {key}"))?)
+    let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
+    let (value, text) = match credential {
+        Some(_) => (json!(keys[0]), keys[0].clone()),
+        None => (json!(keys), count(keys.len(), "expired credential")),
+    };
+    Ok(report(global.json, json!({ "revoked": value }), format_args!("revoked {text}"))?)
 }
 
 pub(crate) fn rotate(

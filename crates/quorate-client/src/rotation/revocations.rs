@@ -17,8 +17,8 @@ impl Rotator {
     /// Ends the sessions of `holders` and voids their signatures. Once it returns, they can plant no write,
     /// even through lying servers.
     ///
-    /// It does the same for every credential that has only had its sessions ended, by
-    /// [`Owner::revoke`](crate::keys::Owner::revoke) or a release before 0.4.0.
+    /// It does the same for every credential that has only had its sessions ended, by a call
+    /// that failed or by an earlier release.
     pub fn revoke(&mut self, holders: &[PublicKey]) -> Result<(), RotationError> {
         if holders.contains(&self.owner.key.public()) {
             return Err(RotationError::OwnKey);

@@ -75,12 +75,12 @@ fn revocation_ends_sessions_keeps_writes_and_survives_restarts() -> Result<(), E
     let thief = cluster.client_with(&stolen);
     thief.put("k", "v").wait()?;
 
-    let answers = cluster.admin().deliver(&cluster.owner.revoke(stolen.key.public()), PATIENCE);
+    let answers = cluster.admin().deliver(&cluster.revocation(stolen.key.public()), PATIENCE);
     assert_eq!(Vec::from_iter(answers.into_values()), vec![Ok(Delivery::Confirmed); 4]);
     wait_for_denial(&thief, Denial::Revoked);
 
     let mut admin = Admin::as_client(cluster.map.clone(), &kept).unwrap();
-    let answers = admin.deliver(&cluster.owner.revoke(lost.key.public()), PATIENCE);
+    let answers = admin.deliver(&cluster.revocation(lost.key.public()), PATIENCE);
     assert_eq!(Vec::from_iter(answers.into_values()), vec![Ok(Delivery::Received); 4]);
     wait_for_denial(&cluster.client_with(&lost), Denial::Revoked);
 

@@ -177,7 +177,7 @@ fn appears(cluster: &mut TestCluster, client: &Client, name: &str) -> bool {
 }
 
 fn end_sessions(cluster: &TestCluster, thief: PublicKey) {
-    let (mut admin, revocation) = (cluster.admin(), cluster.owner.revoke(thief));
+    let (mut admin, revocation) = (cluster.admin(), cluster.revocation(thief));
     while admin.deliver(&revocation, Duration::from_secs(1)).values().flatten().count() < 3 {}
 }
 

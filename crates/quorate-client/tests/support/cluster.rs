@@ -12,7 +12,9 @@ use quorate_client::admin::Admin;
 use quorate_client::keys::{Access, Owner, Role};
 use quorate_client::{Client, Options};
 use quorate_member::{Event, Machine, Output};
-use quorate_protocol::crypto::{Cluster, SecretKey};
+use quorate_protocol::credential::{Holder, Revocation};
+use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey, Signed};
+use quorate_protocol::fact::Fact;
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Map, Node};
 use quorate_protocol::placement;
@@ -87,6 +89,17 @@ impl TestCluster {
 
     pub fn admin(&self) -> Admin {
         Admin::as_operator(self.map.clone(), &self.operator).unwrap()
+    }
+
+    /// The fact that only ends a credential's sessions, as an unfinished revocation leaves it.
+    #[allow(dead_code, reason = "only some of the tests that include this file use it")]
+    pub fn revocation(&self, key: PublicKey) -> Fact {
+        let Access { cluster, credential, key: owner, .. } = &self.owner.own_access();
+        let revocation = Revocation(Holder { namespace: self.owner.namespace(), key });
+        Fact::Revoked(Box::new((
+            credential.admission.clone(),
+            Signed::new(cluster, owner, revocation),
+        )))
     }
 
     pub fn wait_until_voting(&self) {

@@ -75,7 +75,7 @@ fn a_revoked_signers_backup_does_not_restore_unasked() {
                 .revoke(&[key])
                 .unwrap();
         } else {
-            cluster.admin().deliver(&owner.revoke(key), cluster::PATIENCE);
+            cluster.admin().deliver(&cluster.revocation(key), cluster::PATIENCE);
         }
         fails(quorate(&cluster, here, &restore), "has been revoked");
         succeeds(quorate(&cluster, here, &format!("{restore} --allow-revoked")));

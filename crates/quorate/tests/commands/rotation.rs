@@ -3,6 +3,7 @@
 mod carries;
 mod endings;
 mod erased;
+mod expired;
 mod forgotten;
 mod interrupted;
 mod lockout;
