@@ -10,6 +10,8 @@ root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 : "${BIN:=$root/target/release}" "${OUT:=$root/scratch/${0##*/}}"
 lab=$BIN/quorate-lab
 quorate=$BIN/quorate
+# The load generator may be another build's, so that two builds meet the same load.
+generator=${GENERATOR:-$lab}
 [[ -x $lab && -x $quorate ]] || { echo "$lab is missing: run cargo build --release" >&2; exit 2; }
 
 # Everything started from here inherits these cores.
@@ -129,7 +131,7 @@ start_etcd() {
 manifest() { jq -r "$1" "$cluster/dev.json"; }
 
 # preload FLAG...: writes every key of a run.
-preload() { "$lab" bench --dir "$cluster" --preload only "$@" >&2; }
+preload() { "$generator" bench --dir "$cluster" --preload only "$@" >&2; }
 
 # preload_aged CONFIG FLAG...: the same for that client, with two records to a signature. Years of
 # skewed overwrites leave a store so.
@@ -155,7 +157,7 @@ keep_cold() {
 begin() {
     echo "running $1" >&2
     rm -f "$OUT/$1.json"
-    spawn "$lab" bench --dir "$cluster" --json "$OUT/$1.json" "${@:2}" >"$OUT/$1.txt" 2>"$OUT/$1.log"
+    spawn "$generator" bench --dir "$cluster" --json "$OUT/$1.json" "${@:2}" >"$OUT/$1.txt" 2>"$OUT/$1.log"
     running=$!
 }
 

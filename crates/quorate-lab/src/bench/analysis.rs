@@ -39,7 +39,7 @@ pub fn analyse(plan: &Plan, start: u64, logs: Vec<Log>) -> anyhow::Result<Counts
         })?;
         latency::add(&mut counts.causes, log.causes);
         counts.add_read_rounds(log.read_rounds);
-        audits.push(log.audit);
+        audits.extend(log.audits);
     }
     ledger::check(audits, plan.shared, &mut counts);
 
@@ -129,6 +129,7 @@ fn analyse_part(
             Kind::Swap => ("swap", 3),
             Kind::Increment => ("increment", 3),
             Kind::Transfer => ("transfer", 4),
+            Kind::Payment => ("payment", 4),
             Kind::Untimed => continue,
         };
         let budget = round_trips * (plan.rtt.as_micros() as u64 + 5000);

@@ -230,6 +230,14 @@ impl Args {
             "--etcd takes a workload with no swap or increment"
         );
         ensure!(
+            workload.mix.payment == 0 || matches!(address, Address::Gateway { .. }),
+            "payments are scripts, so they need gateways"
+        );
+        ensure!(
+            workload.mix.payment == 0 || self.preload != Preload::None,
+            "payments need accounts with funds, so they need a preload"
+        );
+        ensure!(
             !self.by_group || matches!(address, Address::Library { .. }),
             "--by-group needs the library"
         );
@@ -265,7 +273,8 @@ impl Args {
         let (mut config, mut gateways) = (self.config.clone(), self.gateway.clone());
         if let Some(dir) = &self.dir {
             let cluster = Manifest::load(dir)?;
-            watched.processes.extend(cluster.nodes.iter().map(|node| ("servers", node.pid)));
+            let role = |is_liar| if is_liar { "liars" } else { "servers" };
+            watched.processes.extend(cluster.nodes.iter().map(|node| (role(node.liar), node.pid)));
             let liars = cluster.nodes.into_iter().filter(|node| node.liar);
             watched.lie_files.extend(liars.map(|node| node.runtime_dir.join("lies.json")));
             if self.via == Via::Gateway {

@@ -61,6 +61,7 @@ pub struct Flights {
     pub target: Box<dyn Target>,
     pub log: Log,
     pub ledger: Ledger,
+    pub payments: Ledger,
     /// Whether to log. A preload that no run follows has nothing to check.
     pub logging: bool,
     process: u32,
@@ -78,6 +79,7 @@ impl Flights {
             target,
             log: Log::default(),
             ledger: Ledger::default(),
+            payments: Ledger::default(),
             logging: true,
             process,
             history,
@@ -188,8 +190,14 @@ impl Flights {
                 self.log.note_cause(message);
             }
         }
-        if let Request::Transfer { to, id } = order.request {
-            self.ledger.note(Transfer { from: key, to, id }, entry.outcome);
+        match order.request {
+            Request::Transfer { to, id } => {
+                self.ledger.note(Transfer { from: key, to, id }, entry.outcome);
+            }
+            Request::Payment { from, id } => {
+                self.payments.note(Transfer { from, to: key, id }, entry.outcome);
+            }
+            _ => {}
         }
         self.keep(id, &Sample { kind: order.kind, due: order.due, entry })?;
         Ok(entry)

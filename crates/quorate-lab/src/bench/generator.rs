@@ -9,7 +9,9 @@ use super::args::{Pace, Plan, Preload};
 use super::clock::{self, MILLISECOND, SECOND, Ticker};
 use super::data::MAX_WRITES;
 use super::flights::{Flights, Order};
+use super::ledger::Transfer;
 use super::log::{Kind, Log};
+use super::payment;
 use super::target::{Address, Request, Target};
 use super::workload::{Step, Steps};
 use crate::history::{self, Action, Outcome, Value};
@@ -54,8 +56,12 @@ impl Generator {
         });
         let history = history.transpose().context("can't create the history")?;
         let slots = plan.share(plan.concurrency, process) as usize;
-        let mut flights =
-            Flights::new(plan.address.connect(plan.data, process, slots).await?, process, history);
+        let script = (plan.workload.mix.payment > 0).then_some(payment::SCRIPT);
+        let mut flights = Flights::new(
+            plan.address.connect(plan.data, script, process, slots).await?,
+            process,
+            history,
+        );
         flights.logging = plan.preload != Preload::Only;
         let steps = plan.workload.steps(rand::random())?;
         let own_keys = plan.by_group.then(|| keys_of_group(&plan, process, &*flights.target));
@@ -69,8 +75,15 @@ impl Generator {
             return Ok(());
         }
         let Plan { data, processes, shard: (machine, machines), .. } = self.plan;
-        let indexes = (machine * processes + self.process..self.plan.workload.keys)
-            .step_by((machines * processes) as usize);
+        let first = machine * processes + self.process;
+        let share = |end: u32| (first..end).step_by((machines * processes) as usize);
+        let workload = &self.plan.workload;
+        if workload.mix.payment > 0 {
+            let accounts = share(workload.keys + workload.customers);
+            let opened = payment::open(&*self.flights.target, data, workload, accounts).await;
+            opened.context("the store stopped answering while the accounts were opened")?;
+        }
+        let indexes = share(workload.keys);
         let request = |generator: &mut Self| Request::Put(generator.new_value());
         let failed = self.sweep(indexes.map(|index| data.key(index)), request).await?;
         if failed {
@@ -165,7 +178,9 @@ impl Generator {
         let rounds_before = rounds_before.unwrap_or(rounds);
         self.flights.log.read_rounds = std::array::from_fn(|n| rounds[n] - rounds_before[n]);
         self.flights.abandon()?;
-        self.flights.ledger.settle(&*self.flights.target).await;
+        let Flights { target, ledger, payments, .. } = &mut self.flights;
+        ledger.settle(&**target, Transfer::idempotency_key).await;
+        payments.settle(&**target, |it| payment::order(it).into()).await;
         Ok(())
     }
 
@@ -177,9 +192,10 @@ impl Generator {
             let keys = (0..workload.keys.min(FINAL_READS)).map(|index| data.key(index));
             self.sweep(keys.chain([data.counter_key()]), |_| Request::Get).await?;
         }
-        let audit = self.flights.ledger.audit(&*self.flights.target, self.plan.data);
-        self.flights.log.audit = audit.await;
-        Ok(self.flights.log)
+        let Flights { target, ledger, payments, mut log, .. } = self.flights;
+        log.audits.push(ledger.audit(&*target, self.plan.data).await);
+        log.audits.push(payment::audit(&payments, &*target).await);
+        Ok(log)
     }
 
     /// Does something to each key, and tries again where it fails. Returns true if it gave up.
@@ -243,7 +259,7 @@ impl Generator {
                 Order { kind: Kind::MultiGet, keys, ..get(key) }
             }
             Step::Put => Order::new(Kind::Put, due, key, Request::Put(self.new_value())),
-            Step::Transfer => {
+            step @ (Step::Transfer | Step::Payment) => {
                 let (keys, other) = (self.plan.workload.keys, self.index());
                 let to = if self.plan.workload.merchant { 0 } else { other };
                 let from = match self.plan.workload.customers {
@@ -251,8 +267,13 @@ impl Generator {
                     0 => index,
                     customers => keys + rand::random_range(0..customers),
                 };
-                let request = Request::Transfer { to: data.account_key(to), id: self.new_value() };
-                Order::new(Kind::Transfer, due, data.account_key(from), request)
+                let ([from, to], id) =
+                    ([from, to].map(|it| data.account_key(it)), self.new_value());
+                if step == Step::Payment {
+                    Order::new(Kind::Payment, due, to, Request::Payment { from, id })
+                } else {
+                    Order::new(Kind::Transfer, due, from, Request::Transfer { to, id })
+                }
             }
             Step::Delete => Order::new(Kind::Delete, due, key, Request::Delete),
             Step::Increment => {

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::data::{self, Data};
 use super::report::Counts;
-use super::target::Target;
+use super::target::{Call, Target};
 use crate::history::{Outcome, Value};
 
 const IN_FLIGHT: usize = 1024;
@@ -23,7 +23,14 @@ pub struct Transfer {
     pub id: Value,
 }
 
-/// One process's transfers.
+impl Transfer {
+    pub fn idempotency_key(self) -> Vec<u8> {
+        let [done, ..] = data::transfer_names(self.id);
+        done
+    }
+}
+
+/// One process's transfers, or its payments.
 #[derive(Default)]
 pub struct Ledger {
     applied: Vec<Transfer>,
@@ -38,8 +45,8 @@ pub struct Ledger {
 pub struct Audit {
     /// For each account, what these transfers have added, and what it holds.
     accounts: BTreeMap<u64, (i64, Option<Vec<u8>>)>,
-    /// The rows that are missing, damaged or should not be there.
-    wrong_rows: Vec<Vec<u8>>,
+    /// What is missing, damaged or should not be there.
+    pub wrong: Vec<String>,
     /// How many transfers it could not check, since the store did not answer.
     unchecked: u64,
 }
@@ -54,10 +61,10 @@ impl Ledger {
         .push(transfer);
     }
 
-    /// Learns the unknown outcomes, by settling those transfers' idempotency keys.
-    pub async fn settle(&mut self, target: &dyn Target) {
-        let done = |it: &Transfer| data::transfer_names(it.id).into_iter().take(1);
-        let Some(found) = inspect(target, self.unknown.iter().flat_map(done), true).await else {
+    /// Learns the unknown outcomes, by settling the idempotency key that `name` gives for each.
+    pub async fn settle(&mut self, target: &dyn Target, name: fn(Transfer) -> Vec<u8>) {
+        let Some(found) = inspect(target, self.unknown.iter().copied().map(name), true).await
+        else {
             return;
         };
         for (transfer, done) in self.unknown.drain(..).zip(found) {
@@ -65,20 +72,30 @@ impl Ledger {
         }
     }
 
+    /// Each transfer whose outcome is known, and whether it took effect.
+    pub fn outcomes(&self) -> impl Iterator<Item = (Transfer, bool)> {
+        let lists = [(&self.applied, true), (&self.ended, false), (&self.refused, false)];
+        lists
+            .into_iter()
+            .flat_map(|(list, is_applied)| list.iter().map(move |&it| (it, is_applied)))
+    }
+
     /// Call it once every process has settled.
     pub async fn audit(&self, target: &dyn Target, data: Data) -> Audit {
+        self.unless_unsettled(self.try_audit(target, data).await)
+    }
+
+    /// The audit, if it ended and every outcome is known. Otherwise all transfers count as unchecked.
+    pub fn unless_unsettled(&self, audit: Option<Audit>) -> Audit {
         let unchecked = (self.applied.len() + self.unknown.len() + self.refused.len()) as u64;
-        let audit = self.try_audit(target, data).await.filter(|_| self.unknown.is_empty());
-        audit.unwrap_or(Audit { unchecked, ..Audit::default() })
+        audit.filter(|_| self.unknown.is_empty()).unwrap_or(Audit { unchecked, ..Audit::default() })
     }
 
     async fn try_audit(&self, target: &dyn Target, data: Data) -> Option<Audit> {
         let mut audit = Audit::default();
-        for (transfers, amount) in [(&self.applied, 1), (&self.ended, 0), (&self.refused, 0)] {
-            for &Transfer { from, to, .. } in transfers {
-                audit.accounts.entry(from).or_default().0 -= amount;
-                audit.accounts.entry(to).or_default().0 += amount;
-            }
+        for (Transfer { from, to, .. }, is_applied) in self.outcomes() {
+            audit.accounts.entry(from).or_default().0 -= i64::from(is_applied);
+            audit.accounts.entry(to).or_default().0 += i64::from(is_applied);
         }
         for (transfers, is_applied) in [(&self.applied, true), (&self.ended, false)] {
             for part in transfers.chunks(16 * IN_FLIGHT) {
@@ -87,7 +104,9 @@ impl Ledger {
                 let rows = part.iter().flat_map(|it| [b"1".to_vec(), row(it), row(it)]);
                 let pairs = inspect(target, names(), false).await?.into_iter().zip(rows);
                 let is_right = pairs.map(|(found, row)| found == is_applied.then_some(row));
-                audit.wrong_rows.extend(names().zip(is_right).filter(|it| !it.1).map(|it| it.0));
+                audit.wrong.extend(names().zip(is_right).filter(|it| !it.1).map(|(name, _)| {
+                    format!("{} does not fit its transfer's outcome", name.escape_ascii())
+                }));
             }
         }
         let names = audit.accounts.keys().map(|&key| data::name(key).into());
@@ -97,22 +116,31 @@ impl Ledger {
     }
 }
 
-/// Reads keys, and tries each again until the store seems to be gone.
-async fn inspect(
+/// Makes a call until it succeeds, or the store seems to be gone.
+pub async fn persist<T>(mut slot: usize, call: impl Fn(usize) -> Call<T>) -> Option<T> {
+    let tries = async {
+        loop {
+            match call(slot).await {
+                Ok(answer) => return answer,
+                // The next slot may use another gateway.
+                Err(_) => slot += 1,
+            }
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(PATIENCE, tries).await.ok()
+}
+
+/// Reads keys. Returns `None` if the store seems to be gone.
+pub async fn inspect(
     target: &dyn Target,
     names: impl Iterator<Item = Vec<u8>>,
     settles: bool,
 ) -> Option<Vec<Option<Vec<u8>>>> {
-    let read = async |(mut slot, name): (usize, Vec<u8>)| loop {
-        match target.inspect(slot, name.clone(), settles).await {
-            Ok(found) => return found,
-            // The next slot may use another gateway.
-            Err(_) => slot += 1,
-        }
-        sleep(PAUSE).await;
+    let read = async |(slot, name): (usize, Vec<u8>)| {
+        persist(slot, |slot| target.inspect(slot, name.clone(), settles)).await.ok_or(())
     };
-    let reads = stream::iter(names.enumerate()).map(|it| timeout(PATIENCE, read(it)));
-    reads.buffered(IN_FLIGHT).try_collect().await.ok()
+    stream::iter(names.enumerate()).map(read).buffered(IN_FLIGHT).try_collect().await.ok()
 }
 
 /// Adds the verdict on all processes' transfers. Balances are left out if the accounts `are_shared` with other runs.
@@ -132,9 +160,7 @@ pub fn check(audits: Vec<Audit>, are_shared: bool, counts: &mut Counts) {
             );
         }
     }
-    let rows = audits.iter().flat_map(|audit| &audit.wrong_rows);
-    let rows =
-        rows.map(|name| format!("{} does not fit its transfer's outcome", name.escape_ascii()));
+    let rows = audits.iter().flat_map(|audit| audit.wrong.clone());
     let wrong = Vec::from_iter(wrong.into_values().chain(rows));
     counts.undecided_keys += unchecked;
     counts.wrong_keys += wrong.len() as u64;
@@ -144,7 +170,7 @@ pub fn check(audits: Vec<Audit>, are_shared: bool, counts: &mut Counts) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::bench::target::{Call, Request};
+    use crate::bench::target::Request;
     use crate::history::Action;
 
     const DATA: Data = Data { run: 1, session: 2, counter: 2, value_bytes: 8 };
@@ -202,7 +228,7 @@ mod tests {
             for (transfer, outcome) in [(own, outcome), (other, Done)] {
                 let mut ledger = Ledger::default();
                 ledger.note(transfer, outcome);
-                ledger.settle(&store).await;
+                ledger.settle(&store, Transfer::idempotency_key).await;
                 audits.push(ledger.audit(&store, DATA).await);
             }
             check(audits, false, &mut counts);

@@ -23,6 +23,7 @@ pub enum Kind {
     Delete,
     Increment,
     Transfer,
+    Payment,
     /// Checked, but in no row: a preload, a final read, or a multi-get's later keys.
     Untimed,
 }
@@ -42,7 +43,7 @@ pub struct Log {
     /// How often each of the first few error messages came.
     pub causes: BTreeMap<String, u64>,
     pub read_rounds: [u64; 3],
-    pub audit: Audit,
+    pub audits: Vec<Audit>,
 }
 
 impl Log {

@@ -13,6 +13,7 @@ mod generator;
 pub(crate) mod latency;
 mod ledger;
 mod log;
+mod payment;
 pub(crate) mod report;
 mod target;
 mod usage;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::data::MAX_KEYS;
 
 const MAX_WIDTH: u32 = 10_000;
+const MAX_LINES: u32 = 1_000;
 
 /// A workload file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,9 @@ pub struct Workload {
     /// Unless it is zero, transfers are paid from this many other accounts, all equally often.
     #[serde(default)]
     pub customers: u32,
+    /// Before payments, each customer has up to this many lines of history, and each merchant twice as many.
+    #[serde(default)]
+    pub history_lines: u32,
     pub mix: Mix,
 }
 
@@ -51,6 +55,7 @@ pub struct Mix {
     pub delete: u16,
     pub increment: u16,
     pub transfer: u16,
+    pub payment: u16,
 }
 
 /// What a client does next.
@@ -66,6 +71,7 @@ pub enum Step {
     Delete,
     Increment,
     Transfer,
+    Payment,
 }
 
 impl Workload {
@@ -94,7 +100,8 @@ impl Workload {
             self.customers <= MAX_KEYS - keys,
             "keys and customers must be at most {MAX_KEYS} together"
         );
-        ensure!(mix.transfer == 0 || keys > 1, "a transfer needs two keys");
+        ensure!((mix.transfer, mix.payment) == (0, 0) || keys > 1, "a transfer needs two keys");
+        ensure!(self.history_lines <= MAX_LINES, "history_lines must be at most {MAX_LINES}");
         let lone_gets = mix.get.checked_sub(mix.swap);
         let shares = [
             (
@@ -109,6 +116,7 @@ impl Workload {
             (Step::Delete, mix.delete),
             (Step::Increment, mix.increment),
             (Step::Transfer, mix.transfer),
+            (Step::Payment, mix.payment),
         ];
         let weights = WeightedIndex::new(shares.map(|(_, share)| u32::from(share)));
         Ok(Steps {
@@ -124,7 +132,7 @@ impl Workload {
 /// Draws steps and keys.
 pub struct Steps {
     rng: SmallRng,
-    kinds: [Step; 9],
+    kinds: [Step; 10],
     weights: WeightedIndex<u32>,
     zipf: Option<Zipf<f64>>,
     keys: u32,
@@ -151,8 +159,9 @@ mod tests {
     #[test]
     fn the_shipped_workloads_are_valid() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        for file in folder.read_dir().unwrap() {
-            Workload::load(Some(&file.unwrap().path())).unwrap().steps(0).unwrap();
+        let files = folder.read_dir().unwrap().map(|file| file.unwrap().path());
+        for file in files.filter(|file| file.extension().is_some_and(|it| it == "toml")) {
+            Workload::load(Some(&file)).unwrap().steps(0).unwrap();
         }
     }
 

@@ -115,3 +115,29 @@ fn money_is_conserved_in_every_snapshot() {
     });
     audit(&cluster.client());
 }
+
+#[test]
+fn the_bench_checks_the_books_of_the_wallets_payments() {
+    let cluster = Fixture::start(1, |args| args.dev.gateways = Some(2));
+    let workload = cluster.dir.path().join("payments.toml");
+    let mix = "[mix]\nget = 1\npayment = 1";
+    let sizes = "keys = 4\ncustomers = 30\nhistory_lines = 40\nvalue_bytes = 8";
+    std::fs::write(&workload, format!("{sizes}\n{mix}")).unwrap();
+    let bench = |preload: &str| {
+        let mut command = Command::new(&PROGRAMS.lab);
+        command.args(["bench", "--via=gateway", "--unpipelined", "--burst=60", "--processes=2"]);
+        command.arg(format!("--run-id={RUN}")).arg(format!("--preload={preload}"));
+        command.arg("--dir").arg(cluster.dir.path()).arg("--workload").arg(&workload);
+        command.output().unwrap()
+    };
+    let sound = bench("first");
+    assert!(sound.status.success(), "{sound:?}");
+    assert!(!String::from_utf8_lossy(&sound.stdout).contains("only in part"), "{sound:?}");
+
+    for merchant in 0..4 {
+        let balance = format!("balance/{:016x}", RUN << 32 | 3 << 30 | merchant);
+        cluster.client().put(balance, "5").wait().unwrap();
+    }
+    let robbed = bench("done");
+    assert!(String::from_utf8_lossy(&robbed.stderr).contains("history adds up to"), "{robbed:?}");
+}

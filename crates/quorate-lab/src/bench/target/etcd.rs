@@ -207,7 +207,9 @@ impl Target for Etcd {
                     call.map_ok(move |()| request.unanswered()).map_err(Failure::unknown),
                 );
             }
-            Request::Swap { .. } | Request::Increment => unreachable!("the plan refuses these"),
+            Request::Swap { .. } | Request::Increment | Request::Payment { .. } => {
+                unreachable!("the plan refuses these")
+            }
         };
         Box::pin(call.map_ok(move |_| request.unanswered()))
     }

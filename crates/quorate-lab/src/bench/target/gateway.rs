@@ -16,8 +16,10 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
-use super::{Call, Failure, Request, Target};
+use super::{Call, Failure, Request, Target, Words};
 use crate::bench::data::{self, Data};
+use crate::bench::ledger::Transfer;
+use crate::bench::payment;
 use crate::history::{Action, Value};
 
 const REDIAL: Duration = Duration::from_millis(100);
@@ -40,12 +42,13 @@ enum Lane {
 }
 
 enum Job {
-    /// The reply to `MULTI`, or to a command that it has queued.
+    /// The reply to `MULTI`, to a command that it has queued, or to the loading of a script.
     Queued,
     One(u64, Request, oneshot::Sender<Result<Action, Failure>>),
     Many(Vec<u64>, oneshot::Sender<Result<Vec<Option<Value>>, Failure>>),
     /// A command, and its one key.
     Inspect(&'static [u8], Vec<u8>, oneshot::Sender<Result<Option<Vec<u8>>, Failure>>),
+    Command(Words, oneshot::Sender<Result<Words, Failure>>),
 }
 
 impl Gateways {
@@ -54,13 +57,14 @@ impl Gateways {
         pipelines: Option<u32>,
         slots: usize,
         data: Data,
+        script: Option<&'static str>,
     ) -> anyhow::Result<Self> {
         let count = pipelines.map_or(slots, |each| each as usize * gateways.len());
         let mut connections = Vec::new();
         for &address in gateways.iter().cycle().take(count) {
             let stream = dial(address).await?;
             let (sender, jobs) = mpsc::unbounded_channel();
-            tokio::spawn(keep_connected(address, stream, jobs, data));
+            tokio::spawn(keep_connected(address, stream, jobs, data, script));
             connections.push(sender);
         }
         let lanes = match pipelines.map_or(0, |each| each as usize / 4 * gateways.len()) {
@@ -88,7 +92,10 @@ impl Target for Gateways {
         let lane = match request {
             Request::Get => Lane::Reads,
             Request::Put(_) | Request::Delete => Lane::Puts,
-            Request::Swap { .. } | Request::Increment | Request::Transfer { .. } => Lane::Updates,
+            Request::Swap { .. }
+            | Request::Increment
+            | Request::Transfer { .. }
+            | Request::Payment { .. } => Lane::Updates,
         };
         self.send(slot, lane, |reply| Job::One(key, request, reply))
     }
@@ -100,6 +107,10 @@ impl Target for Gateways {
     fn inspect(&self, slot: usize, name: Vec<u8>, settles: bool) -> Call<Option<Vec<u8>>> {
         let verb: &[u8] = if settles { b"SETTLE" } else { b"GET" };
         self.send(slot, Lane::Reads, |reply| Job::Inspect(verb, name, reply))
+    }
+
+    fn command(&self, slot: usize, words: Words) -> Call<Words> {
+        self.send(slot, Lane::Updates, |reply| Job::Command(words, reply))
     }
 }
 
@@ -116,9 +127,10 @@ async fn keep_connected(
     mut stream: TcpStream,
     mut jobs: mpsc::UnboundedReceiver<Job>,
     data: Data,
+    script: Option<&str>,
 ) {
     let mut sent = VecDeque::new();
-    while let Err(error) = exchange(stream, &mut jobs, &mut sent, data).await {
+    while let Err(error) = exchange(stream, &mut jobs, &mut sent, data, script).await {
         let failure = Failure::unknown(format!("lost the gateway at {address}: {error}"));
         sent.drain(..).for_each(|job| job.fail(failure.clone()));
         stream = loop {
@@ -140,9 +152,14 @@ async fn exchange(
     jobs: &mut mpsc::UnboundedReceiver<Job>,
     sent: &mut VecDeque<Job>,
     data: Data,
+    script: Option<&str>,
 ) -> anyhow::Result<()> {
     let (mut reader, writer) = stream.split();
     let (mut input, mut output, mut batch) = (Vec::new(), Vec::new(), Vec::new());
+    if let Some(script) = script {
+        command(&mut output, &[b"SCRIPT", b"LOAD", script.as_bytes()]);
+        sent.push_back(Job::Queued);
+    }
     loop {
         input.reserve(4096.max(512 * sent.len()));
         tokio::select! {
@@ -202,6 +219,9 @@ impl Job {
                         command(out, &[b"SET", &received, &value(id)]);
                         command(out, &[b"EXEC"]);
                     }
+                    Request::Payment { from, id } => {
+                        send_words(out, &payment::command(Transfer { from, to: key, id }));
+                    }
                     Request::Swap { expected: None, new } => {
                         command(out, &[b"SET", name, &value(new), b"NX", b"GET"]);
                     }
@@ -211,6 +231,7 @@ impl Job {
                 }
             }
             Self::Inspect(verb, ref name, _) => command(out, &[verb, name]),
+            Self::Command(ref words, _) => send_words(out, words),
             Self::Many(ref keys, _) => {
                 let names: Vec<_> = keys.iter().map(|&key| data::name(key)).collect();
                 let mut words = vec![&b"MGET"[..]];
@@ -225,6 +246,7 @@ impl Job {
             Self::Queued => {}
             Self::One(key, request, to) => drop(to.send(reply.action(data, key, request))),
             Self::Inspect(.., to) => drop(to.send(reply.string().map(|it| it.map(Vec::from)))),
+            Self::Command(_, to) => drop(to.send(reply.words())),
             Self::Many(keys, to) => drop(to.send(reply.values(data, &keys))),
         }
     }
@@ -234,9 +256,14 @@ impl Job {
             Self::Queued => {}
             Self::One(_, _, to) => drop(to.send(Err(failure))),
             Self::Inspect(.., to) => drop(to.send(Err(failure))),
+            Self::Command(_, to) => drop(to.send(Err(failure))),
             Self::Many(_, to) => drop(to.send(Err(failure))),
         }
     }
+}
+
+fn send_words(out: &mut Vec<u8>, words: &[Vec<u8>]) {
+    command(out, &Vec::from_iter(words.iter().map(Vec::as_slice)));
 }
 
 fn command(out: &mut Vec<u8>, words: &[&[u8]]) {
@@ -259,6 +286,10 @@ impl<'a> Reply<'a> {
             (Request::Put(_), RangeFrame::SimpleString(_))
             | (Request::Transfer { .. }, RangeFrame::Array(_))
             | (Request::Delete, RangeFrame::Integer(_)) => Ok(request.unanswered()),
+            // Every payer has the funds, so any other answer is wrong.
+            (Request::Payment { .. }, _) => Ok(Action::Get {
+                found: (self.string()? != Some(b"paid")).then_some(data::GARBAGE),
+            }),
             (Request::Increment, &RangeFrame::Integer(count)) => {
                 Ok(Action::Increment { result: Some(count as u64) })
             }
@@ -278,6 +309,12 @@ impl<'a> Reply<'a> {
             }
             _ => Err(self.failure()),
         }
+    }
+
+    fn words(self) -> Result<Words, Failure> {
+        let RangeFrame::Array(frames) = self.frame else { return Err(self.failure()) };
+        let word = |frame| Ok(Reply { frame, ..self }.string()?.unwrap_or_default().into());
+        frames.iter().map(word).collect()
     }
 
     fn value(self, data: Data, key: u64) -> Result<Option<Value>, Failure> {

@@ -80,6 +80,7 @@ impl Target for Library {
                     Ok(client.transact(transfer).await.map(|_| request.unanswered())?)
                 })
             }
+            Request::Payment { .. } => unreachable!("the plan allows payments only at gateways"),
             Request::Increment => {
                 let next =
                     |found: Option<&[u8]>| found.map_or(Some(0), data::count)?.checked_add(1);

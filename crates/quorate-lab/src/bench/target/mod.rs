@@ -51,13 +51,18 @@ pub enum Request {
         to: u64,
         id: Value,
     },
+    /// The wallet's script, which pays the key from the account `from`. A ledger checks it too.
+    Payment {
+        from: u64,
+        id: Value,
+    },
 }
 
 impl Request {
     /// The most that a history can say of it while it has no answer.
     pub fn unanswered(self) -> Action {
         match self {
-            Self::Get | Self::Transfer { .. } => Action::Get { found: None },
+            Self::Get | Self::Transfer { .. } | Self::Payment { .. } => Action::Get { found: None },
             Self::Put(value) | Self::Swap { new: value, .. } => Action::Put { value },
             Self::Delete => Action::Delete,
             Self::Increment => Action::Increment { result: None },
@@ -85,6 +90,9 @@ impl Failure {
 /// The answer to come. The operation may be under way before this is polled.
 pub type Call<T> = LocalBoxFuture<'static, Result<T, Failure>>;
 
+/// A Redis command, or a reply that is a list of strings.
+pub type Words = Vec<Vec<u8>>;
+
 /// A store. A *slot* is a place for one operation in flight.
 pub trait Target {
     /// Returns what the operation turned out to do.
@@ -94,6 +102,11 @@ pub trait Target {
 
     /// Reads a key by its name. If it `settles`, no earlier write of the key can take effect afterwards.
     fn inspect(&self, slot: usize, name: Vec<u8>, settles: bool) -> Call<Option<Vec<u8>>>;
+
+    /// Sends a Redis command whose reply is a list of strings.
+    fn command(&self, _slot: usize, _words: Words) -> Call<Words> {
+        Box::pin(std::future::ready(Err(Failure::not_applied("only a gateway takes commands"))))
+    }
 
     /// Quorum reads so far that took one round, two, and more, if the store says.
     fn read_rounds(&self) -> [u64; 3] {
@@ -120,9 +133,11 @@ impl Address {
         }
     }
 
+    /// Each connection to a gateway begins by loading `script`.
     pub async fn connect(
         &self,
         data: Data,
+        script: Option<&'static str>,
         process: u32,
         slots: usize,
     ) -> anyhow::Result<Box<dyn Target>> {
@@ -133,7 +148,9 @@ impl Address {
             Self::Gateway { gateways, dealt, pipelines } => {
                 let own = process as usize % gateways.len();
                 let gateways = if *dealt { &gateways[own..=own] } else { gateways };
-                Box::new(gateway::Gateways::connect(gateways, *pipelines, slots, data).await?)
+                Box::new(
+                    gateway::Gateways::connect(gateways, *pipelines, slots, data, script).await?,
+                )
             }
             Self::Etcd { members, connections } => {
                 Box::new(etcd::Etcd::connect(members, *connections, data).await?)
