@@ -43,3 +43,8 @@ It has ten archives, of 4.6 MB in all. Six are those of 0.4.0 again. Its unfinis
 The archives leave out each store's file `birth`, or their servers would know that they are copies.
 
 The script used to stop a rotation by watching a left-out credential lose keys. In 0.4.1 that credential loses all of them at once, so the script now waits for the bookmark.
+
+## What the earlier releases lacked
+
+0.3.0 and 0.4.0 were built again for `importing` and `recovered`, and 0.4.0 for `restoring`. Their checkpoints had been tested only in hand-made copies of their formats.
+Before 0.3.0 a checkpoint has no versions, and an import refuses it with the advice to start anew. Cursors came with 0.4.0, and incremental backups with 0.2.0.

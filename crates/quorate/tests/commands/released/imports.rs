@@ -24,6 +24,16 @@ fn resume(archive: &str) {
 }
 
 #[test]
+fn those_of_the_third_release_resume() {
+    resume("9b5a03a/importing.tar.gz");
+}
+
+#[test]
+fn those_of_the_fourth_release_resume() {
+    resume("ee12be6/importing.tar.gz");
+}
+
+#[test]
 fn those_of_the_fifth_release_resume() {
     resume("35692f8/importing.tar.gz");
 }

@@ -18,6 +18,17 @@ fn a_restored_and_salvaged_group_upgrades_with_a_reboot() {
     carry_on_after_recoveries(upgrade_with_a_reboot("35692f8/recovered.tar.gz"));
 }
 
+/// That release had only the rotation to end a restore with, and its record has an older format.
+#[test]
+fn a_restored_and_salvaged_group_of_the_third_release_upgrades() {
+    upgrade_in_place("9b5a03a/recovered.tar.gz").carry_on(1_799_548_823);
+}
+
+#[test]
+fn a_restored_and_salvaged_group_of_the_fourth_release_upgrades() {
+    carry_on_after_recoveries(upgrade_in_place("ee12be6/recovered.tar.gz"));
+}
+
 #[test]
 fn a_restore_that_waited_for_a_writer_ends_after_an_upgrade_in_place() {
     upgrade_in_place("35692f8/restoring.tar.gz").carry_on(1);
@@ -26,6 +37,11 @@ fn a_restore_that_waited_for_a_writer_ends_after_an_upgrade_in_place() {
 #[test]
 fn a_restore_that_waited_for_a_writer_ends_after_an_upgrade_with_a_reboot() {
     upgrade_with_a_reboot("35692f8/restoring.tar.gz").carry_on(1);
+}
+
+#[test]
+fn a_restore_of_the_fourth_release_that_waited_for_a_writer_ends() {
+    upgrade_in_place("ee12be6/restoring.tar.gz").carry_on(1);
 }
 
 #[test]
