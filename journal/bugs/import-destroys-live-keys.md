@@ -14,7 +14,7 @@ Every line was a plain put, and a deadline was any number.
 ## Fix
 
 A deadline below 10^15 is a bad line. That is September 2001, so no export has one, and a time of our day in seconds or milliseconds is far below it. A later deadline that has passed is written, and counted in the summary.
-Nanoseconds are not refused. They read as a deadline thousands of years off, which destroys nothing, and an export can hold such a deadline.
+Nanoseconds are not refused. They read as a deadline thousands of years off, which destroys nothing, and an export can hold such a deadline. [0.5.0 refuses them](import-copies-the-wrong-data.md).
 
 Without `--overwrite`, the import reads a batch, stops if any key holds another value, and otherwise writes each line only if its key still holds what was read (`Loader::put_if`). Pipes now take the same path as files.
 

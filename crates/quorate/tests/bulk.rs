@@ -244,6 +244,10 @@ fn import_takes_files_as_people_save_them_and_resumes_after_a_mistake() {
         (r#"{"key":"k","vaule":""}"#, "unknown field `vaule`"),
         (r#"{"key":"k"}"#, "expected exactly one of `value` and `value_base64`"),
         (r#"{"key_base64":"!","value":""}"#, "`key_base64` is not base64"),
+        (
+            r#"{"key":"k","sorted_set":{"m":"1.5"}}"#,
+            r#"a score is a number with no quotes, "inf" or"#,
+        ),
         ("k,v", "expected a JSON object"),
         (&long, "the value has 1048577 bytes"),
         (&"x".repeat(9 << 20), "the line is longer than 8 MiB"),

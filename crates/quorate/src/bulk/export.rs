@@ -56,6 +56,9 @@ impl Export {
         let ended = output.write_all(end(written).as_bytes()).and_then(|()| output.flush());
         let source = copied?;
         ended?;
+        if output.get_ref().metadata()?.is_file() {
+            output.get_ref().sync_data()?;
+        }
         Ok(source)
     }
 

@@ -2,11 +2,13 @@
 
 mod batch;
 mod copy;
+mod deadlines;
 mod input;
 mod reads;
 mod redis;
 mod reread;
 mod resume;
+mod server;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -19,6 +21,7 @@ use self::batch::Batch;
 use self::input::Input;
 use self::reads::read_all;
 use self::resume::{Changes, Resumed, State, resume};
+use self::server::ClientCertificate;
 use self::writer::{Policy, Step, Writer};
 use super::Progress;
 use super::checkpoint::{Checkpoint, Left};
@@ -33,6 +36,8 @@ pub(crate) struct Import {
     /// is read from $REDISCLI_AUTH
     #[arg(long, value_name = "URL", conflicts_with_all = ["file", "checkpoint"])]
     from: Option<String>,
+    #[command(flatten)]
+    certificate: ClientCertificate,
     /// Where to keep progress [default: FILE.checkpoint]
     #[arg(long)]
     checkpoint: Option<PathBuf>,
@@ -55,7 +60,8 @@ struct Job<'a> {
 impl Import {
     pub(super) fn run(self, client: &Client, json: bool) -> Result<()> {
         let Some(file) = &self.file else {
-            return copy::copy(client, &self.from.unwrap_or_default(), self.policy, json);
+            let url = self.from.unwrap_or_default();
+            return copy::copy(client, &url, &self.certificate, self.policy, json);
         };
         let writer = Writer::new(client, self.policy);
         let (input, changes) = (Input::open(file)?, Changes::default());

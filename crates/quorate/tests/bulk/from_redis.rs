@@ -1,5 +1,8 @@
 //! `import --from`, against the valkey-server on the PATH.
 
+#[path = "from_redis/servers.rs"]
+mod servers;
+
 use std::net::TcpListener;
 use std::process::{Child, Stdio};
 use std::sync::{Arc, Mutex};
@@ -17,6 +20,7 @@ use super::cluster::{Meddled, Meddler};
 use super::*;
 
 const PASSWORD: &str = "hunter2";
+const AS_BEFORE_REDIS_7: &str = "--rename-command PEXPIRETIME other";
 
 struct Valkey {
     process: Child,
@@ -26,10 +30,19 @@ struct Valkey {
 
 impl Valkey {
     fn start(here: &Path, options: &str) -> Self {
+        Self::start_with_clock(here, options, None)
+    }
+
+    fn start_with_clock(here: &Path, options: &str, shift: Option<&str>) -> Self {
+        let here = &tempfile::tempdir_in(here).unwrap().keep();
         let socket = here.join("valkey");
         let mut command = Command::new("valkey-server");
         command.args(["--port", "0", "--save", "", "--requirepass", PASSWORD, "--unixsocket"]);
         command.arg(&socket).args(options.split_terminator(' ')).current_dir(here);
+        if let Some(shift) = shift {
+            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+            command.env("FAKETIME", shift).env("DONT_FAKE_MONOTONIC", "1");
+        }
         let mut process = command.stdout(Stdio::null()).spawn().expect("it needs valkey-server");
         let url = format!("redis+unix://{}?db=0", socket.display());
         let client = redis::Client::open(format!("{url}&pass={PASSWORD}")).unwrap();
@@ -49,6 +62,11 @@ impl Valkey {
         }
     }
 
+    fn field(&mut self, name: &str) -> String {
+        let info: redis::InfoDict = cmd("INFO").query(&mut self.connection).unwrap();
+        info.get(name).unwrap_or_default()
+    }
+
     fn import(&self, cluster: &TestCluster, options: &str) -> Output {
         let arguments = format!("import --from {}{options}", self.url);
         let mut command = command(cluster, cluster.dir.path(), &arguments);
@@ -61,6 +79,10 @@ impl Drop for Valkey {
         _ = self.process.kill();
         _ = self.process.wait();
     }
+}
+
+fn free_port() -> u16 {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
 }
 
 fn held(cluster: &TestCluster, name: impl AsRef<[u8]>) -> Option<(Data, Option<u64>)> {
@@ -206,6 +228,27 @@ fn it_fails_if_the_source_is_written_meanwhile() {
 }
 
 #[test]
+fn it_fails_if_a_source_that_tells_no_deadlines_changes_one_meanwhile() {
+    for (commands, is_torn) in [("PEXPIREAT later 9000000000001", true), ("DEBUG SLEEP 3", false)] {
+        let mut cluster = TestCluster::start(1);
+        let options = format!("--enable-debug-command yes {AS_BEFORE_REDIS_7}");
+        let mut source = Valkey::start(cluster.dir.path(), &options);
+        source.run("SET later 1 PXAT 9000000000000");
+        let output = import_around(&mut cluster, source, commands);
+        if is_torn { fails(output, "was written meanwhile") } else { drop(succeeds(output)) }
+    }
+}
+
+#[test]
+fn it_fails_if_a_hashs_field_gets_a_deadline_meanwhile() {
+    let mut cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    source.run("HSET h a 1 b 2");
+    let output = import_around(&mut cluster, source, "HEXPIRE h 999 FIELDS 1 b");
+    fails(output, "was written meanwhile");
+}
+
+#[test]
 fn it_stops_if_the_source_is_set_to_evict_meanwhile() {
     let mut cluster = TestCluster::start(1);
     let mut source = Valkey::start(cluster.dir.path(), "--maxmemory-policy allkeys-lru");
@@ -233,21 +276,46 @@ fn it_names_each_key_that_it_skips_copies_the_rest_and_fails() {
 }
 
 #[test]
-fn a_source_that_tells_no_deadlines_gives_lifetimes() {
+fn a_source_that_tells_no_deadlines_gives_them_exactly() {
     let cluster = TestCluster::start(1);
-    let mut source = Valkey::start(cluster.dir.path(), "--rename-command PEXPIRETIME other");
-    source.run("SET lasting 1|SET session 1 PXAT 9000000000000");
-    succeeds(source.import(&cluster, ""));
+    let mut source = Valkey::start(cluster.dir.path(), AS_BEFORE_REDIS_7);
+    source.run("SET lasting 1");
+    (0..3000).for_each(|key| source.run(&format!("SET {key} 1 PXAT 9000000000000")));
+    (0..2).for_each(|_| drop(succeeds(source.import(&cluster, ""))));
     assert_eq!(held(&cluster, "lasting").unwrap().1, None);
-    let deadline = held(&cluster, "session").unwrap().1.unwrap();
-    assert_eq!((deadline + 1_000_000) / 1_000_000_000, 9_000_000);
+    assert_eq!(held(&cluster, "7").unwrap().1, Some(9_000_000_000_000_000));
+}
+
+#[test]
+fn a_source_whose_clock_is_wrong_gives_lifetimes() {
+    for (shift, options) in [("-1d", ""), ("+1d", AS_BEFORE_REDIS_7)] {
+        let cluster = TestCluster::start(1);
+        let mut source = Valkey::start_with_clock(cluster.dir.path(), options, Some(shift));
+        let earliest = Now::read().wall + 9_000_000_000 - 1000;
+        source.run("SET session 1 EX 9000");
+        succeeds(source.import(&cluster, ""));
+        let deadline = held(&cluster, "session").unwrap().1.unwrap();
+        assert!((earliest..Now::read().wall + 9_002_000_000).contains(&deadline), "{shift}");
+    }
+}
+
+#[test]
+fn it_copies_a_collection_whose_size_the_source_overrates() {
+    let cluster = TestCluster::start(1);
+    let mut source = Valkey::start(cluster.dir.path(), "");
+    let jobs = Vec::from_iter((1..8000).map(|number| format!("{number} job{number}")));
+    source.run(&format!("ZADD due 0 {} {}", "x".repeat(100_000), jobs.join(" ")));
+    let usage: usize = cmd("MEMORY").arg("USAGE").arg("due").query(&mut source.connection).unwrap();
+    assert!(usage > 128 << 20, "its estimate is too good for this test");
+    succeeds(source.import(&cluster, ""));
+    assert!(matches!(held(&cluster, "due"), Some((Data::SortedSet(all), _)) if all.len() == 8000));
 }
 
 #[test]
 fn a_part_of_a_cluster_is_refused_and_no_error_shows_a_password() {
     let cluster = TestCluster::start(1);
     let here = cluster.dir.path();
-    let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let port = free_port();
     let options = format!("--cluster-enabled yes --bind 127.0.0.1 --cluster-port {port}");
     let source = Valkey::start(here, &options);
     fails(source.import(&cluster, ""), "part of a Redis Cluster");

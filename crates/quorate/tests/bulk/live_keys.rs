@@ -1,10 +1,13 @@
 //! Imports and restores into a namespace that is in use.
 
-use quorate_client::{Entry, Loader};
+use quorate_client::{Content, Entry, Loader};
 use serde_json::json;
 
 use super::pipes::shell;
 use super::*;
+
+/// A time in 2027.
+const IN_NANOSECONDS: u64 = 1_800_000_000_000_000_000;
 
 fn pairs(pairs: &[(&str, &str)]) -> Contents {
     pairs.iter().map(|&(name, value)| (name.into(), value.into())).collect()
@@ -65,7 +68,7 @@ fn an_import_refuses_a_deadline_in_another_unit_and_counts_those_that_have_passe
         shell(&cluster, &format!("echo '{line}' | quorate import - {options}"))
     };
     cluster.client().put("k", "live").wait().unwrap();
-    for deadline in [0, 4_000_000_000, 4_000_000_000_000] {
+    for deadline in [0, 4_000_000_000, 4_000_000_000_000, IN_NANOSECONDS, u64::MAX] {
         fails(import("k", deadline, "--overwrite"), "-:1: `expires_at_us` counts microseconds");
     }
     let in_2017 = 1_500_000_000_000_000;
@@ -76,6 +79,20 @@ fn an_import_refuses_a_deadline_in_another_unit_and_counts_those_that_have_passe
         "{said}"
     );
     assert_eq!(contents(&cluster), pairs(&[("k", "live")]));
+}
+
+#[test]
+fn an_export_imports_whatever_its_deadlines() {
+    let cluster = TestCluster::start(1);
+    let content = |name| Content { deadline: Some(IN_NANOSECONDS), ..Content::string(name) };
+    let client = cluster.client();
+    for name in ["a", "b", "c"] {
+        client.put_content(name, content(name)).wait().unwrap();
+    }
+    succeeds(shell(&cluster, "quorate export out"));
+    delete_all(&cluster);
+    succeeds(shell(&cluster, "quorate import - < out"));
+    assert_eq!(client.get_content("b").wait().unwrap().unwrap().deadline, Some(IN_NANOSECONDS));
 }
 
 /// Leaves a backup with a balance of 100, and a namespace that has paid for an order since.

@@ -71,7 +71,10 @@ fn an_export_that_was_killed_before_its_first_line_is_not_taken_for_an_empty_one
     // Nobody writes to this configuration, so the export waits until it is killed.
     let killed = "timeout -s KILL 0.2 \"$0\" export - --config fifo";
     succeeds(shell(&cluster, &format!("mkfifo fifo; {killed} > killed || true")));
-    for script in [&format!("{killed} | quorate import -"), "quorate import killed"] {
+    let through_a_variable = r#"echo "$(cat killed)" > blank; quorate import blank"#;
+    for script in
+        [&format!("{killed} | quorate import -"), "quorate import killed", through_a_variable]
+    {
         fails(shell(&cluster, script), "the input is empty");
     }
     let empty = "quorate export - | sort | quorate import -; quorate export e; quorate import e";

@@ -151,3 +151,15 @@ fn a_backup_that_is_killed_at_its_first_rename_can_be_run_again() {
     dev.run(backup).ok();
     dev.run("check-backup b --identity age").ok();
 }
+
+/// A network share can take a write, and report its failure only when the file is synced.
+#[test]
+#[ignore = "needs strace; tests/run runs it"]
+fn an_export_that_is_redirected_to_a_file_fails_if_that_cannot_be_synced() {
+    let dev = Dev::start("--gateways 0");
+    let mut strace = Command::new("strace");
+    strace.args(["-e", "trace=fdatasync", "-e", "inject=fdatasync:error=ENOSPC", QUORATE]);
+    strace.args(["--config", "cluster/client/client.toml", "export", "-"]).current_dir(dev.dir());
+    let output = strace.stdout(fs::File::create(dev.path("out")).unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+}

@@ -8,6 +8,7 @@ use super::batch::Batch;
 use super::reads::read_all;
 use super::redis::{Found, Source};
 use super::reread::FirstReading;
+use super::server::ClientCertificate;
 use super::writer::{Policy, Writer};
 use crate::bulk::Progress;
 use crate::output::{count, note, say};
@@ -16,8 +17,14 @@ const READ_FAILED: &str = "can't read from Redis";
 const TORN: &str = "the source was written meanwhile, so the copy may mix two times, and hold keys that \
     have been deleted. Stop its writers, and import it again into an empty namespace";
 
-pub(super) fn copy(client: &Client, url: &str, policy: Policy, json: bool) -> Result<()> {
-    let mut source = Source::connect(url).context(READ_FAILED)?;
+pub(super) fn copy(
+    client: &Client,
+    url: &str,
+    certificate: &ClientCertificate,
+    policy: Policy,
+    json: bool,
+) -> Result<()> {
+    let mut source = Source::connect(url, certificate).context(READ_FAILED)?;
     if !source.others.is_empty() {
         note(format_args!(
             "These databases have keys too, and are not copied: {}.",
@@ -55,8 +62,8 @@ fn put_all(
         let (batch, goes_on) = Batch::collect(|| {
             loop {
                 match page.pop() {
-                    Some(Ok(mut entry)) => {
-                        first.note(client, source, &mut entry)?;
+                    Some(Ok(entry)) => {
+                        first.note(client, &entry)?;
                         return Ok(Some((entry, 0)));
                     }
                     Some(Err((name, cause))) => progress.aside(|| skip(&name, &cause))?,

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,15 +15,19 @@ use sha2::{Digest, Sha256};
 use crate::bulk::checkpoint::fingerprint;
 use crate::bulk::lines::{self, Decoder, Rest};
 
-/// September 2001. A time of our day in seconds or milliseconds is less, and no export has one that is.
-const EARLIEST_DEADLINE: u64 = 10u64.pow(15);
+/// From 2001 to the year 33,658. A time of our day is less in seconds or milliseconds, and more in nanoseconds.
+const DEADLINES: Range<u64> = 10u64.pow(15)..10u64.pow(18);
 
-fn check_deadline(entry: Option<Whole>) -> Result<Option<Whole>> {
+/// Decodes a line, and refuses a deadline in another unit. An export has whichever deadlines its keys had.
+fn decode(decoder: &mut Decoder, start: &[u8], rest: &mut dyn Read) -> Result<Option<Whole>> {
+    let entry = decoder.decode(start, rest)?;
     let deadline = entry.as_ref().and_then(|entry| entry.deadline());
+    let is_exported = |deadline| deadline >= DEADLINES.end && decoder.has_met_an_export();
     ensure!(
-        deadline.is_none_or(|deadline| deadline >= EARLIEST_DEADLINE),
-        "`expires_at_us` counts microseconds since 1970, and this one is before 2002. Convert \
-         seconds and milliseconds, and leave the field out for a key that never expires"
+        deadline.is_none_or(|deadline| DEADLINES.contains(&deadline) || is_exported(deadline)),
+        "`expires_at_us` counts microseconds since 1970, and this one is before 2002 or after the \
+         year 33,000. Convert seconds, milliseconds and nanoseconds, and leave the field out for a \
+         key that never expires"
     );
     Ok(entry)
 }
@@ -107,7 +112,7 @@ impl Input {
     /// The next entry that is not after line `last`. A line with a mistake is not counted.
     pub(super) fn next(&mut self, last: u64) -> Result<Option<Whole>> {
         while self.lines < last && self.read()? {
-            let entry = self.count(|it, start, rest| check_deadline(it.decode(start, rest)?))?;
+            let entry = self.count(decode)?;
             if entry.is_some() {
                 return Ok(entry);
             }

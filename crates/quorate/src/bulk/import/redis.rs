@@ -1,33 +1,29 @@
 //! Reads a Redis database, a page of keys at a time. It sends no command that writes.
 
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use quorate_client::collections::Data;
 use quorate_client::spooled::{Elements, ElementsWriter, Whole};
-use quorate_client::{Client, Content, Entry, MAX_NAME, Reason};
+use quorate_client::{Client, Content, Entry, MAX_NAME, MAX_VALUE, Reason};
 use quorate_commands::Unstorable;
-use quorate_protocol::time::{MILLISECOND, Micros, Now};
-use redis::{Cmd, Connection, InfoDict, IntoConnectionInfo, ProtocolVersion, Value, cmd, pipe};
+use redis::{Cmd, Connection, Value, cmd, pipe};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+use super::deadlines::{Deadlines, Expiry};
+use super::server::{ClientCertificate, Info, connect};
+
 const PAGE_KEYS: usize = 1000;
 /// How much of the source's memory is read at once, besides one key. A larger list is read in parts.
 const READ_BYTES: usize = 8 << 20;
 /// About how much of that list one command reads.
 const PART_BYTES: usize = 1 << 20;
-/// What the source gives as the deadline of an absent key.
-const ABSENT: i64 = -2;
 /// A key that takes more of the source's memory can't fit a record, and is not read unless it is a list.
 const LARGEST_USAGE: usize = 128 << 20;
-/// The most that the source's clock may differ, for its deadlines to be taken as they are.
-const CLOCK_AGREEMENT: Micros = 100 * MILLISECOND;
 
 /// A key, or its name and why it can't be copied.
 pub(super) type Found = Result<Whole, (Vec<u8>, String)>;
 
 pub(super) struct Source {
     connection: Connection,
+    database: i64,
     /// `None` once the scan has ended.
     cursor: Option<u64>,
     /// The keys of the scan's last page that have yet to be read.
@@ -36,9 +32,7 @@ pub(super) struct Source {
     pub(super) size: usize,
     /// The other databases that have keys.
     pub(super) others: Vec<String>,
-    /// Whether it can tell deadlines by this machine's clock. Otherwise they are worked out from lifetimes,
-    /// and so differ a little in each run.
-    pub(super) tells_deadlines: bool,
+    deadlines: Deadlines,
     has_expiring_fields: bool,
 }
 
@@ -49,58 +43,33 @@ struct Listed {
 }
 
 impl Source {
-    /// No error quotes `url`, which may have a password.
-    pub(super) fn connect(url: &str) -> Result<Self> {
-        let expected =
-            "--from needs a URL such as redis://HOST:PORT/DATABASE, or rediss:// for TLS";
-        let address = url.into_connection_info().ok().context(expected)?;
-        let mut settings = address.redis_settings().clone().set_protocol(ProtocolVersion::RESP2);
-        if let (None, Ok(password)) = (settings.password(), std::env::var("REDISCLI_AUTH")) {
-            settings = settings.set_password(password);
-        }
-        let database = format!("db{}", settings.db());
-        let client = redis::Client::open(address.set_redis_settings(settings))?;
-        let mut connection = client.get_connection_with_timeout(TIMEOUT)?;
-        connection.set_read_timeout(Some(TIMEOUT))?;
-        connection.set_write_timeout(Some(TIMEOUT))?;
-        refuse_eviction(&mut connection)?;
-
-        let info: String = cmd("INFO").query(&mut connection)?;
-        let fields = || info.lines().filter_map(|line| line.split_once(':'));
+    pub(super) fn connect(url: &str, certificate: &ClientCertificate) -> Result<Self> {
+        let (mut connection, database) = connect(url, certificate)?;
+        let info = Info::check(&mut connection)?;
+        let others =
+            Vec::from_iter(info.databases().filter(|it| *it != database).map(|it| it.to_string()));
+        let size = cmd("DBSIZE").query(&mut connection)?;
         ensure!(
-            !fields().any(|field| field == ("cluster_enabled", "1")),
-            "it is part of a Redis Cluster, and only a single server can be imported"
+            size > 0 || others.is_empty(),
+            "database {database} is empty, and these have keys: {}. Name one at the end of the URL",
+            others.join(", ")
         );
-        let is_database =
-            |name: &str| name.strip_prefix("db").is_some_and(|n| n.parse::<u32>().is_ok());
-        let others = fields().filter(|(name, _)| is_database(name) && *name != database);
-        let counts = fields().filter(|(name, _)| *name == database).flat_map(|it| it.1.split(','));
-        let has_expiring_fields =
-            counts.filter_map(|count| count.split_once('=')).any(|(name, count)| {
-                ["subexpiry", "keys_with_volatile_items"].contains(&name) && count != "0"
-            });
-
-        let asked = Now::read().wall;
-        let (seconds, micros): (Micros, Micros) = cmd("TIME").query(&mut connection)?;
-        let agreeing = asked - CLOCK_AGREEMENT..Now::read().wall + CLOCK_AGREEMENT;
-        // Redis 6 lacks this command.
-        let tells_deadlines = agreeing.contains(&(seconds * 1_000_000 + micros))
-            && cmd("PEXPIRETIME").arg("").exec(&mut connection).is_ok();
         Ok(Self {
-            size: cmd("DBSIZE").query(&mut connection)?,
-            others: others.map(|(name, _)| name["db".len()..].into()).collect(),
+            deadlines: Deadlines::new(&mut connection),
             connection,
+            database,
             cursor: Some(0),
             listed: Vec::new(),
-            tells_deadlines,
-            has_expiring_fields,
+            size,
+            others,
+            has_expiring_fields: false,
         })
     }
 
     /// The next keys, or `None` at the end. A key may come twice.
     pub(super) fn next(&mut self, client: &Client) -> Result<Option<Vec<Found>>> {
-        // Its settings can change at any time.
-        refuse_eviction(&mut self.connection)?;
+        let info = Info::check(&mut self.connection)?;
+        self.has_expiring_fields = info.has_expiring_fields(self.database);
         while self.listed.is_empty() {
             let Some(cursor) = self.cursor else { return Ok(None) };
             self.list(cursor)?;
@@ -114,9 +83,6 @@ impl Source {
                 Err(cause) => found.push(Err((key.name, cause))),
                 Ok(read) => {
                     reads.add_command(read).cmd("TYPE").arg(&key.name);
-                    reads
-                        .cmd(if self.tells_deadlines { "PEXPIRETIME" } else { "PTTL" })
-                        .arg(&key.name);
                     bytes += key.usage;
                     wanted.push(key);
                 }
@@ -125,17 +91,17 @@ impl Source {
         if wanted.is_empty() {
             return Ok(Some(found));
         }
-        let replies: Vec<(Value, String, i64)> = reads.query(&mut self.connection)?;
-        ensure!(replies.len() == wanted.len(), "a reply is missing");
-        // This fails on a clock that is far from the replicas', even if the source shares it.
-        let has_deadline = replies.iter().any(|(.., millis)| *millis >= 0);
-        let now = if has_deadline { client.times(&wanted[0].name).wait()?.later } else { 0 };
-        let origin = if self.tells_deadlines { 0 } else { now };
-        for (key, (value, kind, millis)) in wanted.into_iter().zip(replies) {
-            let deadline = Micros::try_from(millis).ok();
-            let deadline = deadline.map(|it| it.saturating_mul(MILLISECOND).saturating_add(origin));
+        let replies: Vec<(Value, String)> = reads.query(&mut self.connection)?;
+        let names = Vec::from_iter(wanted.iter().map(|key| &key.name[..]));
+        let expiries = self.deadlines.read(&mut self.connection, client, &names)?;
+        ensure!(
+            replies.len() == names.len() && expiries.len() == names.len(),
+            "a reply is missing"
+        );
+        for ((key, (value, kind)), expiry) in wanted.into_iter().zip(replies).zip(expiries) {
+            let Expiry::Lasts(deadline) = expiry else { continue };
             let whole = match &*kind {
-                _ if kind == "none" || millis == ABSENT => continue,
+                "none" => continue,
                 _ if kind != key.kind => Err("its kind changed while it was read".into()),
                 _ if key.is_long_list() => match self
                     .spool(&key, redis::from_redis_value(value)?)?
@@ -190,13 +156,17 @@ impl Source {
             probes.cmd("TYPE").arg(name).cmd("MEMORY").arg("USAGE").arg(name);
         }
         let probed: Vec<(String, Option<usize>)> = probes.query(&mut self.connection)?;
-        let present = names.into_iter().zip(probed).filter(|(_, (kind, _))| kind != "none");
-        let listed = |(name, (kind, usage)): (_, (_, Option<_>))| Listed {
-            name,
-            kind,
-            usage: usage.unwrap_or(0),
-        };
-        self.listed.extend(present.map(listed));
+        for (name, (kind, mut usage)) in names.into_iter().zip(probed) {
+            if usage > Some(LARGEST_USAGE) && kind != "list" {
+                // That estimate is from five members. This many are all of any collection that fits.
+                let mut measure = cmd("MEMORY");
+                measure.arg("USAGE").arg(&name).arg("SAMPLES").arg(MAX_VALUE);
+                usage = measure.query(&mut self.connection)?;
+            }
+            if kind != "none" {
+                self.listed.push(Listed { name, kind, usage: usage.unwrap_or(0) });
+            }
+        }
         Ok(())
     }
 
@@ -220,19 +190,6 @@ impl Source {
         }
         Ok(data.encode().map_err(|cause| cause.to_string()))
     }
-}
-
-/// Redis counts unsent replies as used memory, and evicts keys to make room for them. No free memory is
-/// surely enough: a key's usage is only an estimate, and its reply can be many times larger.
-fn refuse_eviction(connection: &mut Connection) -> Result<()> {
-    let info: InfoDict = cmd("INFO").arg("memory").query(connection)?;
-    ensure!(
-        info.get("maxmemory") == Some(0u64)
-            || info.get::<String>("maxmemory_policy").is_none_or(|it| it == "noeviction"),
-        "it evicts keys at its maxmemory, and reading it takes memory. Run `CONFIG SET \
-         maxmemory-policy noeviction` or `CONFIG SET maxmemory 0` on it, and undo that after the import"
-    );
-    Ok(())
 }
 
 impl Listed {

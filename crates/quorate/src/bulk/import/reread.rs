@@ -16,30 +16,13 @@ const SLACK: Micros = 2 * SECOND;
 #[derive(Default)]
 pub(super) struct FirstReading(Vec<(Id, Micros)>);
 
-fn deadline_of(entry: &mut Whole) -> &mut Option<Micros> {
-    match entry {
-        Whole::InMemory(entry) => &mut entry.deadline,
-        Whole::Spooled(list) => &mut list.deadline,
-    }
-}
-
-/// A deadline that is worked out from a lifetime differs in each reading, so only its presence counts.
-fn fingerprint(client: &Client, source: &Source, entry: &mut Whole) -> Result<Id> {
-    let deadline = *deadline_of(entry);
-    *deadline_of(entry) = deadline.map(|it| if source.tells_deadlines { it } else { 1 });
-    let digest = digest::of_entry(entry);
-    *deadline_of(entry) = deadline;
-    Ok(client.id(digest?))
+fn fingerprint(client: &Client, entry: &Whole) -> Result<Id> {
+    Ok(client.id(digest::of_entry(entry)?))
 }
 
 impl FirstReading {
-    pub(super) fn note(
-        &mut self,
-        client: &Client,
-        source: &Source,
-        entry: &mut Whole,
-    ) -> Result<()> {
-        self.0.push((fingerprint(client, source, entry)?, entry.deadline().unwrap_or(Micros::MAX)));
+    pub(super) fn note(&mut self, client: &Client, entry: &Whole) -> Result<()> {
+        self.0.push((fingerprint(client, entry)?, entry.deadline().unwrap_or(Micros::MAX)));
         Ok(())
     }
 
@@ -50,8 +33,8 @@ impl FirstReading {
         first.dedup_by_key(|(id, _)| *id);
         source.rewind();
         while let Some(page) = source.next(client)? {
-            for mut entry in page.into_iter().flatten() {
-                let id = fingerprint(client, source, &mut entry)?;
+            for entry in page.into_iter().flatten() {
+                let id = fingerprint(client, &entry)?;
                 let Ok(place) = first.binary_search_by_key(&id, |(id, _)| *id) else {
                     return Ok(false);
                 };

@@ -82,6 +82,7 @@ enum End {
 
 /// JSON has no number for an infinity.
 #[derive(Serialize, Deserialize)]
+#[serde(expecting = r#"a score is a number with no quotes, "inf" or "-inf""#)]
 enum Score {
     #[serde(rename = "inf")]
     Highest,
@@ -298,7 +299,7 @@ impl Decoder {
     /// Parses a line, which may be blank, from its [start](read) and its [rest](Rest). No error quotes a name or
     /// a value.
     pub(super) fn decode(&mut self, start: &[u8], rest: impl Read) -> Result<Option<Whole>> {
-        self.has_input = true;
+        self.note_input(start);
         let parsed = parse(start, rest, self.starts > self.ends)?;
         let Some((line, elements)) = parsed else { return Ok(None) };
         ensure!(!line.export_failed, INCOMPLETE);
@@ -318,7 +319,7 @@ impl Decoder {
 
     /// Decodes a line only if it may have a mark, which is much faster.
     pub(super) fn skim(&mut self, bytes: &[u8], rest: impl Read) -> Result<()> {
-        self.has_input = true;
+        self.note_input(bytes);
         let marks = ["\"export_start\"", "\"export_end\"", "\"export_failed\""];
         let text = str::from_utf8(bytes).unwrap_or_default();
         let is_marked = text.contains("\"export_") && marks.iter().any(|mark| text.contains(mark));
@@ -328,6 +329,16 @@ impl Decoder {
             self.entries += u64::from(bytes.contains(&b'{'));
         }
         Ok(())
+    }
+
+    /// A shell's `echo` gives a newline for nothing.
+    fn note_input(&mut self, line: &[u8]) {
+        self.has_input |= line.iter().any(|byte| b" {".contains(byte));
+    }
+
+    /// Whether it has met an export's first entry.
+    pub(super) fn has_met_an_export(&self) -> bool {
+        self.starts > 0
     }
 
     /// Call it after the last line.
