@@ -93,6 +93,8 @@ pub use quorate_engine::composite::{
 };
 pub use quorate_engine::envelope::{Annotated, Content, Kind, MAX_ANNOTATION};
 pub use quorate_engine::transactions::id::TransactionId;
+#[doc(hidden)]
+pub use quorate_engine::transactions::version::History;
 pub use quorate_files::{Cause as FileCause, Error as FileError};
 pub use quorate_net::{Traffic, raise_file_limit};
 /// The formats behind maps, credentials and certificates.

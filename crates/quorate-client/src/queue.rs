@@ -7,7 +7,7 @@ use std::time::Instant;
 use prefetch_index::prefetch_index;
 use quorate_engine::composite::{Answer, Call, Mode, Update, Verdict};
 use quorate_engine::envelope::{Annotated, Content};
-use quorate_engine::transactions::version::{Change, Version};
+use quorate_engine::transactions::version::{Change, History, Version};
 use quorate_protocol::time::{Micros, Now};
 use slab::Slab;
 
@@ -171,6 +171,23 @@ impl Queue {
     ) {
         let timed = move |found: &Version, times| rewritten(found, |key| function(key, times));
         self.note_update(tag, deadline, kind, Update::timed(name, kind.mode(), timed));
+    }
+
+    /// An ordinary update, for a function that is also given the key's history.
+    #[doc(hidden)]
+    pub fn rewrite_with_history(
+        &mut self,
+        tag: u64,
+        deadline: Instant,
+        name: &[u8],
+        mut function: impl FnMut(&mut Annotated, &mut History) -> bool + Send + 'static,
+    ) {
+        let update = Update::new(name, Mode::Modify, move |found| {
+            let mut history = found.history();
+            let change = rewritten(found, |key| function(key, &mut history))?;
+            Ok(change.map(|change| change.noting(history, found)))
+        });
+        self.note_update(tag, deadline, Rewrite::Update, update);
     }
 
     fn note_update(&mut self, tag: u64, deadline: Instant, kind: Rewrite, update: Update) {

@@ -14,7 +14,7 @@ use quorate_protocol::credential::Role;
 use quorate_protocol::time::{Micros, Now};
 
 use crate::lists::check_head;
-use crate::{Client, Error, Id, Pager, Reason, Version};
+use crate::{Client, Error, History, Id, Pager, Reason, Version};
 
 /// A key that a transaction names in advance, for [`Client::transact_declared`].
 pub type Declared = composite::Declared<Version>;
@@ -133,13 +133,16 @@ impl Client {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Running<Option<Committed<T>>> {
-        let running = Pager::new(self).transact((bytes, None), keys, move |_, contents, _, _| {
-            let (before, value) = (contents.to_vec(), function(contents));
-            let held = || before.iter().flatten().map(Content::borrowed);
-            let mut new = contents.iter().flatten().map(Content::borrowed);
-            let checked = new.try_for_each(|new| check_head(Some(new), held()));
-            Poll::Ready(checked.map(|()| value).inspect_err(|_| contents.clone_from_slice(&before)))
-        });
+        let running =
+            Pager::new(self).transact((bytes, None), keys, move |_, contents, _, _, _| {
+                let (before, value) = (contents.to_vec(), function(contents));
+                let held = || before.iter().flatten().map(Content::borrowed);
+                let mut new = contents.iter().flatten().map(Content::borrowed);
+                let checked = new.try_for_each(|new| check_head(Some(new), held()));
+                Poll::Ready(
+                    checked.map(|()| value).inspect_err(|_| contents.clone_from_slice(&before)),
+                )
+            });
         running.or_refusal()
     }
 
@@ -164,7 +167,7 @@ impl Client {
         let (call, commitment) = self.transact_revocably(
             self.spawner().clone().holding_at_most(bytes),
             keys,
-            move |context, contents, annotations, marks| {
+            move |context, contents, annotations, marks, _| {
                 let before = (contents.to_vec(), annotations.to_vec());
                 let value = ready!(function(context, contents, annotations, marks));
                 let checked = contents.iter().zip(&before.0).try_for_each(|(new, old)| {
@@ -193,6 +196,7 @@ impl Client {
             &mut [Option<Content>],
             &mut [Vec<u8>],
             &mut [bool],
+            &mut [History],
         ) -> Poll<T>
         + Send
         + 'static,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{FutureExt, TryFutureExt};
-use quorate_client::{Client, Content, Declared, Pager, Reason, TransactionId};
+use quorate_client::{Client, Content, Declared, History, Pager, Reason, TransactionId};
 use quorate_commands::Pages;
 use quorate_engine::composite::{Keep, Provenance};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -226,14 +226,17 @@ async fn run_quickly(
     let begin = || EarlyReading::begin(client.clone(), keys[0].name.clone().into());
     let (mut reading, pager) = (lacks_time.then(begin), Pager::new(&client).divisible(is_merged));
     let pages = pager.pages().clone();
-    let run =
-        move |cx: &mut Context, contents: &mut [_], annotations: &mut [_], written: &mut [_]| {
-            let mut transaction = transaction.lock().expect("a panic ends the call");
-            if let Some(reading) = &mut reading {
-                transaction.set_time(ready!(reading.poll(cx))?);
-            }
-            Poll::Ready(Ok(transaction.run(contents, annotations, (written, &pages), &mut fits)))
-        };
+    let run = move |cx: &mut Context,
+                    contents: &mut [_],
+                    annotations: &mut [_],
+                    written: &mut [_],
+                    _: &mut [_]| {
+        let mut transaction = transaction.lock().expect("a panic ends the call");
+        if let Some(reading) = &mut reading {
+            transaction.set_time(ready!(reading.poll(cx))?);
+        }
+        Poll::Ready(Ok(transaction.run(contents, annotations, (written, &pages), &mut fits)))
+    };
     let ended =
         transact((resources, pager), (&judge, must_resolve), (keys.into(), max_held), latest, run);
     ended.await?.unwrap_or(Ok(Ok(Reply::NullArray)))
@@ -262,6 +265,7 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
         &mut [Option<Content>],
         &mut [Vec<u8>],
         &mut [bool],
+        &mut [History],
     ) -> Poll<T>
     + Send
     + 'static,
@@ -272,11 +276,12 @@ pub(crate) async fn transact<T: Proposed + Send + 'static>(
     let run = move |context: &mut Context,
                     contents: &mut [_],
                     annotations: &mut [_],
-                    written: &mut [_]| {
+                    written: &mut [_],
+                    histories: &mut [_]| {
         // The client keeps this function for as long as the transaction, even if that is given up.
         let _charge = &charge;
         guest.iter().for_each(|guest| guest.begin_run());
-        function(context, contents, annotations, written).map(|result| {
+        function(context, contents, annotations, written, histories).map(|result| {
             guest.iter().for_each(|guest| guest.end_run(result.replies()));
             *own.lock().expect("never poisoned") = Some(result);
         })

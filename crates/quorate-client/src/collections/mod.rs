@@ -151,7 +151,7 @@ impl Client {
                     let (pager, keys) = (Pager::new(self), keys.to_vec());
                     let pages = pager.pages().clone();
                     pager
-                        .transact((usize::MAX, None), keys, move |_, contents, _, marks| {
+                        .transact((usize::MAX, None), keys, move |_, contents, _, marks, _| {
                             let (reply, written) = plan.run(contents, &pages);
                             marks.copy_from_slice(&written);
                             reply.into()

@@ -21,8 +21,8 @@ use super::plan::{Changed, Plan, Records};
 use super::turns::{Crowd, Wait};
 use super::{Record, check_head, lock, slots};
 use crate::{
-    Client, Content, Declared, Error, ErrorKind, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason, Running,
-    Times, Transaction,
+    Client, Content, Declared, Error, ErrorKind, History, MAX_TRANSACTION_KEYS, MAX_VALUE, Reason,
+    Running, Times, Transaction,
 };
 
 /// The most bytes of pages that one call reads.
@@ -327,7 +327,13 @@ impl Pager {
         self,
         (bytes, consent): (usize, Option<Consent>),
         keys: Vec<Declared>,
-        function: impl FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool]) -> Poll<T>
+        function: impl FnMut(
+            &mut Context,
+            Contents,
+            &mut [Vec<u8>],
+            &mut [bool],
+            &mut [History],
+        ) -> Poll<T>
         + Send
         + 'static,
     ) -> Running<Option<Committed<T>>> {
@@ -366,7 +372,9 @@ impl Pager {
         call: Arc<(Vec<Declared>, Mutex<F>)>,
     ) -> (Spawned<Option<Committed<Option<T>>>>, Commitment)
     where
-        F: FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool]) -> Poll<T> + Send + 'static,
+        F: FnMut(&mut Context, Contents, &mut [Vec<u8>], &mut [bool], &mut [History]) -> Poll<T>
+            + Send
+            + 'static,
     {
         let (pager, client, records) =
             (self.clone(), self.client(), lock(&self.0.plan).records(|_| true));
@@ -378,22 +386,32 @@ impl Pager {
             .writing_at_most(self.0.replaces_update.load(Relaxed).then_some(MAX_VALUE))
             .with_priority(lock(&self.0.plan).has_priority())
             .divisible(self.0.is_divisible.load(Relaxed));
-        client.transact_revocably(terms, keys, move |context, contents, annotations, marks| {
-            let ((keys, function), count) = (&*call, call.0.len());
-            let (own, hidden) = contents.split_at_mut(count);
-            let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
-            let before = (own.to_vec(), annotations.to_vec());
-            let value = ready!(lock(function)(context, own, annotations, marks));
-            let mut records = Records::from_iter(records.iter().copied().zip(hidden.to_vec()));
-            if pager.finish(keys.iter().map(|key| &*key.name), (&before.0, own), &mut records) {
-                hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
-                return Poll::Ready(Some(value));
-            }
-            own.clone_from_slice(&before.0);
-            annotations.clone_from_slice(&before.1);
-            marks.fill(false);
-            Poll::Ready(None)
-        })
+        client.transact_revocably(
+            terms,
+            keys,
+            move |context, contents, annotations, marks, histories| {
+                let ((keys, function), count) = (&*call, call.0.len());
+                let (own, hidden) = contents.split_at_mut(count);
+                let (annotations, marks) = (&mut annotations[..count], &mut marks[..count]);
+                let before = (own.to_vec(), annotations.to_vec());
+                let value = ready!(lock(function)(
+                    context,
+                    own,
+                    annotations,
+                    marks,
+                    &mut histories[..count]
+                ));
+                let mut records = Records::from_iter(records.iter().copied().zip(hidden.to_vec()));
+                if pager.finish(keys.iter().map(|key| &*key.name), (&before.0, own), &mut records) {
+                    hidden.iter_mut().zip(records).for_each(|(content, (_, new))| *content = new);
+                    return Poll::Ready(Some(value));
+                }
+                own.clone_from_slice(&before.0);
+                annotations.clone_from_slice(&before.1);
+                marks.fill(false);
+                Poll::Ready(None)
+            },
+        )
     }
 
     /// Runs `function` on some keys of an interactive transaction. It returns its result, and which keys
@@ -485,7 +503,7 @@ impl<F: FnMut(&mut Cell, &mut Vec<u8>) -> bool + Send + 'static> Update<F> {
         let running = self.pager.clone().transact(
             (usize::MAX, None),
             vec![key],
-            move |_, own, notes, marks| {
+            move |_, own, notes, marks, _| {
                 let (state, found) = (&mut *lock(&self.state), own[0].take().map(convert));
                 // Only the later time moves on, since this machine's clock alone must not expire a key.
                 let now = |(it, at): (Times, _)| Times {

@@ -239,7 +239,7 @@ impl Client {
             };
             let (pager, keys) = (Pager::new(self), vec![writable(draft)]);
             let appended =
-                pager.transact((usize::MAX, None), keys, move |_, own, _, _| append(own).into());
+                pager.transact((usize::MAX, None), keys, move |_, own, _, _, _| append(own).into());
             appended.await?.and_then(|it| it.value).ok_or_else(expired)?;
         }
         Ok(())

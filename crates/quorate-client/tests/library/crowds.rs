@@ -63,7 +63,7 @@ async fn a_crowd_of_transactions_shares_its_spills() {
     let pushes = (0..PUSHERS).map(|caller| {
         let (pager, runs) = (Pager::new(&client), runs.clone());
         let pages = pager.pages().clone();
-        pager.transact((usize::MAX, None), key(), move |_, own, _, _| {
+        pager.transact((usize::MAX, None), key(), move |_, own, _, _, _| {
             let mut cell = Cell::new(own[0].take().map(convert), None).with_pages(&pages);
             push(&mut cell, caller, &runs);
             own[0] = cell.into_value().map(convert);
@@ -88,7 +88,7 @@ async fn renewals_pass_an_intent_together() {
     let _locker = Pager::new(&cluster.client()).transact(
         (usize::MAX, Some(consent)),
         key(),
-        |_, own, _, _| {
+        |_, own, _, _, _| {
             own[0] = Some(Content::string("locked".into()));
             Poll::Ready(())
         },

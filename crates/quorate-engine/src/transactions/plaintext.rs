@@ -16,6 +16,7 @@ use crate::error::Reason;
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::record::{MAX_CIPHERTEXT, MAX_NAME, MAX_VALUE};
+use quorate_protocol::time::Micros;
 
 const FORMAT: u8 = 3;
 const TRAILER: usize = 5;
@@ -44,8 +45,15 @@ pub struct Plaintext {
 struct Outline {
     stamp: Option<Stamp>,
     content: Option<Content<u32>>,
-    /// The annotation, and whether the deadline is shared. Most versions have neither.
-    extras: Option<(Vec<u8>, bool)>,
+    extras: Extras,
+}
+
+/// A version's annotation, whether its deadline is shared, and its script's time. Most have none of them.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Extras {
+    None,
+    Untimed(Vec<u8>, bool),
+    Timed(Vec<u8>, bool, Micros),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -74,8 +82,13 @@ impl Outline {
     fn of(version: &Version, origin: Ballot) -> Self {
         let content = version.content.as_ref().map(|it| with_bytes(it, it.bytes.len() as u32));
         let stamp = Some(version.stamp).filter(|stamp| *stamp != Stamp::Written(origin));
-        let extras = (version.annotation.to_vec(), version.is_deadline_shared);
-        Self { stamp, content, extras: Some(extras).filter(|it| *it != Default::default()) }
+        let (annotation, is_shared) = (version.annotation.to_vec(), version.is_deadline_shared);
+        let extras = match version.script_time {
+            Some(time) => Extras::Timed(annotation, is_shared, time),
+            None if annotation.is_empty() && !is_shared => Extras::None,
+            None => Extras::Untimed(annotation, is_shared),
+        };
+        Self { stamp, content, extras }
     }
 
     /// Takes its value from the front of `values`.
@@ -84,8 +97,18 @@ impl Outline {
         let bytes = (length <= values.len()).then(|| values.split_to(length))?;
         let content = self.content.map(|content| with_bytes(&content, bytes));
         let stamp = self.stamp.unwrap_or(Stamp::Written(origin));
-        let (annotation, is_deadline_shared) = self.extras.unwrap_or_default();
-        Some(Version { stamp, content, annotation: annotation.into(), is_deadline_shared })
+        let (annotation, is_deadline_shared, script_time) = match self.extras {
+            Extras::None => Default::default(),
+            Extras::Untimed(annotation, is_shared) => (annotation, is_shared, None),
+            Extras::Timed(annotation, is_shared, time) => (annotation, is_shared, Some(time)),
+        };
+        Some(Version {
+            stamp,
+            content,
+            annotation: annotation.into(),
+            is_deadline_shared,
+            script_time,
+        })
     }
 }
 
@@ -177,6 +200,7 @@ impl Plaintext {
             annotation: plaintext.slice_ref(old.annotation),
             is_deadline_shared: old.mark.is_some()
                 && old.content.is_some_and(|it| it.deadline.is_some()),
+            script_time: None,
         };
         let body = match old.intent {
             Some(id) => Body::OldIntent(id, version),

@@ -9,7 +9,7 @@ use crate::envelope::Content;
 use quorate_protocol::formats::ballot::Ballot;
 use quorate_protocol::formats::bounds::Horizon;
 use quorate_protocol::record::Id;
-use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, Times};
+use quorate_protocol::rules::clock::{CLOCK_AGREEMENT, CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::Micros;
 
 /// The most keys that an attempt reads without locking them. Each of its intents lists them all, so it
@@ -36,6 +36,18 @@ pub struct Version {
     pub annotation: Bytes,
     /// Whether a transaction may have given its deadline to other keys too.
     pub is_deadline_shared: bool,
+    /// See [`History::script_time`].
+    pub script_time: Option<Micros>,
+}
+
+/// What a function is shown of how a key came to hold its content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct History {
+    /// The ballot of its last write, if it has one. It tells equal contents apart.
+    pub written_at: Option<Ballot>,
+    /// The time that the last script to write the key has read. The next script must read a later one, whatever
+    /// its gateway's clock shows. A function may set this when it writes the key.
+    pub script_time: Option<Micros>,
 }
 
 /// What a caller writes.
@@ -47,23 +59,46 @@ pub struct Change {
     pub annotation: Bytes,
     /// Whether it only annotates the key, as a settle does. No watch then counts it as a write.
     pub keeps_stamp: bool,
+    /// With `None` the key keeps its own, for as long as a clock may be behind that.
+    pub script_time: Option<Micros>,
 }
 
 impl Change {
+    /// The same, with the time that its function has set in the `history` of the version that it was `shown`.
+    #[must_use]
+    pub fn noting(self, history: History, shown: &Version) -> Self {
+        let script_time = history.script_time.filter(|_| history.script_time != shown.script_time);
+        Self { script_time, ..self }
+    }
+
     /// The one change that has the effect of an `earlier` one and then this.
     #[must_use]
     pub fn after(self, earlier: Self) -> Self {
         let annotation =
             if self.annotation.is_empty() { earlier.annotation } else { self.annotation };
-        Self { annotation, keeps_stamp: self.keeps_stamp && earlier.keeps_stamp, ..self }
+        let keeps_stamp = self.keeps_stamp && earlier.keeps_stamp;
+        let script_time = self.script_time.or(earlier.script_time);
+        Self { annotation, keeps_stamp, script_time, ..self }
     }
 }
 
 impl Version {
     /// The version of a key that has no write.
     pub fn missing(horizon: Horizon) -> Self {
-        let (content, annotation, is_deadline_shared) = Default::default();
-        Self { stamp: Stamp::Missing(horizon), content, annotation, is_deadline_shared }
+        let (content, annotation, is_deadline_shared, script_time) = Default::default();
+        Self {
+            stamp: Stamp::Missing(horizon),
+            content,
+            annotation,
+            is_deadline_shared,
+            script_time,
+        }
+    }
+
+    /// Its history.
+    pub fn history(&self) -> History {
+        let written_at = if let Stamp::Written(ballot) = self.stamp { Some(ballot) } else { None };
+        History { written_at, script_time: self.script_time }
     }
 
     /// When its value expires.
@@ -98,12 +133,14 @@ impl Version {
     /// The version that a caller writes over this one at `ballot`.
     #[must_use]
     pub fn changed(&self, ballot: Ballot, change: Change) -> Self {
-        let Change { content, annotation, keeps_stamp } = change;
+        let Change { content, annotation, keeps_stamp, script_time } = change;
         let stamp = if keeps_stamp { self.stamp } else { Stamp::Written(ballot) };
         let annotation = if annotation.is_empty() { self.annotation.clone() } else { annotation };
         let deadline = content.as_ref().and_then(|content| content.deadline);
         let is_deadline_shared = self.is_deadline_shared && deadline == self.deadline();
-        Self { stamp, content, annotation, is_deadline_shared }
+        let is_recent = |time: &Micros| ballot.counter < time.saturating_add(CLOCK_TOLERANCE);
+        let script_time = script_time.or(self.script_time.filter(is_recent));
+        Self { stamp, content, annotation, is_deadline_shared, script_time }
     }
 }
 

@@ -26,7 +26,12 @@ fn locked(old: Version, new: Version, unlocked: usize) -> Body {
 fn large(byte: u8, length: usize) -> Version {
     let content = Content { kind: Kind::Hash, deadline: Some(1), bytes: vec![byte; length].into() };
     let annotation = vec![byte; MAX_ANNOTATION].into();
-    Version { content: Some(content), annotation, ..Version::missing(horizon(1, 2)) }
+    Version {
+        content: Some(content),
+        annotation,
+        script_time: Some(1),
+        ..Version::missing(horizon(1, 2))
+    }
 }
 
 fn round_trip(plaintext: &Plaintext) -> Bytes {
@@ -47,6 +52,13 @@ fn the_format_is_pinned() {
 
     let unstamped = round_trip(&of(Body::Plain(value(1, "old", None))));
     assert_eq!(hex::encode(unstamped), format!("{:0<246}0400000003", "6f6c646b000001010003"));
+
+    let annotated = Version { annotation: "n".into(), ..value(1, "old", None) };
+    for (script_time, extras) in [(None, "01010000006e00"), (Some(7), "02010000006e0007")] {
+        let bytes = round_trip(&of(Body::Plain(Version { script_time, ..annotated.clone() })));
+        let start = format!("6f6c646b000001010003000000{extras}");
+        assert_eq!(hex::encode(bytes), format!("{start:0<246}0400000003"));
+    }
 
     let public = TransactionId::Attempt(ID);
     let id = format!("090909090909090907{}0000", ballot(100));

@@ -124,12 +124,15 @@ fn a_delete_of_a_key_with_no_record_is_saved_or_refused() {
         world.put("a", vec![0; freed]);
         world.registers.is_full = true;
         let client = world.client(true, PATIENCE);
-        let (call, _) =
-            client.transact_revocably(world.deadline(), declare("a absent"), |_, all, _, marks| {
+        let (call, _) = client.transact_revocably(
+            world.deadline(),
+            declare("a absent"),
+            |_, all, _, marks, _| {
                 all.fill(None);
                 marks.fill(true);
                 std::task::Poll::Ready(())
-            });
+            },
+        );
         let refusal = world.wait(call).err().map(|error| error.kind());
         assert_eq!(refusal, (!commits).then_some(ErrorKind::NoRoom));
         assert_eq!(world.top(id(Space::User, b"absent")).plaintext.is_some(), commits);

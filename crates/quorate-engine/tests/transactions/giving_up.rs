@@ -16,7 +16,7 @@ fn a_transaction_that_is_given_up_is_not_applied_or_has_an_id_to_resolve() {
     for rounds in 0..12 {
         let mut world = World::new();
         let client = world.client(true, PATIENCE);
-        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
+        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
             all[0] = Some(Content::string(vec![1]));
             Poll::Ready(())
         };
@@ -61,7 +61,7 @@ fn an_owner_that_is_still_trying_does_not_commit_what_was_resolved_as_not_applie
     let mut world = World::new();
     let (owner, other) = (world.client(true, PATIENCE), world.client(true, PATIENCE));
     world.hold(|_, ask| ask == Ask::Commit);
-    let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
+    let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
         all[0] = Some(Content::string(vec![1]));
         Poll::Ready(())
     };
@@ -87,7 +87,11 @@ fn a_run_that_changes_nothing_has_no_id_even_if_its_keys_share_a_deadline() {
         }
         // It is merged with the second of these.
         (0..others).for_each(|value| drop(world.set(&client, "a", (value, None))));
-        let keep = |_: &mut Context, all: &mut [Option<Content>], _: &mut [_], _: &mut [_]| {
+        let keep = |_: &mut Context,
+                    all: &mut [Option<Content>],
+                    _: &mut [_],
+                    _: &mut [_],
+                    _: &mut [_]| {
             assert!(all.iter().all(Option::is_some));
             Poll::Ready(())
         };
@@ -102,7 +106,8 @@ fn an_attempt_that_all_have_given_up_frees_its_other_keys_while_it_waits_for_one
     let mut world = World::new();
     let client = world.client(true, PATIENCE);
     world.hold(|key, _| key == id(Space::User, b"hot"));
-    let read = |_: &mut Context, _: &mut [_], _: &mut [_], _: &mut [_]| Poll::Ready(());
+    let read =
+        |_: &mut Context, _: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| Poll::Ready(());
     let (_call, commitment) = client.transact_revocably(world.deadline(), declare("hot a"), read);
     world.pass(10 * MILLISECOND);
     assert!(commitment.give_up().is_some());
@@ -115,7 +120,7 @@ fn callers_that_keep_giving_up_do_not_starve_one_that_waits() {
     for timeout in 1..10 {
         let mut world = World::new();
         let (client, mut hurried) = (world.client(true, PATIENCE), VecDeque::new());
-        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_]| {
+        let write = |_: &mut Context, all: &mut [_], _: &mut [_], _: &mut [_], _: &mut [_]| {
             all.fill(Some(Content::string(vec![1])));
             Poll::Ready(())
         };

@@ -106,7 +106,7 @@ fn only_a_key_that_a_transaction_has_written_fails_a_watch() {
         vec![Declared { name, may_write: true, required }]
     });
     let watches = Vec::from_iter(watches);
-    let write = |_: &mut Context, all: &mut [_], _: &mut [_], written: &mut [bool]| {
+    let write = |_: &mut Context, all: &mut [_], _: &mut [_], written: &mut [bool], _: &mut [_]| {
         (all[0], written[1]) = (None, true);
         Poll::Ready(())
     };
@@ -126,7 +126,7 @@ fn an_annotation_alone_fails_no_watch_and_hides_no_write() {
         let watched = || vec![Declared { name: "a".into(), may_write: true, required }];
         let start = |(number, is_written)| {
             let keys = declare("a b");
-            client.transact_revocably(world.deadline(), keys, move |_, _, notes, written| {
+            client.transact_revocably(world.deadline(), keys, move |_, _, notes, written, _| {
                 (notes[0], written[0]) = (vec![number], is_written);
                 Poll::Ready(())
             })

@@ -120,7 +120,8 @@ async fn update(
     let run = move |_: &mut Context,
                     contents: &mut [Option<Content>],
                     annotations: &mut [Vec<u8>],
-                    written: &mut [bool]| {
+                    written: &mut [bool],
+                    _: &mut [_]| {
         if contents[0]
             .as_ref()
             .is_some_and(|it| it.bytes.len() > MAX_UPDATED && it.kind != Kind::List)

@@ -42,11 +42,12 @@ impl Times {
     }
 
     /// Brings `later` up to date, for times that were asked for at `asked` and have come by `now`.
-    /// If the replicas are still ahead of this machine, their clocks may have been read at once.
+    /// If the replicas are still ahead of this machine, their clocks may have been read at once. If this
+    /// machine is further ahead than that allows, they overrule it.
     #[must_use]
     pub fn advanced(self, asked: Now, now: Now) -> Self {
-        let elapsed = now.steady.saturating_sub(asked.steady);
-        Self { later: if self.later > now.wall { self.later + elapsed } else { now.wall }, ..self }
+        let latest = self.later + now.steady.saturating_sub(asked.steady);
+        Self { later: if self.later > now.wall { latest } else { latest.min(now.wall) }, ..self }
     }
 }
 
@@ -76,7 +77,7 @@ pub fn times(
 #[test]
 fn the_later_time_catches_up_with_a_slow_answer() {
     let (asked, now) = (Now { steady: 0, wall: 100 }, Now { steady: 30, wall: 130 });
-    for (later, expected) in [(100, 130), (120, 130), (150, 180)] {
+    for (later, expected) in [(20, 50), (100, 130), (120, 130), (150, 180)] {
         let advanced = Times { earlier: 100, later }.advanced(asked, now);
         assert_eq!(advanced, Times { earlier: 100, later: expected });
     }

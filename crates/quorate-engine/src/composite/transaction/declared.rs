@@ -15,17 +15,30 @@ use crate::composite::executor::Handle;
 use crate::envelope::{Content, MAX_ANNOTATION};
 use crate::error::{Error, Reason};
 use crate::transactions::seen::is_unchanged;
-use crate::transactions::version::Change;
+use crate::transactions::version::{Change, History};
 
-/// Is given the keys' contents and annotations, and changes them in place. It sets a key's flag to have it
+/// Is given the keys' contents, annotations and histories, and changes them in place. It sets a key's flag to have it
 /// count as written although its content is left as it was.
 pub trait DeclaredFn<T>:
-    FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>], &mut [bool]) -> Poll<T> + 'static
+    FnMut(
+        &mut Context,
+        &mut [Option<Content>],
+        &mut [Vec<u8>],
+        &mut [bool],
+        &mut [History],
+    ) -> Poll<T>
+    + 'static
 {
 }
 
 impl<T, F> DeclaredFn<T> for F where
-    F: FnMut(&mut Context, &mut [Option<Content>], &mut [Vec<u8>], &mut [bool]) -> Poll<T>
+    F: FnMut(
+            &mut Context,
+            &mut [Option<Content>],
+            &mut [Vec<u8>],
+            &mut [bool],
+            &mut [History],
+        ) -> Poll<T>
         + 'static
 {
 }
@@ -43,19 +56,24 @@ fn poll<T>(
     let mut contents = Vec::from_iter(versions().map(|it| it.content.as_ref().map(Content::owned)));
     let mut annotations = Vec::from_iter(versions().map(|it| it.annotation.to_vec()));
     let mut written = vec![false; shown.len()];
-    let call = || function(context, &mut contents, &mut annotations, &mut written);
+    let mut histories = Vec::from_iter(versions().map(|it| it.history()));
+    let call = || function(context, &mut contents, &mut annotations, &mut written, &mut histories);
     let value = ready!(catch_unwind(AssertUnwindSafe(call)).map_err(|_| Reason::Panicked)?);
     if let Some(long) = annotations.iter().find(|new| new.len() > MAX_ANNOTATION) {
         return Poll::Ready(Err(Reason::ValueTooLong(long.len())));
     }
-    let new = contents.into_iter().zip(annotations).zip(written);
-    let changes = versions().zip(new).map(|(old, ((content, annotation), is_written))| {
-        let keeps_stamp = !is_written
-            && old.content.as_ref().map(Content::borrowed)
-                == content.as_ref().map(Content::borrowed);
-        let is_same = keeps_stamp && (annotation.is_empty() || annotation == old.annotation);
-        (!is_same).then(|| Change { annotation: annotation.into(), keeps_stamp, ..content.into() })
-    });
+    let new = contents.into_iter().zip(annotations).zip(written).zip(histories);
+    let changes =
+        versions().zip(new).map(|(old, (((content, annotation), is_written), history))| {
+            let keeps_stamp = !is_written
+                && old.content.as_ref().map(Content::borrowed)
+                    == content.as_ref().map(Content::borrowed);
+            let is_same = keeps_stamp && (annotation.is_empty() || annotation == old.annotation);
+            (!is_same).then(|| {
+                Change { annotation: annotation.into(), keeps_stamp, ..content.into() }
+                    .noting(history, old)
+            })
+        });
     Poll::Ready(Ok((value, changes.collect())))
 }
 

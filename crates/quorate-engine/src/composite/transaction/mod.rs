@@ -58,6 +58,7 @@ use crate::transactions::id::TransactionId;
 use crate::transactions::status::{Copies, Serial, StatusCopy};
 use crate::transactions::upgrade::{OldId, OldStatus};
 use crate::transactions::version::Body;
+use crate::transactions::version::History;
 use quorate_protocol::certificate::Certificate;
 use quorate_protocol::formats::ballot::Era;
 use quorate_protocol::record::{Id, MAX_NAME, Version};
@@ -194,13 +195,13 @@ impl Spawner {
         keys: Vec<Declared>,
         mut function: impl FnMut(&mut [Option<Content>]) -> T + Send + 'static,
     ) -> Spawned<Option<Committed<T>>> {
-        self.transact_revocably(deadline, keys, move |_, contents, _, _| {
+        self.transact_revocably(deadline, keys, move |_, contents, _, _, _| {
             Poll::Ready(function(contents))
         })
         .0
     }
 
-    /// The same, with the means to give it up. `function` may also change the keys' annotations, and may
+    /// The same, with the means to give it up. `function` may also change the keys' annotations and histories, and may
     /// flag a key as written although it leaves it as it was. It may have to be polled again. If that takes
     /// long, others get the keys until it is ready.
     pub fn transact_revocably<T: Send + 'static>(
@@ -212,6 +213,7 @@ impl Spawner {
             &mut [Option<Content>],
             &mut [Vec<u8>],
             &mut [bool],
+            &mut [History],
         ) -> Poll<T>
         + Send
         + 'static,

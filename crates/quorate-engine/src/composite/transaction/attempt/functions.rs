@@ -41,15 +41,20 @@ fn grows(name: &[u8], old: &Version, new: &Change) -> bool {
 impl Key {
     fn shown(&self) -> Shown {
         let found = self.found();
-        match &self.change {
-            Some(change) => {
-                Shown { version: found.version.changed(Ballot::ZERO, change.clone()), public: None }
+        let (mut version, public) = match (&self.change, &found.prepare) {
+            (Some(change), Some(prepare)) => {
+                (found.version.changed(prepare.parent.ballot, change.clone()), None)
             }
-            None => Shown {
-                version: found.version.kept(found.is_live),
-                public: Some(public(&found.version, found.is_live, found.watermark)),
-            },
-        }
+            (Some(_), None) => unreachable!("a key that is written has been prepared"),
+            (None, _) => (
+                found.version.kept(found.is_live),
+                Some(public(&found.version, found.is_live, found.watermark)),
+            ),
+        };
+        // The attempt may take a value for expired ahead of its deadline, and wait for that before it commits.
+        let expired_at = found.version.deadline().filter(|_| !found.is_live);
+        version.script_time = version.script_time.max(expired_at);
+        Shown { version, public }
     }
 
     fn lacks(&self, claim: &Claim) -> bool {
