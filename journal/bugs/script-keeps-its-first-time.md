@@ -11,5 +11,4 @@ Comparing contents alone lost: the first run takes a missing key for absent, and
 
 **Cost.** A script that names keys by the microsecond runs twice a round, and can time out if its other keys keep changing.
 
-**What stays.** A script reads the time before its keys are locked against reads. So a command with a later time can miss its write, if that command leaves the keys as they were: `known_issue_a_read_after_a_scripts_time_misses_its_write`.
-The gap is a round, plus the run of a slow script. Closing it takes a lock that is saved before the run, which transactions lack. That was not built.
+**Later.** The earlier time [was still wrong](equal-values-keep-a-scripts-time.md), and no run [goes back](../script-time.md) any more.

@@ -9,14 +9,18 @@
 //! |---|---|
 //! | `cache` | Keeps the compiled scripts, and what their runs have shown |
 //! | `run` | One run, on given contents |
-//! | `runner` | Chooses the thread for a run |
 //! | `workers` | Runs the slow ones |
+//! | `threads` | Chooses the thread for a run |
+//! | `time` | Chooses its time |
+//! | `runner` | Keeps a slow run for as long as its keys are unchanged |
 //! | `call` | Repeats runs until one counts |
 
 mod cache;
 mod call;
 mod run;
 mod runner;
+mod threads;
+mod time;
 mod workers;
 
 use std::sync::Arc;

@@ -6,18 +6,19 @@
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_client::{Annotated, Content, Declared, Pager, Rewrite};
-use quorate_commands::{Value, convert};
+use quorate_client::{Annotated, Content, Declared, History, Pager};
+use quorate_commands::convert;
 use quorate_scripts::Stop;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
-use super::run::{Ran, Scope};
+use super::run::{Ran, Scope, Shown, Written};
 use super::runner::Runner;
+use super::threads::Job;
+use super::time::await_deadline;
 use super::workers::MAX_SEARCH;
-use crate::call::{Fits, Proposed, by, settle, transact, while_wanted};
+use crate::call::{Fits, Proposed, settle, transact, while_wanted};
 use crate::lanes::{NO_ROOM, OVERDUE};
 use crate::limits::LARGE_HEAP;
 use crate::order::SUPERSEDED;
@@ -58,11 +59,10 @@ pub(crate) async fn run(
 ) -> Found {
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
-    let runner = |keys: &[Declared], clock, earlier| {
+    let runner = |keys: &[Declared], clock, aim| {
         let pages = pager.pages().clone();
-        let scope =
-            Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages, earlier };
-        Runner::new(scope.into(), clock, deadline.into(), resources.clone())
+        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
+        Runner::new(Job::new(scope, resources.clone(), deadline), clock, aim)
     };
     let read_clock = async |keys: &[Declared]| {
         let reading = Reading::take(resources.client_until(deadline), first_name(keys));
@@ -91,13 +91,13 @@ pub(crate) async fn run(
             let written = keys[declared..].iter().filter(|key| key.may_write);
             written.for_each(|key| unsettled.note_stray(&key.name));
         }
-        let (clock, earlier) = match ended? {
+        let (clock, aim) = match ended? {
             None => return Ok(Done::Reply(Reply::NullArray)),
             Some(Ran::Done(reply, _)) => {
                 lock(&function).runner.forget();
                 return Ok(Done::Reply(Arc::unwrap_or_clone(reply)));
             }
-            Some(Ran::Refused(cause)) => return Err(Failure::not_applied(&cause)),
+            Some(Ran::Refused(failure)) => return Err(failure),
             Some(Ran::Stopped(stop)) => {
                 return Err(Failure::not_applied(&cause_of(stop, &transaction)));
             }
@@ -106,17 +106,13 @@ pub(crate) async fn run(
                 continue;
             }
             Some(Ran::NeedsTime) => (Some(read_clock(&keys).await?), None),
-            Some(Ran::InDoubt(doubted, mut told)) => {
-                let mut now = read_clock(&keys).await?;
-                while !now.times.has_passed(doubted) {
-                    by(deadline, sleep(Duration::from_micros(doubted - now.times.earlier))).await?;
-                    now = read_clock(&keys).await?;
-                }
-                told.iter_mut()
-                    .for_each(|it| it.times.earlier = now.times.earlier.min(it.times.later));
-                (Some(now), told)
+            Some(Ran::TooEarly(_)) => unreachable!("the runner waits that out"),
+            Some(Ran::InDoubt(doubted, _)) => {
+                let passed =
+                    await_deadline((resources.clone(), deadline), first_name(&keys), doubted);
+                (Some(while_wanted(transaction.judge(), deadline, passed).await??), None)
             }
-            Some(Ran::NeedsKeys(next, told)) => {
+            Some(Ran::NeedsKeys(next, aim)) => {
                 let Some(is_taken) = &transaction.taken else {
                     return Ok(Done::Strayed(Transaction::clone(&transaction).into()));
                 };
@@ -131,15 +127,15 @@ pub(crate) async fn run(
                 let strays = Vec::from_iter(strays.map(|key| Bytes::copy_from_slice(&key.name)));
                 settle(&transaction, &strays, resources, deadline).await?;
                 keys = next;
-                (lock(&function).runner.clock, told)
+                (lock(&function).runner.clock, aim)
             }
         };
-        lock(&function).runner = runner(&keys, clock, earlier);
+        lock(&function).runner = runner(&keys, clock, aim);
     }
     Err(Failure::not_applied(OVERDUE))
 }
 
-fn first_name(keys: &[Declared]) -> Bytes {
+pub(super) fn first_name(keys: &[Declared]) -> Bytes {
     keys.first().map(|key| Bytes::copy_from_slice(&key.name)).unwrap_or_default()
 }
 
@@ -186,7 +182,7 @@ async fn commit(
     let too_slow = || Failure::not_applied(&cause_of(Stop::Time, &transaction));
     match &keys[..] {
         [] => {
-            let ran = poll_fn(|context| lock(function).poll(context, &mut [], &mut [], &mut []));
+            let ran = poll_fn(|context| lock(function).poll(context, Keys::default()));
             return timeout_at(latest, ran).await.map(Some).map_err(|_| too_slow());
         }
         [Declared { may_write: true, name, .. }] if may_update => {
@@ -194,8 +190,8 @@ async fn commit(
             if let Some(ran) = update().await? {
                 return Ok(Some(ran));
             }
-            // A slow script runs between two updates. If the key changes meanwhile, it needs a transaction's lock.
-            _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_slow(cx))).await;
+            // A script runs or waits between two updates. If the key changes meanwhile, it needs a transaction's turn.
+            _ = timeout_at(latest, poll_fn(|cx| lock(function).runner.poll_pending(cx))).await;
             if lock(function).runner.is_too_slow() {
                 return Err(too_slow());
             } else if !pager.has_put_off()
@@ -208,10 +204,13 @@ async fn commit(
         _ => {}
     }
     let own = function.clone();
-    let poll =
-        move |context: &mut Context, contents: &mut [_], annotations: &mut [_], marks: &mut [_]| {
-            lock(&own).poll(context, contents, annotations, marks)
-        };
+    let poll = move |context: &mut Context,
+                     contents: &mut [_],
+                     annotations: &mut [_],
+                     marks: &mut [_],
+                     histories: &mut [_]| {
+        lock(&own).poll(context, Keys { contents, annotations, marks, histories })
+    };
     match transact(
         (resources, pager),
         (transaction.judge(), transaction.must_resolve),
@@ -226,42 +225,48 @@ async fn commit(
     }
 }
 
+/// What the client shows a function of each key, and lets it change.
+#[derive(Default)]
+struct Keys<'a> {
+    contents: &'a mut [Option<Content>],
+    annotations: &'a mut [Vec<u8>],
+    /// Whether it counts as written.
+    marks: &'a mut [bool],
+    histories: &'a mut [History],
+}
+
+impl Keys<'_> {
+    fn shown(&self) -> Shown {
+        let values = self.contents.iter().map(|content| content.clone().map(convert)).collect();
+        Shown { values, histories: self.histories.to_vec() }
+    }
+}
+
 impl Function {
-    fn poll(
-        &mut self,
-        context: &mut Context,
-        contents: &mut [Option<Content>],
-        annotations: &mut [Vec<u8>],
-        marks: &mut [bool],
-    ) -> Poll<Ran> {
+    fn poll(&mut self, context: &mut Context, keys: Keys) -> Poll<Ran> {
         if let Some(reading) = &mut self.reading {
             match ready!(reading.poll(context)) {
                 Ok(reading) => (self.runner.clock, self.reading) = (Some(reading), None),
-                Err(error) => return Poll::Ready(Ran::Refused(Failure::from(error).cause)),
+                Err(error) => return Poll::Ready(Ran::Refused(error.into())),
             }
         }
-        let ran = ready!(self.runner.poll(context, &values(contents)));
-        Poll::Ready(self.apply(ran, contents, annotations, marks))
+        let ran = ready!(self.runner.poll(context, keys.shown()));
+        Poll::Ready(self.apply(ran, keys))
     }
 
     /// Makes the writes of a run that is done, and marks their keys, unless something forbids them.
-    fn apply(
-        &mut self,
-        ran: Ran,
-        contents: &mut [Option<Content>],
-        annotations: &mut [Vec<u8>],
-        marks: &mut [bool],
-    ) -> Ran {
+    fn apply(&mut self, ran: Ran, Keys { contents, annotations, marks, histories }: Keys) -> Ran {
         let Ran::Done(reply, written) = ran else { return ran };
         let transaction = &self.transaction;
         if written.keys().any(|&place| !self.keys[place].may_write) {
             return Ran::NeedsLocks(written.into_keys().collect());
         } else if !transaction.is_admitted(written.keys().map(|&place| &annotations[place])) {
-            return Ran::Refused(SUPERSEDED.into());
+            return Ran::refused(SUPERSEDED);
         } else if !(self.fits)(reply.size()) {
-            return Ran::Refused(NO_ROOM.into());
+            return Ran::refused(NO_ROOM);
         }
-        for (place, (value, mark)) in written {
+        for (place, Written { value, mark, script_time }) in written {
+            histories[place].script_time = script_time.or(histories[place].script_time);
             (contents[place], marks[place]) = (value.map(convert), mark.is_written);
             mark.reach.into_iter().for_each(|it| transaction.raise(&mut annotations[place], it));
         }
@@ -269,12 +274,8 @@ impl Function {
     }
 }
 
-fn values(contents: &[Option<Content>]) -> Vec<Option<Value>> {
-    contents.iter().map(|content| content.clone().map(convert)).collect()
-}
-
 /// Runs the function in an update of its one key. `None` says that it changed nothing, since it was too
-/// slow or needs the pages of a list.
+/// slow, must wait, or needs the pages of a list.
 async fn update(
     resources: &Resources,
     name: &[u8],
@@ -284,17 +285,21 @@ async fn update(
     let last = Arc::<Mutex<Option<Ran>>>::default();
     let transaction = lock(&function).transaction.clone();
     let (own, mut queue) = (last.clone(), resources.client().queue());
-    queue.rewrite(0, deadline.into(), name, Rewrite::Update, move |key: &mut Annotated| {
-        let (contents, annotations) =
-            (std::slice::from_mut(&mut key.content), std::slice::from_mut(&mut key.annotation));
+    queue.rewrite_with_history(0, deadline.into(), name, move |key: &mut Annotated, history| {
+        let mut writes = [false];
+        let keys = Keys {
+            contents: std::slice::from_mut(&mut key.content),
+            annotations: std::slice::from_mut(&mut key.annotation),
+            marks: &mut writes,
+            histories: std::slice::from_mut(history),
+        };
         let mut function = lock(&function);
-        let ran = function.runner.try_now(&values(contents));
+        let ran = function.runner.try_now(keys.shown());
         let ran = ran.filter(|ran| {
             let written = if let Ran::Done(_, written) = ran { written.get(&0) } else { None };
-            function.pager.admits(&function.keys[0].name, written.and_then(|it| it.0.as_ref()))
+            function.pager.admits(&function.keys[0].name, written.and_then(|it| it.value.as_ref()))
         });
-        let mut writes = [false];
-        let ran = ran.map(|ran| function.apply(ran, contents, annotations, &mut writes));
+        let ran = ran.map(|ran| function.apply(ran, keys));
         *lock(&own) = ran;
         writes[0]
     });

@@ -6,17 +6,19 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_client::Declared;
+use quorate_client::{Declared, History};
 use quorate_commands::{Cell, Pages, Spec, Value, check_keys, find, is, quote, too_distant};
-use quorate_engine::client::Times;
+use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
 
 use super::Eval;
+use super::time::Aim;
 use crate::effort::Allows;
 use crate::order::Reach;
 use crate::resp::Reply;
 use crate::session;
+use crate::store::Failure;
 use crate::transaction::{Halt, Mark, Transaction};
 
 /// The most keys that a script may use, if any is undeclared.
@@ -32,58 +34,58 @@ pub(super) struct Scope {
     /// How many are its own.
     pub(super) declared: usize,
     pub(super) pages: Pages,
-    /// That of the run which asked for these keys, or for a deadline to pass.
-    pub(super) earlier: Option<Told>,
 }
 
-/// The time that a run told its script, and what it took each key of the next run to hold.
+/// What a run is shown of its keys.
+pub(super) struct Shown {
+    pub(super) values: Vec<Option<Value>>,
+    pub(super) histories: Vec<History>,
+}
+
+/// What a run leaves in a key that it has written or settled.
 #[derive(Clone)]
-pub(super) struct Told {
-    pub(super) times: Times,
-    values: Vec<Option<Value>>,
+pub(super) struct Written {
+    pub(super) value: Option<Value>,
+    pub(super) mark: Mark,
+    /// The time of the last script that has both read the time and written the key.
+    pub(super) script_time: Option<Micros>,
 }
 
 #[derive(Clone)]
 pub(super) enum Ran {
-    /// This counts, if the keys still hold what the run was given. It has the new content of each
-    /// key that was written or settled.
-    Done(Arc<Reply>, BTreeMap<usize, (Option<Value>, Mark)>),
+    /// This counts, if the keys are still as the run was shown them.
+    Done(Arc<Reply>, BTreeMap<usize, Written>),
     /// It must run again, with these keys. It has the run's time if their names may depend on that.
-    NeedsKeys(Vec<Declared>, Option<Told>),
+    NeedsKeys(Vec<Declared>, Option<Aim>),
     /// It writes the keys at these places, which were only read.
     NeedsLocks(Vec<usize>),
     NeedsTime,
-    /// It must run again once this deadline has surely passed. It has the run's time if the deadline may
+    /// It must run again after this time, which a key's version has.
+    TooEarly(Micros),
+    /// It must run again once this deadline has surely passed. It has the run's times if the deadline may
     /// depend on that.
-    InDoubt(Micros, Option<Told>),
+    InDoubt(Micros, Option<Times>),
     /// It has passed a limit of its thread's, which another may not have.
     Stopped(Stop),
     /// It can't do what it would have done in Redis, so none of it is applied.
-    Refused(Arc<str>),
+    Refused(Failure),
+}
+
+impl Ran {
+    pub(super) fn refused(cause: &str) -> Self {
+        Self::Refused(Failure::not_applied(cause))
+    }
+
+    pub(super) fn overloaded(cause: &str) -> Self {
+        Self::Refused(Failure { is_overload: true, ..Failure::not_applied(cause) })
+    }
 }
 
 impl Scope {
-    /// Each new time may name other keys or put another deadline in doubt, for ever. Only then does the earlier
-    /// time serve, and only on the contents that went with it, so that no script sees a write from its future.
+    /// The first script that reads the time gets the later of `times`, and each further one a microsecond more.
     pub(super) fn run(
         &self,
-        values: &[Option<Value>],
-        times: Option<Times>,
-        limits: (Limits, Allows),
-    ) -> Ran {
-        match (self.run_at(values, times, limits), &self.earlier) {
-            (Ran::NeedsKeys(_, Some(_)) | Ran::InDoubt(_, Some(_)), Some(earlier))
-                if earlier.values == values =>
-            {
-                self.run_at(values, Some(earlier.times), limits)
-            }
-            (ran, _) => ran,
-        }
-    }
-
-    fn run_at(
-        &self,
-        values: &[Option<Value>],
+        Shown { values, histories }: &Shown,
         times: Option<Times>,
         (limits, allows): (Limits, Allows),
     ) -> Ran {
@@ -97,7 +99,10 @@ impl Scope {
             declared: self.declared,
             is_combined: self.transaction.is_combined(),
             times,
-            has_told_time: false,
+            values,
+            histories,
+            script_times: BTreeMap::new(),
+            outlived: None,
             lacks_pages: false,
             guesses: 0,
             room: limits.memory,
@@ -115,15 +120,19 @@ impl Scope {
         });
         let has_missed = cells.len() > self.keys.len();
         let doubted = cells.iter().filter_map(|cell| cell.doubted_deadline).max();
-        let told_times = times.filter(|_| run.has_told_time);
-        let told = |values| told_times.map(|times| Told { times, values });
+        let told = times.filter(|_| run.times != times);
+        // A transaction that writes judges the deadlines again under its locks.
+        let is_judged_again = cells.len() > 1 && cells.iter().any(|cell| cell.is_written);
         match (run.ending.take(), reply) {
-            (Some(Ran::NeedsTime), _) => Ran::NeedsTime,
-            _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told(values.into())),
+            (Some(ending @ (Ran::NeedsTime | Ran::TooEarly(_))), _) => ending,
+            _ if let Some(deadline) = doubted => Ran::InDoubt(deadline, told),
             (Some(ending), _) if !has_missed => ending,
             (_, Err(Halt::NoRoom)) if !has_missed => Ran::Stopped(Stop::Memory),
             (_, Err(Halt::Slow)) if !has_missed => Ran::Stopped(Stop::Time),
-            (_, Ok(Err(cause))) if !has_missed => Ran::Refused(cause.into()),
+            (_, Ok(Err(cause))) if !has_missed => Ran::refused(&cause),
+            _ if let Some(deadline) = run.outlived.filter(|_| !has_missed && !is_judged_again) => {
+                Ran::InDoubt(deadline, None)
+            }
             (_, Ok(Ok(reply))) if !has_missed => {
                 let reply = prelude.reply(reply);
                 let written = cells.into_iter().enumerate().filter_map(|(place, cell)| {
@@ -135,14 +144,15 @@ impl Scope {
                         mark.get_or_insert_default()
                             .add(true, is_replaced.then_some(Reach::GivenUp));
                     }
-                    mark.map(|mark| (place, (cell.into_value(), mark)))
+                    let script_time = run.script_times.get(&place).copied();
+                    mark.map(|mark| {
+                        (place, Written { value: cell.into_value(), mark, script_time })
+                    })
                 });
                 Ran::Done(reply.into(), written.collect())
             }
             _ => {
-                let places = (0..self.declared).chain(run.used.keys().copied());
-                let held = places.map(|place| values.get(place).cloned().flatten()).collect();
-                Ran::NeedsKeys(self.next_keys(&run.used, &cells), told(held))
+                Ran::NeedsKeys(self.next_keys(&run.used, &cells), told.map(|it| Aim::at(it.later)))
             }
         }
     }
@@ -171,8 +181,14 @@ struct Run<'a> {
     declared: usize,
     /// Whether it serves several requests. A script is then in order only on the keys that it declares.
     is_combined: bool,
+    /// Those of the current script.
     times: Option<Times>,
-    has_told_time: bool,
+    values: &'a [Option<Value>],
+    histories: &'a [History],
+    /// See [`Written::script_time`].
+    script_times: BTreeMap<usize, Micros>,
+    /// The latest deadline of a key that a script has found alive, although the time that it read was past that.
+    outlived: Option<Micros>,
     /// Whether a command has lacked the pages of a list. The run then goes on only to find more of them.
     lacks_pages: bool,
     guesses: usize,
@@ -187,9 +203,13 @@ impl Run<'_> {
     fn script(&mut self, eval: &Eval, cells: &mut Vec<Cell>, limits: Limits) -> Option<Reply> {
         eval.permit.begin_run();
         let seed = (eval.invocation.seed as u64) << 32;
-        let mut host = Commands { run: self, eval, cells, seed, refusal: None };
-        let ending = match (eval.invocation.run(&mut host, limits), host.refusal) {
-            (Ok(Reply::Error(_)), Some(cause)) => Ran::Refused(cause.into()),
+        let (told_time, refusal, touched) = Default::default();
+        let mut host = Commands { run: self, eval, cells, seed, told_time, refusal, touched };
+        let ended = eval.invocation.run(&mut host, limits);
+        let Commands { told_time, refusal, touched, .. } = host;
+        told_time.into_iter().for_each(|time| self.note_time(time, &touched));
+        let ending = match (ended, refusal) {
+            (Ok(Reply::Error(_)), Some(cause)) => Ran::refused(&cause),
             (Ok(reply), _) => {
                 eval.habits.has_run.set(true);
                 return Some(reply);
@@ -198,6 +218,16 @@ impl Run<'_> {
         };
         self.ending.get_or_insert(ending);
         None
+    }
+
+    /// Notes that a script has read this time, and moves on to the next.
+    fn note_time(&mut self, time: Micros, touched: &BTreeMap<usize, bool>) {
+        for (&place, &may_write) in touched {
+            let deadline = self.values.get(place).and_then(|value| value.as_ref()?.deadline);
+            self.outlived = self.outlived.max(deadline.filter(|deadline| *deadline <= time));
+            self.script_times.extend(may_write.then_some((place, time)));
+        }
+        self.times = self.times.map(|times| Times { later: time + 1, ..times });
     }
 
     fn end<T>(&mut self, ending: Ran) -> Option<T> {
@@ -213,6 +243,10 @@ struct Commands<'a, 'run> {
     cells: &'a mut Vec<Cell>,
     /// For the next command's random choices.
     seed: u64,
+    /// What `TIME` has answered.
+    told_time: Option<Micros>,
+    /// The places of the keys that it has used, and whether a command may have written each.
+    touched: BTreeMap<usize, bool>,
     /// Why a command failed that Redis might have run, or that its user may not. If the script then fails, it may be half done.
     refusal: Option<String>,
 }
@@ -236,8 +270,7 @@ impl Host for Commands<'_, '_> {
             (None, [database]) if is(name, "select") && database == "0" => Reply::OK,
             (None, [_]) if is(name, "select") => self.refuse("DB index is out of range".into()),
             (None, []) if is(name, "time") => {
-                let now = self.times()?.later;
-                self.run.has_told_time = true;
+                let now = self.tell_time()?;
                 let parts = [now / SECOND, now % SECOND];
                 Reply::Array(parts.map(|part| Reply::Bulk(part.to_string().into())).into())
             }
@@ -276,6 +309,10 @@ impl Commands<'_, '_> {
         }
         let places: Option<Vec<_>> = command.keys.iter().map(|key| self.place(key)).collect();
         let places = places?;
+        for (position, &place) in places.iter().enumerate() {
+            self.cells[place].times = self.run.times;
+            *self.touched.entry(place).or_default() |= command.effect.writes(position);
+        }
         if !(self.run.allows)(command.effect.cost(self.cells, &places)) {
             return self.run.end(Ran::Stopped(Stop::Time));
         }
@@ -307,6 +344,20 @@ impl Commands<'_, '_> {
         self.run.times.or_else(|| self.run.end(Ran::NeedsTime))
     }
 
+    /// No gateway's time is further ahead than the tolerance, so only a thief stores one that is.
+    fn tell_time(&mut self) -> Option<Micros> {
+        if self.told_time.is_none() {
+            let now = self.times()?.later;
+            let stored = self.run.histories.iter().filter_map(|history| history.script_time);
+            if let Some(ahead) = stored.filter(|it| (now..now + CLOCK_TOLERANCE).contains(it)).max()
+            {
+                return self.run.end(Ran::TooEarly(ahead));
+            }
+            self.told_time = Some(now);
+        }
+        self.told_time
+    }
+
     fn place(&mut self, key: &Bytes) -> Option<usize> {
         let run = &mut *self.run;
         if run.lacks_pages && !run.places.contains_key(key) {
@@ -314,7 +365,7 @@ impl Commands<'_, '_> {
             return None;
         } else if run.is_combined && !self.eval.keys().contains(key) {
             self.eval.habits.strays.set(true);
-            return run.end(Ran::Refused("a merged script must run alone".into()));
+            return run.end(Ran::refused("a merged script must run alone"));
         }
         let place = run.places.get(key).copied().unwrap_or(self.cells.len());
         if place < run.declared || run.used.contains_key(&place) {
@@ -323,7 +374,7 @@ impl Commands<'_, '_> {
         self.eval.habits.strays.set(true);
         if run.declared + run.used.len() >= MAX_KEYS {
             let cause = format!("a script may use {MAX_KEYS} keys");
-            return run.end(Ran::Refused(cause.into()));
+            return run.end(Ran::refused(&cause));
         }
         if place == self.cells.len() {
             self.cells.push(Cell::new(None, run.times));

@@ -1,165 +1,110 @@
-//! Chooses the thread for a run.
-//!
-//! The client calls an update's or a transaction's function on its own thread, which serves every
-//! connection. Most scripts take microseconds, less than a handover would. So a run begins there, under
-//! tight limits, and one that passes them begins again on a worker.
+//! Keeps a run that is slow, or that waits, for as long as its keys are unchanged.
 
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::task::{Context, Poll, Waker, ready};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, MaybeDone, maybe_done};
-use quorate_commands::Value;
-use quorate_scripts::{Limits, Stop};
-use tokio::runtime::Handle;
-use tokio_util::task::AbortOnDropHandle;
+use quorate_scripts::Stop;
+use tokio::time::Instant;
 
-use super::run::{Ran, Scope};
-use super::workers;
+use super::run::{Ran, Shown};
+use super::threads::Job;
+use super::time::{self, Aim};
 use crate::budget::{Account, NO_MEMORY, Reservation};
-use crate::effort::Effort;
 use crate::limits::CONNECTION_BYTES;
 use crate::reading::Reading;
-use crate::resources::Resources;
 
-/// For each script of a run, up to so many.
-const QUICK_CPU: Duration = Duration::from_micros(500);
-const QUICK_SCRIPTS: usize = 8;
-const QUICK_MEMORY: usize = 1 << 20;
-const QUICK_SEARCH: u64 = 1 << 20;
-
-/// Runs one scope, as often as the client asks.
+/// Runs one job, as often as the client asks.
 pub(super) struct Runner {
-    scope: Arc<Scope>,
-    /// Where each run gets its one time.
+    job: Arc<Job>,
+    /// Where each run gets its time.
     pub(super) clock: Option<Reading>,
-    deadline: Instant,
-    runtime: Handle,
-    resources: Resources,
-    /// For the values that a slow run is given, and the client's copy of them.
+    aim: Option<Aim>,
+    /// For the values that a kept run was shown, and the client's copy of them.
     room: Reservation,
-    /// The last run that was too slow, after what it was given.
-    slow: Option<(Given, SlowRun)>,
+    kept: Option<Kept>,
 }
 
-/// What the keys held, and the version of the pages.
-type Given = (Vec<Option<Value>>, usize);
-
-/// It begins when it is first polled.
-type SlowRun = MaybeDone<BoxFuture<'static, Ran>>;
+/// The last run that did not end at once.
+struct Kept {
+    shown: Arc<Shown>,
+    /// The version of the pages.
+    pages: usize,
+    run: MaybeDone<BoxFuture<'static, Ran>>,
+}
 
 impl Runner {
-    pub(super) fn new(
-        scope: Arc<Scope>,
-        clock: Option<Reading>,
-        deadline: Instant,
-        resources: Resources,
-    ) -> Self {
-        Self {
-            scope,
-            clock,
-            deadline,
-            runtime: Handle::current(),
-            room: Account::new(resources.budget.clone()).reservation(),
-            resources,
-            slow: None,
-        }
+    pub(super) fn new(job: Job, clock: Option<Reading>, aim: Option<Aim>) -> Self {
+        let room = Account::new(job.resources.budget.clone()).reservation();
+        Self { job: job.into(), clock, aim, room, kept: None }
     }
 
-    /// The result for `values`, if it is quick or known. Otherwise [`Self::poll_slow`] makes it known.
-    pub(super) fn try_now(&mut self, values: &[Option<Value>]) -> Option<Ran> {
-        let version = self.scope.pages.version();
-        if let Some((_, run)) =
-            self.slow.as_mut().filter(|(it, _)| (&*it.0, it.1) == (values, version))
-        {
-            return std::pin::Pin::new(run).output_mut().cloned();
+    /// The result for keys that are as `shown`, if it is quick or known. Otherwise [`Self::poll_pending`] makes
+    /// it known.
+    pub(super) fn try_now(&mut self, shown: Shown) -> Option<Ran> {
+        let pages = self.job.scope.pages.version();
+        // A run with no time depends on the values alone. One with a time must not pass a write that left them equal.
+        let is_unchanged = |kept: &&mut Kept| {
+            (&kept.shown.values, kept.pages) == (&shown.values, pages)
+                && (self.clock.is_none() || kept.shown.histories == shown.histories)
+        };
+        if let Some(kept) = self.kept.as_mut().filter(is_unchanged) {
+            return Pin::new(&mut kept.run).output_mut().cloned();
         }
-        let (scope, deadline) = (self.scope.clone(), self.deadline);
-        // A transaction with no script has had its quick run.
-        if scope.transaction.scripts().next().is_some()
-            && !scope.transaction.scripts().any(|eval| eval.habits.is_slow.get())
-        {
-            let limits = Limits {
-                deadline,
-                cpu: quick_cpu(&scope),
-                memory: QUICK_MEMORY,
-                search: QUICK_SEARCH,
-            };
-            let effort = Effort::at_least(limits.cpu);
-            // An update goes through its one value on this thread anyway, so that size makes no script slow.
-            let own = match values {
-                [Some(value)] if scope.transaction.may_update() => value.bytes.len(),
-                _ => 0,
-            };
-            let allows = |bytes: usize| effort.allows(bytes.saturating_sub(own));
-            match scope.run(values, self.clock.as_ref().map(Reading::now), (limits, &allows)) {
-                Ran::Stopped(Stop::Time | Stop::Memory | Stop::Search) => {}
-                ran => return Some(ran),
-            }
+        let shown = Arc::new(shown);
+        let mut run = time::run(self.job.clone(), shown.clone(), self.clock, self.aim).boxed();
+        if let Poll::Ready(ran) = run.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            return Some(ran);
         }
-        let bytes: usize = values.iter().flatten().map(|value| 2 * value.bytes.len()).sum();
+        let bytes: usize = shown.values.iter().flatten().map(|value| 2 * value.bytes.len()).sum();
         self.room.clear();
         if !self.room.grow(bytes.min(CONNECTION_BYTES), true) {
-            return Some(Ran::Refused(NO_MEMORY.into()));
+            return Some(Ran::overloaded(NO_MEMORY));
         }
-        let (clock, runtime) = (self.clock, self.runtime.clone());
-        let work = (scope.clone(), values.into());
-        let run = workers::run(
-            work,
-            (move || clock.as_ref().map(Reading::now), deadline),
-            self.resources.clone(),
-        );
-        let run = async move {
-            let run = AbortOnDropHandle::new(runtime.spawn(run));
-            let Ok((ran, took)) = run.await else { return workers::failed() };
-            if let Some(is_slow) = took.map(|cpu| cpu > quick_cpu(&scope)) {
-                scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));
-            }
-            ran
-        };
-        self.slow = Some(((values.into(), version), maybe_done(run.boxed())));
+        self.kept = Some(Kept { shown, pages, run: maybe_done(run) });
         None
     }
 
     /// Drops its copy of the last result.
     pub(super) fn forget(&mut self) {
-        self.slow = None;
+        self.kept = None;
     }
 
-    pub(super) fn poll_slow(&mut self, context: &mut Context) -> Poll<()> {
-        self.slow.as_mut().map_or(Poll::Ready(()), |(_, run)| run.poll_unpin(context))
+    pub(super) fn poll_pending(&mut self, context: &mut Context) -> Poll<()> {
+        self.kept.as_mut().map_or(Poll::Ready(()), |kept| kept.run.poll_unpin(context))
     }
 
-    /// Whether the deadline has passed while a run was on a worker, or waited for one.
+    /// Whether the deadline has passed while a run was on a worker, or waited.
     pub(super) fn is_too_slow(&self) -> bool {
-        let is_late = |run: &_| {
-            matches!(run, MaybeDone::Future(_) | MaybeDone::Done(Ran::Stopped(Stop::Time)))
+        let is_late = |kept: &Kept| {
+            matches!(kept.run, MaybeDone::Future(_) | MaybeDone::Done(Ran::Stopped(Stop::Time)))
         };
-        self.deadline <= Instant::now() && self.slow.as_ref().is_some_and(|(_, run)| is_late(run))
+        self.job.deadline <= Instant::now() && self.kept.as_ref().is_some_and(is_late)
     }
 
-    /// The result for `values`, from whichever thread it needs.
-    pub(super) fn poll(&mut self, context: &mut Context, values: &[Option<Value>]) -> Poll<Ran> {
-        loop {
-            match self.try_now(values) {
-                Some(ran) => return Poll::Ready(ran),
-                None => ready!(self.poll_slow(context)),
-            }
+    /// The result for keys that are as `shown`, however long that takes.
+    pub(super) fn poll(&mut self, context: &mut Context, shown: Shown) -> Poll<Ran> {
+        if let Some(ran) = self.try_now(shown) {
+            return Poll::Ready(ran);
         }
+        ready!(self.poll_pending(context));
+        let ran = self.kept.as_mut().and_then(|kept| Pin::new(&mut kept.run).output_mut());
+        Poll::Ready(ran.expect("it has ended").clone())
     }
-}
-
-fn quick_cpu(scope: &Scope) -> Duration {
-    QUICK_CPU * scope.transaction.scripts().take(QUICK_SCRIPTS).count() as u32
 }
 
 #[tokio::test]
 async fn a_slow_script_does_not_run_on_its_callers_thread() {
+    use std::time::Duration;
+
     use quorate_client::keys::Role;
 
+    use super::run::Scope;
     use crate::budget::Budget;
     use crate::limits::SHARED_BYTES;
+    use crate::resources::Resources;
     use crate::resp::Reply;
     use crate::transaction::Transaction;
 
@@ -177,16 +122,12 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let form = super::Form { by_digest: false, is_read_only: false };
         let eval = scripts.parse(form, &[source.into(), "0".into()], Default::default()).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
-        let scope = Scope {
-            transaction,
-            keys: Vec::new(),
-            declared: 0,
-            pages: Default::default(),
-            earlier: None,
-        };
-        let mut runner = Runner::new(scope.into(), None, Instant::now() + hour, resources.clone());
-        assert_eq!(runner.try_now(&[]).is_some(), is_quick, "{source}");
-        let ran = std::future::poll_fn(|context| runner.poll(context, &[])).await;
+        let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
+        let job = Job::new(scope, resources.clone(), Instant::now() + hour);
+        let mut runner = Runner::new(job, None, None);
+        let shown = || Shown { values: Vec::new(), histories: Vec::new() };
+        assert_eq!(runner.try_now(shown()).is_some(), is_quick, "{source}");
+        let ran = std::future::poll_fn(|context| runner.poll(context, shown())).await;
         assert!(matches!(ran, Ran::Done(it, _) if *it == Reply::Integer(1)), "{source}");
     }
 }

@@ -14,7 +14,6 @@ use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use quorate_commands::Value;
 use quorate_engine::client::Times;
 use quorate_scripts::{Limits, Stop};
 use rustix::time::{ClockId, clock_gettime};
@@ -23,7 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout_at};
 
-use super::run::{Ran, Scope};
+use super::run::{Ran, Scope, Shown};
 use crate::budget::{Budget, NO_MEMORY, Purpose};
 use crate::effort::thread_cpu;
 use crate::limits::{LARGE_HEAP, SMALL_HEAP, WORKERS};
@@ -54,12 +53,12 @@ fn memory_for(bytes: usize) -> usize {
 }
 
 pub(super) fn failed() -> Ran {
-    Ran::Refused("the script's interpreter failed".into())
+    Ran::refused("the script's interpreter failed")
 }
 
 /// Gives the result of a run, and its CPU time if it began.
 pub(super) async fn run(
-    (scope, values): (Arc<Scope>, Arc<[Option<Value>]>),
+    (scope, shown): (Arc<Scope>, Arc<Shown>),
     (times, deadline): (impl Fn() -> Option<Times>, Instant),
     resources: Resources,
 ) -> (Ran, Option<Duration>) {
@@ -70,11 +69,11 @@ pub(super) async fn run(
     let needed = habits().map(|it| 2 * *it.last_duration()).max().unwrap_or_default();
     let last_start = (deadline - needed.min((deadline - Instant::now()) / 2)).into();
     let spawn = |limits, budget: Option<Arc<Budget>>, held: Box<dyn Send>| {
-        let (scope, values, times) = (scope.clone(), values.clone(), times());
+        let (scope, shown, times) = (scope.clone(), shown.clone(), times());
         spawn_blocking(move || {
             // It runs on if its result is no longer wanted.
             let _held = held;
-            run_here(&scope, (&values, times), limits, budget.as_ref())
+            run_here(&scope, (&shown, times), limits, budget.as_ref())
         })
     };
     loop {
@@ -104,7 +103,7 @@ pub(super) async fn run(
         };
         let (charge, start) = match admitted {
             Ok(Some(admitted)) => admitted,
-            Ok(None) => return (Ran::Refused(NO_MEMORY.into()), None),
+            Ok(None) => return (Ran::overloaded(NO_MEMORY), None),
             Err(_) => return too_late(),
         };
         let began = Instant::now();
@@ -123,7 +122,7 @@ pub(super) async fn run(
 }
 
 fn too_late() -> (Ran, Option<Duration>) {
-    (Ran::Refused("the gateway has too many slow commands to start this one in time".into()), None)
+    (Ran::overloaded("the gateway has too many slow commands to start this one in time"), None)
 }
 
 /// The time that other programs have the cores does not count, or the runs would overlap there.
@@ -139,7 +138,7 @@ async fn head_start() {
 /// Without a `budget`, it stops at a wide command.
 fn run_here(
     scope: &Scope,
-    (values, times): (&[Option<Value>], Option<Times>),
+    (shown, times): (&Shown, Option<Times>),
     limits: Limits,
     budget: Option<&Arc<Budget>>,
 ) -> (Ran, Option<Duration>) {
@@ -156,9 +155,6 @@ fn run_here(
         }
         !lacks_memory.get() && Instant::now() < limits.deadline && thread_cpu() < began + MAX_CPU
     };
-    let ran = scope.run(values, times, (limits, &allows));
-    (
-        if lacks_memory.get() { Ran::Refused(NO_MEMORY.into()) } else { ran },
-        Some(thread_cpu() - began),
-    )
+    let ran = scope.run(shown, times, (limits, &allows));
+    (if lacks_memory.get() { Ran::overloaded(NO_MEMORY) } else { ran }, Some(thread_cpu() - began))
 }

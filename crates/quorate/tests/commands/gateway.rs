@@ -13,6 +13,7 @@ mod pauses;
 mod remedies;
 mod renewal;
 mod restores;
+mod script_time;
 mod stalls;
 mod stopping;
 mod tls;
