@@ -26,6 +26,8 @@ pub(crate) enum Handler {
     Remedy(Action),
     /// Runs a script.
     Script(Form),
+    /// Has no key, but asks the cluster. It runs as a script that calls it, and so takes its turn like one.
+    Scripted,
     /// Goes through the whole namespace.
     List,
     /// May begin a call.
@@ -63,6 +65,9 @@ pub(crate) static COMMANDS: LazyLock<Vec<Command>> = LazyLock::new(|| {
         command("eval_ro", -3, script(false, true)),
         command("evalsha_ro", -3, script(true, true)),
         command("script", -2, Local(Session::script)),
+        command("time", 1, Handler::Scripted),
+        command("wait", 3, Handler::Scripted),
+        command("waitaof", 4, Handler::Scripted),
         command("scan", -2, Handler::List),
         command("keys", 2, Handler::List),
         command("dbsize", 1, Handler::List),

@@ -65,7 +65,9 @@ fn keys(words: &[Bytes]) -> Reply {
         return Reply::error("Invalid command specified");
     };
     let keys = match command.handler {
-        Handler::Local(_) | Handler::Session(_) | Handler::List if command.name != "watch" => {
+        Handler::Local(_) | Handler::Session(_) | Handler::List | Handler::Scripted
+            if command.name != "watch" =>
+        {
             return Reply::error("The command has no key arguments");
         }
         _ if !command.accepts(words.len()) => {
@@ -98,7 +100,7 @@ fn entry(command: &Command) -> Reply {
         Handler::List => ([0, 0, 0], Some(!command.name.starts_with("flush"))),
         Handler::Remedy(_) => ([1, 1, 1], Some(false)),
         Handler::Session(_) if command.name == "watch" => ([1, -1, 1], None),
-        Handler::Session(_) | Handler::Local(_) => ([0, 0, 0], None),
+        Handler::Session(_) | Handler::Local(_) | Handler::Scripted => ([0, 0, 0], None),
     };
     // Clients and proxies go by these flags to route a command, or to send it again.
     let flag = is_read.map(|is_read| if is_read { "readonly" } else { "write" });

@@ -48,8 +48,8 @@ const DJANGO_INCREMENTS: [&str; 2] = [
 #[derive(Default)]
 pub(crate) struct Scripts {
     cache: Cache,
-    /// Those that other gateways have sent, which this one's callers are not shown.
-    forwarded: Cache,
+    /// Its own, and those that other gateways have sent. Its callers are not shown them.
+    hidden: Cache,
 }
 
 /// Which of the four commands it is.
@@ -110,9 +110,18 @@ impl Scripts {
         Ok(Eval { invocation, habits, is_read_only, permit })
     }
 
+    /// A script that only calls a command with no key, which its user is known to be allowed.
+    pub(crate) fn calling(&self, command: &str, arguments: &[Bytes]) -> Eval {
+        let source = format!("return redis.pcall('{command}', unpack(ARGV))");
+        let (script, habits) = self.hidden.add(source.as_bytes(), true).expect("it compiles");
+        let invocation =
+            Invocation { script, keys: Vec::new(), arguments: arguments.into(), seed: 0 };
+        Eval { invocation, habits, is_read_only: true, permit: Permit::default() }
+    }
+
     pub(crate) fn unpack(&self, packed: PackedEval) -> Option<Eval> {
         let PackedEval { source, keys, arguments, seed, is_read_only, permit } = packed;
-        let (script, habits) = self.forwarded.add(&source, false).ok()?;
+        let (script, habits) = self.hidden.add(&source, false).ok()?;
         let invocation = Invocation { script, keys, arguments, seed };
         Some(Eval { invocation, habits, is_read_only, permit: Permit::unpack(permit) })
     }

@@ -228,6 +228,10 @@ impl Session {
                 self.login().permit(),
             )?)
             .map(|it| Work::Call(Call::Transact(it.into()))),
+            Handler::Scripted => {
+                Transaction::of_script(self.scripts.calling(command.name, arguments))
+                    .map(|it| Work::Call(Call::Transact(it.into())))
+            }
             Handler::List => {
                 let rights = self.login().rights().clone();
                 let listing =
@@ -308,6 +312,9 @@ impl Session {
                     Err(reply) if keys.is_ok() => return Err(reply),
                     Err(reply) => self.transaction.add_reply(reply),
                 }
+            }
+            Handler::Scripted => {
+                self.transaction.add_script(self.scripts.calling(command.name, arguments).into());
             }
             // A remedy would not have its effect on earlier writes of unknown outcome.
             Handler::Local(_) | Handler::Session(_) | Handler::Remedy(_) | Handler::List => {

@@ -60,9 +60,15 @@ pub(crate) async fn run(
     let (transaction, declared) = (Arc::new(transaction), keys.len());
     let pager = Pager::new(&resources.client_until(deadline)).divisible(transaction.is_merged);
     let runner = |keys: &[Declared], clock, aim| {
-        let pages = pager.pages().clone();
-        let scope = Scope { transaction: transaction.clone(), keys: keys.into(), declared, pages };
-        Runner::new(Job::new(scope, resources.clone(), deadline), clock, aim)
+        let (pages, resources) = (pager.pages().clone(), resources.clone());
+        let scope = Scope {
+            transaction: transaction.clone(),
+            keys: keys.into(),
+            declared,
+            pages,
+            resources,
+        };
+        Runner::new(Job::new(scope, deadline), clock, aim)
     };
     let read_clock = async |keys: &[Declared]| {
         let reading = Reading::take(resources.client_until(deadline), first_name(keys));

@@ -7,7 +7,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_client::{Declared, History};
-use quorate_commands::{Cell, Pages, Spec, Value, check_keys, find, is, quote, too_distant};
+use quorate_commands::{
+    Cell, Pages, Spec, Value, check_keys, find, integer, is, quote, too_distant,
+};
 use quorate_engine::client::{CLOCK_TOLERANCE, Times};
 use quorate_protocol::time::{Micros, SECOND};
 use quorate_scripts::{Host, Limits, Stop};
@@ -16,6 +18,7 @@ use super::Eval;
 use super::time::Aim;
 use crate::effort::Allows;
 use crate::order::Reach;
+use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::session;
 use crate::store::Failure;
@@ -34,6 +37,7 @@ pub(super) struct Scope {
     /// How many are its own.
     pub(super) declared: usize,
     pub(super) pages: Pages,
+    pub(super) resources: Resources,
 }
 
 /// What a run is shown of its keys.
@@ -99,6 +103,7 @@ impl Scope {
             declared: self.declared,
             is_combined: self.transaction.is_combined(),
             times,
+            resources: &self.resources,
             values,
             histories,
             script_times: BTreeMap::new(),
@@ -183,6 +188,7 @@ struct Run<'a> {
     is_combined: bool,
     /// Those of the current script.
     times: Option<Times>,
+    resources: &'a Resources,
     values: &'a [Option<Value>],
     histories: &'a [History],
     /// See [`Written::script_time`].
@@ -274,7 +280,18 @@ impl Host for Commands<'_, '_> {
                 let parts = [now / SECOND, now % SECOND];
                 Reply::Array(parts.map(|part| Reply::Bulk(part.to_string().into())).into())
             }
-            (None, _) if !["echo", "select", "time"].into_iter().any(|known| is(name, known)) => {
+            (None, [_, _]) if is(name, "wait") => {
+                self.copies(arguments).unwrap_or_else(|error| error)
+            }
+            (None, [_, _, _]) if is(name, "waitaof") => match self.copies(arguments) {
+                Ok(copies) => Reply::Array(vec![Reply::Integer(1), copies]),
+                Err(error) => error,
+            },
+            (None, _)
+                if !["echo", "select", "time", "wait", "waitaof"]
+                    .into_iter()
+                    .any(|known| is(name, known)) =>
+            {
                 self.refusal = Some(format!("Unknown command called from script: {}", quote(name)));
                 Reply::error("Unknown command called from script")
             }
@@ -333,6 +350,19 @@ impl Commands<'_, '_> {
             "lrange" => Reply::Array(Vec::new()),
             _ => Reply::text(""),
         })
+    }
+
+    /// How many servers have a write on their disks once it is answered. So nothing is left to wait for.
+    fn copies(&self, arguments: &[Bytes]) -> Result<Reply, Reply> {
+        let (timeout, counts) = arguments.split_last().expect("it has been counted");
+        counts
+            .iter()
+            .try_for_each(|count| integer(count).map(drop).ok_or_else(Reply::not_an_integer))?;
+        match integer(timeout) {
+            Some(0..) => Ok(Reply::count(2 * self.run.resources.client().map().faults() + 1)),
+            Some(_) => Err(Reply::error("timeout is negative")),
+            None => Err(Reply::error("timeout is not an integer or out of range")),
+        }
     }
 
     fn refuse(&mut self, cause: String) -> Reply {

@@ -37,7 +37,7 @@ struct Kept {
 
 impl Runner {
     pub(super) fn new(job: Job, clock: Option<Reading>, aim: Option<Aim>) -> Self {
-        let room = Account::new(job.resources.budget.clone()).reservation();
+        let room = Account::new(job.scope.resources.budget.clone()).reservation();
         Self { job: job.into(), clock, aim, room, kept: None }
     }
 
@@ -122,8 +122,14 @@ async fn a_slow_script_does_not_run_on_its_callers_thread() {
         let form = super::Form { by_digest: false, is_read_only: false };
         let eval = scripts.parse(form, &[source.into(), "0".into()], Default::default()).unwrap();
         let transaction = Transaction::of_script(eval).unwrap().into();
-        let scope = Scope { transaction, keys: Vec::new(), declared: 0, pages: Default::default() };
-        let job = Job::new(scope, resources.clone(), Instant::now() + hour);
+        let scope = Scope {
+            transaction,
+            keys: Vec::new(),
+            declared: 0,
+            pages: Default::default(),
+            resources: resources.clone(),
+        };
+        let job = Job::new(scope, Instant::now() + hour);
         let mut runner = Runner::new(job, None, None);
         let shown = || Shown { values: Vec::new(), histories: Vec::new() };
         assert_eq!(runner.try_now(shown()).is_some(), is_quick, "{source}");

@@ -16,7 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::run::{Ran, Scope, Shown};
 use super::workers;
 use crate::effort::Effort;
-use crate::resources::Resources;
 
 /// For each script of a run, up to so many.
 const QUICK_CPU: Duration = Duration::from_micros(500);
@@ -27,14 +26,13 @@ const QUICK_SEARCH: u64 = 1 << 20;
 /// A scope, and what its runs need on any thread.
 pub(super) struct Job {
     pub(super) scope: Arc<Scope>,
-    pub(super) resources: Resources,
     pub(super) deadline: Instant,
     runtime: Handle,
 }
 
 impl Job {
-    pub(super) fn new(scope: Scope, resources: Resources, deadline: Instant) -> Self {
-        Self { scope: scope.into(), resources, deadline, runtime: Handle::current() }
+    pub(super) fn new(scope: Scope, deadline: Instant) -> Self {
+        Self { scope: scope.into(), deadline, runtime: Handle::current() }
     }
 
     /// Runs once, at the `times` of the moment when it begins.
@@ -48,8 +46,7 @@ impl Job {
         }
         // An update polls only once, and may then find other contents. That must start no thread.
         tokio::task::yield_now().await;
-        let (work, resources) = ((self.scope.clone(), shown.clone()), self.resources.clone());
-        let run = workers::run(work, (times, self.deadline.into()), resources);
+        let run = workers::run((self.scope.clone(), shown.clone()), (times, self.deadline.into()));
         let Ok((ran, took)) = self.spawn(run).await else { return workers::failed() };
         if let Some(is_slow) = took.map(|cpu| cpu > self.quick_cpu()) {
             self.scope.transaction.scripts().for_each(|eval| eval.habits.is_slow.set(is_slow));

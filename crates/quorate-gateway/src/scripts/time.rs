@@ -88,7 +88,7 @@ pub(super) async fn run(
             }
             Ran::InDoubt(doubted, Some(told)) => {
                 let (call, key) =
-                    ((job.resources.clone(), job.deadline), first_name(&job.scope.keys));
+                    ((job.scope.resources.clone(), job.deadline), first_name(&job.scope.keys));
                 match job.spawn(await_deadline(call, key, doubted)).await {
                     Ok(Ok(now)) => Some(Times {
                         earlier: now.times.earlier.min(told.later).max(doubted),

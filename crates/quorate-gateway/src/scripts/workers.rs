@@ -26,7 +26,6 @@ use super::run::{Ran, Scope, Shown};
 use crate::budget::{Budget, NO_MEMORY, Purpose};
 use crate::effort::thread_cpu;
 use crate::limits::{LARGE_HEAP, SMALL_HEAP, WORKERS};
-use crate::resources::Resources;
 
 const MAX_CPU: Duration = Duration::from_secs(5);
 pub(super) const MAX_SEARCH: u64 = 1 << 32;
@@ -60,8 +59,8 @@ pub(super) fn failed() -> Ran {
 pub(super) async fn run(
     (scope, shown): (Arc<Scope>, Arc<Shown>),
     (times, deadline): (impl Fn() -> Option<Times>, Instant),
-    resources: Resources,
 ) -> (Ran, Option<Duration>) {
+    let resources = &scope.resources;
     let habits = || scope.transaction.scripts().map(|eval| &eval.habits);
     let has_script = habits().next().is_some();
     let mut is_large = habits().any(|it| it.is_large.get());

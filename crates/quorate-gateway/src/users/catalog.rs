@@ -102,7 +102,7 @@ const ROWS: &[(&str, [Access; 2], &str)] = &[
     ("connection", [ANY; 2], "client|getname client|id client|reply client|setinfo client|setname"),
     ("connection", [ANY; 2], "client|tracking command command|count command|docs command|getkeys"),
     ("connection", [ANY; 2], "command|info command|list"),
-    ("connection blocking", [ANY; 2], "wait"),
+    ("connection blocking", [ANY; 2], "wait waitaof"),
     ("connection admin dangerous", [ANY; 2], "client|kill"),
     ("admin dangerous", [ANY; 2], "config|get"),
     ("dangerous", [ANY; 2], "info"),
@@ -118,7 +118,7 @@ const LACKING: &str = "asking bgrewriteaof bgsave bitfield bitfield_ro cluster c
     monitor move object pfadd pfcount pfdebug pfmerge pfselftest psubscribe psync publish pubsub \
     punsubscribe randomkey readonly readwrite replconf replicaof restore restore-asking role save shutdown \
     slaveof slowlog sort sort_ro spublish ssubscribe subscribe sunsubscribe swapdb sync unsubscribe \
-    waitaof xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange \
+    xack xadd xautoclaim xclaim xdel xgroup xinfo xlen xpending xrange xread xreadgroup xrevrange \
     xsetid xtrim acl|deluser acl|dryrun acl|genpass acl|getuser acl|help acl|list acl|load acl|log acl|save \
     acl|setuser acl|users client|caching client|capa client|getredir client|help client|import-source \
     client|info client|list client|no-evict client|no-touch client|pause client|trackinginfo \

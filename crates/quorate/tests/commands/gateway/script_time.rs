@@ -216,3 +216,23 @@ fn a_script_waits_for_the_time_of_its_keys_last_script_unless_that_is_far_ahead(
     assert_eq!(peer.ask("EVAL redis.call([[set]],KEYS[1],1,[[ex]],999) 1 untimed"), "$-1");
     assert_eq!(swap_time(&client, "untimed", 0), None);
 }
+
+#[test]
+fn time_and_wait_work_alone_and_in_a_transaction() {
+    let dev = Dev::start("--gateways 0");
+    let gateway = patient_gateway(&dev, "gateway", "");
+    let (mut peer, called) = (Peer::connect(gateway.address), Now::read().wall);
+    peer.send("SET k 1\nTIME\nWAIT 1 0\nWAITAOF 1 1 0\nMULTI\nTIME\nWAIT 9 0\nEXEC");
+    let mut times = vec![called];
+    for expected in "+OK TIME :3 *2 :1 :3 +OK +QUEUED +QUEUED *2 TIME :3".split(' ') {
+        assert_eq!(peer.reply(), expected.replace("TIME", "*2"));
+        if expected == "TIME" {
+            times.push(
+                [SECOND, 1].map(|unit| unit * peer.reply().parse::<Micros>().unwrap()).iter().sum(),
+            );
+        }
+    }
+    times.push(Now::read().wall);
+    assert!(times.is_sorted_by(|a, b| a < b), "{times:?}");
+    assert_eq!(peer.ask("WAIT 1 -1"), "-ERR timeout is negative");
+}
