@@ -25,7 +25,7 @@ def run(page: str) -> dict[str, Any]:
 
 
 class Readme(unittest.TestCase):
-    page, prefix = "README.md", ""
+    page, prefix, decline = "README.md", "", "declined"
 
     def setUp(self) -> None:
         self.names = run(self.page)
@@ -51,6 +51,7 @@ class Readme(unittest.TestCase):
             for payer, payee, amount in [(bad, "0", "25"), ("2000", bad, "25"), ("2000", "0", bad)]:
                 with self.subTest(payer=payer, payee=payee, amount=amount):
                     self.fund(payer, payee)
+                    self.store.delete(self.id(), f"order/{self.payer}/order")
                     self.assert_refused(amount)
 
     def test_a_payee_of_another_kind_moves_no_money(self) -> None:
@@ -65,9 +66,17 @@ class Readme(unittest.TestCase):
         self.assertEqual(self.pay("another", "25"), "order reused")
         self.assertEqual(self.store.mget(self.balances), ["0", "25"])
 
+    def test_a_declined_order_is_not_paid_after_a_top_up(self) -> None:
+        self.fund("24", "0")
+        self.assertEqual(self.pay(self.payee, "25"), self.decline)
+        self.fund("100", "0")
+        self.assertEqual(self.pay(self.payee, "25"), self.decline)
+        self.assertEqual(self.pay(self.payee, "24"), "order reused")
+        self.assertEqual(self.store.mget(self.balances), ["100", "0"])
+
 
 class Wallet(Readme):
-    page, prefix = "docs/wallet.md", "balance/"
+    page, prefix, decline = "docs/wallet.md", "balance/", "too little"
 
     def pay(self, payee: str, amount: str) -> Any:
         return self.names["pay"](self.payer, payee, "order", amount)
