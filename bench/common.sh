@@ -95,9 +95,10 @@ await() {
 }
 
 # start_cluster FLAG...: starts a new cluster in $cluster, in place of any other. f is $FAULTS, or 3.
+# Set UNORDERED for gateways with --unordered-pipelines.
 start_cluster() {
     stop
-    spawn "$lab" cluster --dir "$cluster" --faults "${FAULTS:-3}" --base-port 0 "$@" &>"$OUT/quorate.log"
+    spawn "$lab" cluster --dir "$cluster" --faults "${FAULTS:-3}" --base-port 0 ${UNORDERED:+--unordered-pipelines} "$@" &>"$OUT/quorate.log"
     await "the cluster" test -f "$cluster/dev.json"
 }
 

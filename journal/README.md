@@ -19,7 +19,7 @@ Each entry gives a problem, the options that were tried with their numbers, and 
 | The store is a log with an index in memory | [storage-engine](storage-engine.md), [store-for-ballots](store-for-ballots.md), [store-format](store-format.md), [compaction](compaction.md), [restart](restart.md), [cold-reads](cold-reads.md), [mending-blocks](mending-blocks.md), [wrong-directory](wrong-directory.md) |
 | Namespaces have quotas and shares | [quotas](quotas.md), [full-disks](full-disks.md), [sharing-a-replica](sharing-a-replica.md), [sharing-connections](sharing-connections.md) |
 | Replicas are judged by what they sign and do | [audits-on-tops](audits-on-tops.md), [judging-replicas](judging-replicas.md) |
-| The gateway keeps each key's commands in order, and guesses nothing | [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
+| The gateway keeps a connection's commands in order, and guesses nothing | [ordered-pipelines](ordered-pipelines.md), [gateway-pipeline](gateway-pipeline.md), [gateway-batches](gateway-batches.md), [gateway-commands](gateway-commands.md), [gateway-memory](gateway-memory.md), [gateway-timeouts](gateway-timeouts.md), [gateway-renewal](gateway-renewal.md), [given-up-writes](given-up-writes.md), [homes](homes.md) |
 | Scripts and collections run on the trusted side | [scripts](scripts.md), [script-time](script-time.md), [collections](collections.md), [long-lists](long-lists.md), [import-from-redis](import-from-redis.md), [bulk-commands-that-exit-with-0](bulk-commands-that-exit-with-0.md) |
 | A backup is a signed snapshot, and bulk jobs resume | [backups-as-snapshots](backups-as-snapshots.md), [signed-backups](signed-backups.md), [incremental-backups](incremental-backups.md), [resumed-jobs](resumed-jobs.md), [bulk-speed](bulk-speed.md) |
 | A stream of changes reads the keys that f+1 members list | [change-stream](change-stream.md) |

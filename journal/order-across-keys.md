@@ -1,5 +1,7 @@
 # Why a connection's commands on different keys are not ordered
 
+[Since 0.5.0 they are](ordered-pipelines.md).
+
 Redis runs a connection's commands in order. A gateway does so only for each key, so after a pipeline of "set the data, then set the flag", another client can see the flag first. We asked whether it could keep Redis's order.
 
 Keys are separate registers, which may be in different groups. So a later write must either wait until the earlier one is saved, or commit together with it.

@@ -82,7 +82,7 @@ the upgrade. The rest of these have only their tests.
 | Forked processes share no key or random number, and the library changes no limit of its process | Open the client after the fork | `client/host_process.rs`: `forked_processes_share_no_random_number_and_keep_their_limits` |
 | If the client's thread dies, a read ends as not applied and a write as unknown | | `quorate-client/src/pending.rs`: `when_the_thread_dies_only_a_write_has_an_unknown_outcome` |
 | An update [waits in a line](../docs/library.md#waiting-in-line) that moves. Liars alone can't extend its wait, and a timeout that the caller set holds | Ten minutes at most, and never through a gateway | `protocol/hostile/lines.rs`: `an_update_outlasts_its_timeout_while_the_line_moves`, `a_liars_notices_move_no_deadline`, `a_callers_latest_deadline_holds_in_a_line_that_moves` |
-| [The gateway](../docs/gateway.md) answers in order, applies a pipeline's commands on one key in order, and refuses what it can't honour | Different keys run concurrently | `quorate-gateway/src/tests/`: `a_pipeline_answers_as_one_command_at_a_time_does`, `an_unknown_outcome_fences_its_key_until_the_peer_has_been_told`, `nothing_inside_a_refused_transaction_runs` |
+| [The gateway](../docs/gateway.md) answers in order, applies a connection's commands in order, and refuses what it can't honour | With `--unordered-pipelines`, different keys run concurrently | `quorate-lab/tests/cluster/pipelines.rs`; `quorate-gateway/src/tests/waves.rs`; `quorate-gateway/src/tests/`: `a_pipeline_answers_as_one_command_at_a_time_does`, `an_unknown_outcome_fences_its_key_until_the_peer_has_been_told`, `nothing_inside_a_refused_transaction_runs` |
 | A gateway answers before stock Redis clients give up, and does not run a write that waited out its timeout while the gateway was paused | [Long pipelines, and delays that the gateway can't see](../docs/gateway.md#timeouts) | `quorate-gateway/src/tests/deadlines.rs`; `cli/commands/gateway.rs`: `a_write_that_waited_out_a_frozen_gateway_does_not_replace_a_newer_one`; `tests/redis-clients/pauses.py` |
 | A gateway never writes and then drops the reply for lack of memory, and a connection that does not read leaves room for others | [Thousands of them can exhaust it for 2 s](../docs/gateway.md#limits) | `quorate-gateway/src/tests/limits.rs`: `a_reply_that_cannot_fit_is_refused_before_its_write`, `peers_that_never_read_leave_room_for_others_and_give_way` |
 | A gateway's read never uses a round that began before it, and a partial `DEL` is never `NOTAPPLIED` | | `quorate-gateway/src/tests/ordering.rs`: `a_read_never_joins_a_round_that_began_before_it`, `a_partial_delete_is_never_reported_as_not_applied` |

@@ -17,6 +17,7 @@ use crate::budget::{Charge, NO_MEMORY, Purpose, Reservation};
 use crate::clients::Current;
 use crate::guest::Guest;
 use crate::lanes::{NO_ROOM, OVERDUE};
+use crate::limits::ALLOWANCE;
 use crate::listing::Listing;
 use crate::mend::{self, Mend, Values};
 use crate::order::Judge;
@@ -84,24 +85,25 @@ impl Call {
         if let Self::Transact(transaction) = self { transaction.memory() } else { 0 }
     }
 
+    /// Merged commands can start again by themselves, and so take little of what is kept for the oldest.
+    pub(crate) fn fits(&self, mut room: Reservation) -> Fits {
+        let is_merged = matches!(self, Self::Transact(it) if it.is_merged);
+        Box::new(move |bytes| {
+            room.clear();
+            room.grow(bytes, !is_merged || bytes <= ALLOWANCE)
+        })
+    }
+
     /// Its reply must fit in `room`. A transaction makes sure of that before it writes. It ends soon
     /// after `deadline`, even if the client's thread is late.
-    pub(crate) async fn run(
-        self,
-        clients: Current,
-        deadline: Instant,
-        mut room: Reservation,
-    ) -> Found {
+    pub(crate) async fn run(self, clients: Current, deadline: Instant, room: Reservation) -> Found {
         let resources = &Resources::new(clients, &room);
         let client = || resources.client_until(deadline);
         let latest = latest(deadline);
-        let mut fits = move |bytes| {
-            room.clear();
-            room.grow(bytes, true)
-        };
+        let mut fits = self.fits(room);
         let reply = match self {
             Self::Transact(transaction) => {
-                return run_transaction(*transaction, resources, deadline, Box::new(fits)).await;
+                return run_transaction(*transaction, resources, deadline, fits).await;
             }
             Self::Watch(keys) => {
                 let charge = charge(resources, keys.iter().map(|it| it.0.len()), 0, latest).await?;
@@ -124,7 +126,7 @@ impl Call {
                 let results = join_all(mends.iter().map(read)).await;
                 Some(mend::reply(&mends, results)?).filter(|it| fits(it.size()))
             }
-            Self::List(listing) => Some(listing.run(resources, deadline, Box::new(fits)).await?),
+            Self::List(listing) => Some(listing.run(resources, deadline, fits).await?),
             Self::Resolve(id) => {
                 Some(Reply::Integer(by(latest, client().resolve(id)).await??.into()))
             }

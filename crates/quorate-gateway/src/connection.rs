@@ -28,7 +28,7 @@ use crate::metrics::Metrics;
 use crate::order::{Arrivals, Sender};
 use crate::output::Output;
 use crate::pipeline::Pipeline;
-use crate::resp::{MAX_REQUEST, Parsed, Parser, Reply};
+use crate::resp::{Excess, MAX_REQUEST, Parsed, Parser, Reply};
 use crate::scripts::Scripts;
 use crate::session::{Plan, Session};
 use crate::stall::Stall;
@@ -50,6 +50,8 @@ pub(crate) struct Shared<S> {
     pub(crate) store: S,
     pub(crate) timeout: Duration,
     pub(crate) users: Arc<Users>,
+    /// Whether commands on different keys take effect in the order sent.
+    pub(crate) is_ordered: bool,
     pub(crate) budget: Arc<Budget>,
     pub(crate) in_flight: Arc<InFlight>,
     pub(crate) arrivals: Arc<Arrivals>,
@@ -88,7 +90,7 @@ pub(crate) async fn serve<S: Store>(
         account: Account::new(shared.budget.clone()),
         session: Session::new(id, source, shared.users.clone(), shared.scripts.clone()),
         is_stranger: true,
-        pipeline: Pipeline::new(lanes),
+        pipeline: Pipeline::new(lanes, shared.is_ordered),
         parser: Parser::new(),
         input: Input::new(),
         consumed: 0,
@@ -226,8 +228,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
         loop {
             self.pipeline.answer(&mut self.output, &self.shared.metrics, arrival);
             self.record_memory();
-            self.pipeline.start(&self.account, self.output.len() < ALLOWANCE);
+            let has_ended = self.pipeline.start(&self.account, self.output.len() < ALLOWANCE);
             if !self.pipeline.lanes.exchange(cx, &mut self.account)
+                && !has_ended
                 && !self.pipeline.poll_alarm(cx, Instant::now())
             {
                 break;
@@ -338,6 +341,9 @@ impl<T: AsyncRead + AsyncWrite + Unpin, S: Store> Connection<'_, T, S> {
             }
             Ok(Some(Parsed::Request(size))) => (self.session.interpret(self.parser.words()), size),
             Ok(Some(Parsed::Refused(excess))) => {
+                if matches!(excess, Excess::Request(room) if room < MAX_REQUEST) {
+                    self.pipeline.note_shed(arrival);
+                }
                 (refusal(self.session.refuse(Reply::error(excess))), 0)
             }
             Err(violation) => {

@@ -175,8 +175,11 @@ impl Deadlines {
 
     /// Whether each reply before a step begins its timeout anew.
     pub(crate) fn is_renewed(&self, id: StepId, step: &Step) -> bool {
-        let is_held_back = self.held_back.contains(&id) && !self.is_timed_whole();
-        is_held_back && !(step.may_write && self.may_be_given_up(step.arrived))
+        self.held_back.contains(&id) && self.may_renew(step.arrived, step.may_write)
+    }
+
+    fn may_renew(&self, arrived: Instant, may_write: bool) -> bool {
+        !(self.is_timed_whole() || may_write && self.may_be_given_up(arrived))
     }
 
     /// Whether a long pipeline's last reply is half a timeout old, and the next would renew its timeouts.
@@ -184,17 +187,26 @@ impl Deadlines {
         self.is_long() && self.stopping_since.is_none() && self.replied + self.timeout / 2 <= now
     }
 
-    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
-        let is_renewed = self.is_renewed(id, step);
+    /// When the timeout of a command begins, as things stand.
+    pub(crate) fn start(&self, arrived: Instant, may_write: bool, is_held_back: bool) -> Instant {
+        let is_renewed = is_held_back && self.may_renew(arrived, may_write);
         let replied = self.stopping_since.map_or(self.replied, |since| since.min(self.replied));
-        let start = if is_renewed { step.arrived.max(replied) } else { step.arrived };
-        start + self.timeout
+        if is_renewed { arrived.max(replied) } else { arrived }
+    }
+
+    pub(crate) fn of(&self, id: StepId, step: &Step) -> Instant {
+        self.start(step.arrived, step.may_write, self.held_back.contains(&id)) + self.timeout
     }
 
     /// When a step must have ended, if its peer stays.
     pub(crate) fn limit_of(&self, id: StepId, step: &Step) -> Instant {
-        let is_patient = step.is_patient && !self.waited_through_pause(step.arrived);
-        self.of(id, step) + if is_patient { LONGEST_STALL } else { Duration::ZERO }
+        self.of(id, step) + self.grace(step.arrived, step.is_patient)
+    }
+
+    /// How long a command may go on past its timeout.
+    pub(crate) fn grace(&self, arrived: Instant, is_patient: bool) -> Duration {
+        let is_patient = is_patient && !self.waited_through_pause(arrived);
+        if is_patient { LONGEST_STALL } else { Duration::ZERO }
     }
 
     fn waited_through_pause(&self, arrived: Instant) -> bool {

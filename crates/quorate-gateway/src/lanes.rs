@@ -5,6 +5,7 @@
 
 mod barriers;
 mod carries;
+mod halts;
 mod mends;
 mod merges;
 mod quotas;
@@ -22,7 +23,9 @@ use quorate_client::Provenance;
 use tokio::time::Instant;
 
 use self::carries::Carried;
+pub(crate) use self::halts::HALTED;
 use self::mends::Rider;
+pub(crate) use self::merges::MOST_MERGED;
 use self::merges::Merges;
 use self::wide::Turn;
 use crate::action::{Action, Cell, Method, Value};
@@ -40,7 +43,7 @@ use crate::unsettled::Unsettled;
 use crate::window::Window;
 
 const FENCED: &str = "an earlier write to this key in the pipeline may yet take effect";
-const EXPIRED: &str = "the timeout passed before the gateway could start the command";
+pub(crate) const EXPIRED: &str = "the timeout passed before the gateway could start the command";
 pub(crate) const OVERDUE: &str = "the timeout passed before the replicas answered";
 pub(crate) const NO_ROOM: &str = "the gateway has no memory left for the reply";
 /// An operation's tag is its first step's id times this, plus the method that the window counts it as.
@@ -55,7 +58,7 @@ pub(crate) struct Lanes<S: Store> {
     turn: Turn,
     pub(crate) steps: Steps,
     pub(crate) deadlines: Deadlines,
-    window: Window,
+    pub(crate) window: Window,
     pub(crate) sender: Arc<Sender>,
     /// When the next writes were received, and whether they may wait out a stall.
     pub(crate) received: Received,
@@ -72,6 +75,8 @@ pub(crate) struct Lanes<S: Store> {
     /// The lanes with a write that may yet take effect, and the last step that failed for it. A later
     /// step could be overtaken by that write, so it is refused.
     fences: HashMap<u64, StepId>,
+    /// The keys of those writes. Only an ordered connection lists them.
+    doubted: Option<Vec<Bytes>>,
     /// The steps before this one belong to a command whose reply did not fit.
     no_room_before: StepId,
     /// Whether the gateway had no memory at all when steps were last started.
@@ -120,6 +125,7 @@ impl<S: Store> Lanes<S> {
             unsettled,
             idle,
             fences,
+            doubted: None,
             no_room_before,
             lacks_memory: false,
             joins,
@@ -304,10 +310,8 @@ impl<S: Store> Lanes<S> {
                 let Some(first) = self.join(id, hurried, room) else { continue };
                 id = first;
             } else if let Some(cause) = self.obstacle(id, hurried) {
-                if cause == EXPIRED {
-                    self.deadlines.timed_out(self.steps.ids().end);
-                }
-                let next = self.steps.end(id, Err(Failure::not_applied(cause)));
+                let refusal = self.refusal(cause);
+                let next = self.steps.end(id, Err(refusal));
                 self.resume(next);
                 continue;
             }
@@ -378,10 +382,8 @@ impl<S: Store> Lanes<S> {
         else {
             return Some(first);
         };
-        if cause == EXPIRED {
-            self.deadlines.timed_out(self.steps.ids().end);
-        }
-        self.end_call(first, Err(Failure::not_applied(cause)));
+        let refusal = self.refusal(cause);
+        self.end_call(first, Err(refusal));
         None
     }
 
@@ -389,7 +391,7 @@ impl<S: Store> Lanes<S> {
         let Some(mut outcome) = self.unload(first, outcome) else { return };
         if self.barriers.remove(&first) {
             // No step is in these lanes, since a barrier keeps off the keys of those behind it.
-            self.unsettled.take_strays().into_iter().for_each(|lane| self.doubt(lane, first));
+            self.unsettled.take_strays().iter().for_each(|key| self.doubt(key, first));
         }
         self.merges.note(&outcome);
         let Join { may_write, end, .. } = self.joins.remove(&first).expect("it has a call");
@@ -416,7 +418,7 @@ impl<S: Store> Lanes<S> {
 
     /// Fences a lane after a write of unknown outcome, which served its steps from `first` to `last`.
     fn fence(&mut self, first: StepId, last: StepId) {
-        self.doubt(self.steps[first].lane, last);
+        self.doubt(&self.steps[first].key.clone(), last);
         let mut next = self.steps[last].next;
         while let Some(id) = next {
             self.steps[id].is_fenced = true;
@@ -424,8 +426,10 @@ impl<S: Store> Lanes<S> {
         }
     }
 
-    /// Fences the steps that a lane has yet to get, until `last` is answered, and leaves it unsettled.
-    fn doubt(&mut self, lane: u64, last: StepId) {
+    /// Fences the steps that a key's lane has yet to get, until `last` is answered, and leaves it unsettled.
+    fn doubt(&mut self, key: &[u8], last: StepId) {
+        let lane = self.steps.lane_of(key);
+        self.list_doubt(key);
         self.fences.insert(lane, last);
         self.unsettled.add(lane);
         self.fence_flush();
@@ -446,6 +450,8 @@ impl<S: Store> Lanes<S> {
         let step = &self.steps[id];
         if step.is_fenced {
             Some(FENCED)
+        } else if step.may_write && self.has_halted() {
+            Some(HALTED)
         } else if id < self.no_room_before {
             Some(NO_ROOM)
         } else if self.lacks_memory {
@@ -453,6 +459,15 @@ impl<S: Store> Lanes<S> {
         } else {
             (self.limit(id) <= hurried).then_some(EXPIRED)
         }
+    }
+
+    /// Notes that a step has met an obstacle, and gives its failure.
+    fn refusal(&mut self, cause: &'static str) -> Failure {
+        let is_timeout = cause == EXPIRED;
+        if is_timeout {
+            self.deadlines.timed_out(self.steps.ids().end);
+        }
+        Failure { is_timeout, is_overload: !is_timeout, ..Failure::not_applied(cause) }
     }
 
     /// Starts the cheapest operation that serves a lane's first step, with all the steps that can ride
@@ -635,6 +650,7 @@ impl<S: Store> Lanes<S> {
         }
         let is_overdue = run.due <= now + self.deadlines.margin();
         if is_overdue {
+            failure.is_timeout = true;
             self.deadlines.timed_out(self.steps.ids().end);
         }
         if self.steps[first].action == Action::Join {

@@ -1,8 +1,9 @@
 //! The Redis protocol on top of the client.
 //!
 //! A `connection` parses requests (`resp`), and its `session` turns each into a reply or into an
-//! `action` on some keys. Its `pipeline` keeps the replies in order, and its `lanes` keep each key's
-//! actions in order and run them on the `store`. That is a queue of each of the gateway's
+//! `action` on some keys. Its `pipeline` keeps the replies in order, and its `waves` the commands' effects.
+//! Its `lanes` keep each key's actions in order and run them on the `store`.
+//! That is a queue of each of the gateway's
 //! `clients`, unless `forward` hands them to another gateway, where a write is a `guest`.
 //!
 //! A `call`, such as a `transaction`, spans several lanes, and starts once it is first in all of them.
@@ -66,6 +67,7 @@ mod threads;
 mod transaction;
 mod unsettled;
 mod users;
+mod waves;
 mod window;
 
 pub use args::{Args, Listen};

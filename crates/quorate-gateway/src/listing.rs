@@ -24,7 +24,7 @@ use crate::order::{Cutoffs, Judge, Reach, Received, SUPERSEDED};
 use crate::resources::Resources;
 use crate::resp::{Reply, integer};
 use crate::steps::Outcome;
-use crate::store::Failure;
+use crate::store::{Failure, PARTLY_FLUSHED};
 use crate::unsettled::Unsettled;
 use crate::users::Rights;
 
@@ -314,8 +314,6 @@ async fn flush(
     match result {
         Ok(()) => Ok(Reply::OK),
         Err(failure) if !has_begun => Err(failure),
-        Err(Failure { cause, .. }) => Ok(Reply::Error(format!(
-            "UNKNOWN only some keys may have been deleted, so send it again: {cause}"
-        ))),
+        Err(Failure { cause, .. }) => Err(Failure::unknown(&format!("{PARTLY_FLUSHED}: {cause}"))),
     }
 }

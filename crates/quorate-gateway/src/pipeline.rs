@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::action::Action;
+use crate::alarm::Alarm;
 use crate::budget::Account;
 use crate::call::Call;
 use crate::command::{COMMANDS, Gather, Work};
@@ -20,6 +21,7 @@ use crate::resp::{Protocol, Reply};
 use crate::session::Plan;
 use crate::steps::{Outcome, Step, StepId};
 use crate::store::{Failure, Store};
+use crate::waves::{Request, Start, Task, Terms, Waves};
 
 /// Roughly what the queues spend on a command, and on its first step.
 const OVERHEAD: usize = 256;
@@ -31,7 +33,13 @@ const TOO_LONG: &str = "the pipeline is too long to be sent before its replies a
 
 pub(crate) struct Pipeline<S: Store> {
     pub(crate) lanes: Lanes<S>,
+    /// Absent if commands on different keys may take effect in any order. Each then goes to the lanes at once.
+    waves: Option<Waves>,
+    /// Rings when the waves have waited long enough.
+    alarm: Alarm,
     slots: VecDeque<Slot>,
+    /// What the lanes have been given, in order.
+    started: VecDeque<Shape>,
     /// The memory of the commands in `slots`.
     request_bytes: usize,
     /// While it refuses commands: how many refusals follow `slots`. A count takes no memory.
@@ -42,8 +50,8 @@ pub(crate) struct Pipeline<S: Store> {
 
 struct Slot {
     command: Option<usize>,
-    /// The reply, or how to make it.
-    reply: Result<Shape, Reply>,
+    /// Absent if it must come from the cluster.
+    reply: Option<Reply>,
     /// For an `EXEC`, how many commands were queued.
     queued: Option<usize>,
     /// Whether its caller could mistake the error of an unknown outcome.
@@ -59,11 +67,27 @@ struct Shape {
     gather: Gather,
     own: usize,
     all: usize,
+    /// Whether the steps serve no command, and end the writes of unknown outcome.
+    is_remedy: bool,
 }
 
 impl<S: Store> Pipeline<S> {
-    pub(crate) fn new(lanes: Lanes<S>) -> Self {
-        Self { lanes, slots: VecDeque::new(), request_bytes: 0, refusals: None, is_cut: false }
+    pub(crate) fn new(mut lanes: Lanes<S>, is_ordered: bool) -> Self {
+        let waves = is_ordered.then(|| Waves::new(lanes.sender.clone()));
+        if is_ordered {
+            lanes.keep_order();
+        }
+        let (alarm, slots, started) = Default::default();
+        Self {
+            lanes,
+            waves,
+            alarm,
+            slots,
+            started,
+            request_bytes: 0,
+            refusals: None,
+            is_cut: false,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -73,8 +97,9 @@ impl<S: Store> Pipeline<S> {
     /// Whether it should take no command, if it and `unsent` bytes of replies may hold `limit`.
     /// Requests take half of that at most, which leaves room for their replies.
     pub(crate) fn is_full(&self, limit: usize, unsent: usize) -> bool {
+        let waiting = self.waves.as_ref().map_or(0, Waves::keys);
         !self.is_refusing()
-            && (self.slots.len().max(self.lanes.steps.len()) >= MAX_DEPTH
+            && (self.slots.len().max(self.lanes.steps.len()).max(waiting) >= MAX_DEPTH
                 || self.lanes.has_barrier()
                 || self.request_bytes >= limit / 2
                 || self.bytes() + unsent >= limit)
@@ -100,8 +125,9 @@ impl<S: Store> Pipeline<S> {
         self.refusals = None;
     }
 
+    /// Whether the connection must take no more commands, and close.
     pub(crate) fn is_cut(&self) -> bool {
-        self.is_cut
+        self.is_cut || self.waves.as_ref().is_some_and(Waves::is_stuck)
     }
 
     pub(crate) fn is_refusing(&self) -> bool {
@@ -134,6 +160,7 @@ impl<S: Store> Pipeline<S> {
         };
         if more > room {
             (work, more) = (Err(Failure::not_applied(NO_ROOM).into_reply()), 0);
+            self.note_shed(arrival);
         }
         let (queued, must_resolve) = match &work {
             Ok(Work::Call(Call::Transact(it))) => (it.queued(), it.must_resolve),
@@ -141,10 +168,38 @@ impl<S: Store> Pipeline<S> {
         };
         // Every library shows that an `EXEC` has failed.
         self.lanes.is_patient &= queued.is_none();
-        let reply = work.map(|work| match work {
+        let reply = work.map(|work| self.admit(work, arrival)).err();
+        let bytes = size + more + OVERHEAD;
+        self.request_bytes += bytes;
+        let began = arrival.read;
+        self.slots.push_back(Slot { command, reply, queued, must_resolve, protocol, bytes, began });
+    }
+
+    fn admit(&mut self, work: Work, arrival: Arrival) {
+        let (is_read, is_blind) = match &work {
+            Work::Each { action, .. } => (action.is_read(), action.is_blind()),
+            Work::Call(call) => (!call.may_write(), false),
+        };
+        let Lanes { deadlines, received, is_patient, .. } = &mut self.lanes;
+        let arrived = deadlines.arrived(arrival, is_read, is_blind);
+        let terms = Terms { arrived, received: *received, is_patient: *is_patient };
+        match &mut self.waves {
+            Some(waves) => waves.push(work.into(), terms),
+            None => self.hand_to_lanes(work, terms),
+        }
+    }
+
+    /// Notes that a command has been refused for lack of memory. It may have been a write.
+    pub(crate) fn note_shed(&mut self, arrival: Arrival) {
+        let terms =
+            Terms { arrived: arrival.read, received: self.lanes.received, is_patient: false };
+        self.waves.iter_mut().for_each(|waves| waves.push(Task::Shed, terms));
+    }
+
+    fn hand_to_lanes(&mut self, work: Work, Terms { arrived, received, is_patient }: Terms) {
+        (self.lanes.received, self.lanes.is_patient) = (received, is_patient);
+        let (gather, own, all) = match work {
             Work::Each { keys, action, gather } => {
-                let arrived =
-                    self.lanes.deadlines.arrived(arrival, action.is_read(), action.is_blind());
                 keys.iter().for_each(|key| self.lanes.push(key, action.clone(), arrived));
                 let mend = match action {
                     Action::Apply(action) if keys.len() > 1 => {
@@ -153,28 +208,76 @@ impl<S: Store> Pipeline<S> {
                     }
                     _ => 0,
                 };
-                Shape { gather, own: keys.len(), all: keys.len() + mend }
+                (gather, keys.len(), keys.len() + mend)
             }
-            Work::Call(call) => {
-                let arrived = self.lanes.deadlines.arrived(arrival, !call.may_write(), false);
-                Shape { gather: Gather::Only, own: 1, all: self.lanes.push_call(call, arrived) }
-            }
-        });
-        let bytes = size + more + OVERHEAD;
-        self.request_bytes += bytes;
-        let began = arrival.read;
-        self.slots.push_back(Slot { command, reply, queued, must_resolve, protocol, bytes, began });
+            Work::Call(call) => (Gather::Only, 1, self.lanes.push_call(call, arrived)),
+        };
+        self.started.push_back(Shape { gather, own, all, is_remedy: false });
     }
 
     /// Starts what can start. The oldest command gets more room than the others only if the peer
-    /// `is_reading`.
-    pub(crate) fn start(&mut self, account: &Account, is_reading: bool) {
-        let oldest = self.slots.front().and_then(|slot| slot.reply.as_ref().ok());
-        let steps = oldest.filter(|_| is_reading).map_or(0, |shape| shape.all);
+    /// `is_reading`. Returns whether a wave has ended at once, so that the next may start.
+    pub(crate) fn start(&mut self, account: &Account, is_reading: bool) -> bool {
+        self.start_wave(account);
+        let oldest = self.started.front().map(|shape| shape.all);
+        let steps = oldest.filter(|_| is_reading).unwrap_or(0);
         self.lanes.start(account, self.lanes.steps.ids().start + steps as StepId);
+        self.waves.as_ref().is_some_and(|waves| {
+            waves.has_outcome() || oldest.is_some_and(|steps| self.lanes.steps.have_ended(steps))
+        })
     }
 
-    /// Whether the lanes' alarm has rung. That is also when the memory of a deep pipeline is given back.
+    fn start_wave(&mut self, account: &Account) {
+        while let Some(waves) = &mut self.waves {
+            let Lanes { deadlines, window, .. } = &mut self.lanes;
+            let room = || window.room_for_wave(account.room(false), deadlines.is_long());
+            let next = waves.next(deadlines, room);
+            window.is_cramped = waves.is_cramped();
+            match next {
+                Some(Start::Alone(mut request)) => {
+                    // It keeps its places in the gateway's line until the lanes have taken theirs.
+                    let Request { task, terms, .. } = &mut request;
+                    match std::mem::replace(task, Task::Shed) {
+                        Task::Each { keys, action, gather } => {
+                            self.hand_to_lanes(Work::Each { keys: &keys, action, gather }, *terms)
+                        }
+                        Task::Call(call) => self.hand_to_lanes(Work::Call(call), *terms),
+                        Task::Shed => unreachable!("it is never started"),
+                    }
+                }
+                Some(Start::Together(transaction, terms, size)) => {
+                    window.wave_started(size);
+                    self.hand_to_lanes(Work::Call(Call::Transact(transaction)), terms);
+                }
+                Some(Start::Remedy(attempt, arrived)) => {
+                    let all = self.lanes.push_remedy(attempt, arrived);
+                    let (gather, is_remedy) = (Gather::Count, true);
+                    self.started.push_back(Shape { gather, own: all, all, is_remedy });
+                }
+                Some(Start::At(time)) => return self.alarm.ring_by(time),
+                None => return,
+            }
+        }
+    }
+
+    /// The outcome of the oldest command that needs the cluster.
+    fn take_outcome(&mut self, now: Instant) -> Option<Outcome> {
+        loop {
+            if let Some(outcome) = self.waves.as_mut().and_then(Waves::take_outcome) {
+                return Some(outcome);
+            }
+            let shape = self.started.pop_front_if(|it| self.lanes.steps.have_ended(it.all))?;
+            let outcome = self.gather(shape);
+            let Some(waves) = &mut self.waves else { return Some(outcome) };
+            if shape.is_remedy && outcome.is_ok() {
+                self.lanes.forget_doubts();
+            }
+            self.lanes.window.wave_ended(&outcome);
+            waves.ended(outcome, &self.lanes.deadlines, now);
+        }
+    }
+
+    /// Whether an alarm has rung. The lanes' one is also when the memory of a deep pipeline is given back.
     pub(crate) fn poll_alarm(&mut self, cx: &mut Context, now: Instant) -> bool {
         if self.slots.capacity().max(self.lanes.steps.capacity()) > KEPT_DEPTH {
             self.lanes.ring_soon(now);
@@ -183,31 +286,32 @@ impl<S: Store> Pipeline<S> {
         if has_rung {
             self.shrink();
         }
-        has_rung
+        self.alarm.has_rung(cx) || has_rung
     }
 
     /// Roughly the memory that [`Self::shrink`] would give back.
     pub(crate) fn spare_bytes(&self) -> usize {
         let kept = KEPT_DEPTH.max(2 * self.lanes.steps.len());
         self.lanes.steps.capacity().saturating_sub(kept) * STEP_BYTES
+            + self.waves.as_ref().map_or(0, |waves| waves.spare_bytes(KEPT_DEPTH))
     }
 
     pub(crate) fn shrink(&mut self) {
-        self.slots.shrink_to(KEPT_DEPTH.max(2 * self.slots.len()));
+        let kept = KEPT_DEPTH.max(2 * self.slots.len());
+        self.slots.shrink_to(kept);
+        self.started.shrink_to(kept);
+        self.waves.iter_mut().for_each(|waves| waves.shrink_to(kept));
         self.lanes.shrink_to(KEPT_DEPTH.max(2 * self.lanes.steps.len()));
     }
 
     /// Encodes the replies whose turn has come.
     pub(crate) fn answer(&mut self, output: &mut Output, metrics: &Metrics, now: Arrival) {
         let before = output.len();
-        while let Some(slot) = self.slots.pop_front_if(|slot| {
-            slot.reply.as_ref().map_or(true, |shape| self.lanes.steps.have_ended(shape.all))
-        }) {
+        while let Some(slot) = self.slots.front_mut()
+            && let Some(outcome) = slot.reply.take().map(Ok).or_else(|| self.take_outcome(now.read))
+        {
+            let slot = self.slots.pop_front().expect("it is the first");
             self.request_bytes -= slot.bytes;
-            let outcome = match slot.reply {
-                Ok(shape) => self.gather(shape),
-                Err(reply) => Ok(reply),
-            };
             metrics.record(slot.command, &outcome, now.read - slot.began);
             // The connection ends with no reply, as it would in a crash.
             let is_unresolved =
@@ -263,10 +367,11 @@ impl<S: Store> Pipeline<S> {
         }
         if is_sent && !mid_request {
             self.lanes.lift_fences();
+            self.waves.iter_mut().for_each(Waves::caught_up);
         }
     }
 
-    fn gather(&mut self, Shape { gather, own, all: steps }: Shape) -> Outcome {
+    fn gather(&mut self, Shape { gather, own, all: steps, .. }: Shape) -> Outcome {
         if let (Gather::Only, 1) = (gather, steps) {
             return self.lanes.steps.pop();
         }

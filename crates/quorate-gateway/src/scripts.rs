@@ -190,6 +190,11 @@ impl Eval {
         self.habits.strays.get() || !self.habits.has_run.get()
     }
 
+    /// Whether its last run was too slow for a thread that others need.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.habits.is_slow.get()
+    }
+
     /// Whether its sender takes any error for "not applied", and then writes the key by other means.
     pub(crate) fn has_fallback(&self) -> bool {
         let source = self.invocation.script.source();

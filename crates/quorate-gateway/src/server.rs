@@ -114,6 +114,7 @@ async fn serve(
         store: Origin::start(homes.clone(), &args.peers, &mut registry),
         timeout: limit,
         users: security.users,
+        is_ordered: !args.unordered_pipelines,
         in_flight: Arc::default(),
         arrivals: arrivals.context("can't watch for closes")?,
         scripts: Arc::default(),

@@ -102,6 +102,8 @@ pub(crate) struct Steps {
     /// misses the cache less than removing each.
     tails: HashMap<u64, StepId>,
     reply_bytes: usize,
+    /// Whether a write has failed through no fault of its own, since it last had no steps.
+    has_lost_write: bool,
 }
 
 impl Steps {
@@ -122,6 +124,10 @@ impl Steps {
         self.reply_bytes
     }
 
+    pub(crate) fn has_lost_write(&self) -> bool {
+        self.has_lost_write
+    }
+
     pub(crate) fn lane_of(&self, key: &[u8]) -> u64 {
         self.hasher().hash_one(key)
     }
@@ -134,6 +140,7 @@ impl Steps {
     /// Adds a step. Returns whether it is the first of its lane.
     pub(crate) fn push(&mut self, step: Step) -> bool {
         let (id, lane) = (self.ids().end, step.lane);
+        self.has_lost_write &= !self.all.is_empty();
         self.all.push_back(step);
         if self.tails.len() > 2 * self.all.len() + 16 {
             self.sweep();
@@ -166,6 +173,9 @@ impl Steps {
     /// Ends the first step of a lane, and returns the next.
     pub(crate) fn end(&mut self, id: StepId, outcome: Outcome) -> Option<StepId> {
         self.reply_bytes += size(&outcome);
+        if let Err(failure) = &outcome {
+            self.has_lost_write |= failure.is_transient() && self[id].may_write;
+        }
         let step = &mut self[id];
         (step.state, step.ticket) = (State::Ended(outcome), None);
         step.next

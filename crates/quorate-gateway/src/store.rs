@@ -24,6 +24,7 @@ use crate::transaction::Transaction;
 use crate::users::NOPERM;
 
 const RESOLVE: &str = "; to learn the outcome, send QUORATE.RESOLVE";
+pub(crate) const PARTLY_FLUSHED: &str = "only some keys may have been deleted, so send it again";
 
 pub(crate) type Found = Result<Done, Failure>;
 
@@ -79,6 +80,8 @@ pub(crate) struct Failure {
     pub(crate) is_timeout: bool,
     /// Whether the namespace is full.
     pub(crate) lacks_room: bool,
+    /// The transaction whose outcome is unknown, if it can be resolved.
+    pub(crate) attempt: Option<TransactionId>,
     pub(crate) cause: Arc<str>,
 }
 
@@ -91,6 +94,7 @@ impl Failure {
             is_overload,
             is_timeout,
             lacks_room,
+            attempt: None,
             cause: cause.into(),
         }
     }
@@ -101,14 +105,21 @@ impl Failure {
 
     /// An unknown outcome that resolving this attempt will tell.
     pub(crate) fn undecided(cause: &str, attempt: TransactionId) -> Self {
-        Self::unknown(&format!("{cause}{RESOLVE} {attempt}"))
+        Self { attempt: Some(attempt), ..Self::unknown(&format!("{cause}{RESOLVE} {attempt}")) }
+    }
+
+    /// Whether it is due to the state of the cluster or the gateway, and so is not the command's own fault.
+    pub(crate) fn is_transient(&self) -> bool {
+        self.is_outage || self.is_overload || self.is_timeout
     }
 
     /// Redis has neither code, so no stock client retries on them, as some do on TRYAGAIN, LOADING
     /// and CLUSTERDOWN.
     pub(crate) fn into_reply(self) -> Reply {
         Reply::Error(match (self.outcome_unknown, self.cause) {
-            (true, cause) if cause.contains(RESOLVE) => format!("UNKNOWN {cause}"),
+            (true, cause) if cause.contains(RESOLVE) || cause.starts_with(PARTLY_FLUSHED) => {
+                format!("UNKNOWN {cause}")
+            }
             (true, cause) => {
                 format!("UNKNOWN {cause}; to learn the outcome, send SETTLE with the key")
             }
@@ -136,6 +147,7 @@ impl From<Error> for Failure {
             is_overload,
             is_timeout,
             lacks_room: error.kind() == ErrorKind::NoRoom,
+            attempt: error.transaction(),
             cause,
         }
     }

@@ -83,8 +83,8 @@ struct Key<W = Watched> {
     may_write: bool,
     /// Whether it is declared as written. A script's key is only if the script is likely to write.
     is_locked: bool,
-    /// Whether writing it ends the earlier writes that were given up.
-    may_replace: bool,
+    /// Which earlier writes a command other than a script ends by writing it.
+    reach: Option<Reach>,
     /// Whether it is settled first, to end an earlier write of unknown outcome.
     must_settle: bool,
     watched: Option<W>,
@@ -122,9 +122,8 @@ impl Transaction {
 
     /// Adds the commands of `other`, if those can share its outcome and there is room. Returns whether it did.
     pub(crate) fn absorb(&mut self, other: &Self) -> bool {
-        let fits = self.keys.len() + other.keys.len() <= MAX_TRANSACTION_KEYS
-            && self.bytes + other.bytes <= MAX_MERGED_BYTES;
-        if !fits || other.has_watch() || other.must_resolve != self.must_resolve {
+        let can_share = !other.has_watch() && (self.must_resolve || !other.must_resolve);
+        if !can_share || !self.has_room(other.keys.len(), other.bytes) {
             return false;
         }
         for command in other.commands.iter().cloned() {
@@ -139,6 +138,36 @@ impl Transaction {
         }
         self.has_exec |= other.queued().is_some();
         true
+    }
+
+    /// The same for one command, which keeps the `reach` that it has outside a transaction.
+    pub(crate) fn absorb_command(
+        &mut self,
+        keys: &[Bytes],
+        effect: Effect,
+        reach: Option<Reach>,
+    ) -> bool {
+        let names: usize = keys.iter().map(|key| OVERHEAD + key.len()).sum();
+        if !self.has_room(keys.len(), names + OVERHEAD + effect.size()) {
+            return false;
+        }
+        self.add(keys, effect);
+        keys.iter().for_each(|key| self.extend_reach(key, reach));
+        true
+    }
+
+    fn has_room(&self, keys: usize, bytes: usize) -> bool {
+        self.keys.len() + keys <= MAX_TRANSACTION_KEYS && self.bytes + bytes <= MAX_MERGED_BYTES
+    }
+
+    /// Has it lock the keys that it only reads, so that they hold still, and it can go to their home.
+    pub(crate) fn lock_reads(&mut self) {
+        self.keys.iter_mut().for_each(|key| key.is_locked = true);
+    }
+
+    /// Whether it may have to take turns with the writes of a key.
+    pub(crate) fn may_lock(&self) -> bool {
+        self.may_write() || self.keys.iter().any(|key| key.is_locked)
     }
 
     /// Takes its own reply from those of a transaction that has absorbed it.
@@ -157,7 +186,7 @@ impl Transaction {
         if self.is_bare && self.scripts().next().is_none() { MAX_HELD_BY_ONE } else { MAX_HELD }
     }
 
-    fn has_watch(&self) -> bool {
+    pub(crate) fn has_watch(&self) -> bool {
         self.keys.iter().any(|key| key.watched.is_some())
     }
 
@@ -271,20 +300,25 @@ impl Transaction {
 
     fn note_replaced(&mut self, keys: &[Bytes], effect: &Effect) {
         for (position, key) in keys.iter().enumerate() {
-            self.keys[self.places[key]].may_replace |= effect.replaces(position);
+            self.extend_reach(key, effect.replaces(position).then_some(Reach::GivenUp));
         }
     }
 
-    /// Whether a command other than a script may replace the key at this place.
-    pub(crate) fn may_replace(&self, place: usize) -> bool {
-        self.keys.get(place).is_some_and(|key| key.may_replace)
+    fn extend_reach(&mut self, key: &Bytes, reach: Option<Reach>) {
+        let own = &mut self.keys[self.places[key]].reach;
+        *own = reach.max(*own);
+    }
+
+    /// Which earlier writes it ends by writing the key at this place. A script or a deadline decides whether it `is_replaced`.
+    pub(crate) fn reach(&self, place: usize, is_replaced: bool) -> Option<Reach> {
+        self.keys.get(place).and_then(|key| key.reach).max(is_replaced.then_some(Reach::GivenUp))
     }
 
     /// Whether it may write a key, and which earlier writes that ends.
     pub(crate) fn part(&self, key: &Bytes) -> (bool, Option<Reach>) {
         // A script that declares no key still has a step.
         let key = self.places.get(key).map(|&place| &self.keys[place]);
-        key.map_or((false, None), |it| (it.may_write, it.may_replace.then_some(Reach::GivenUp)))
+        key.map_or((false, None), |it| (it.may_write, it.reach))
     }
 
     pub(crate) fn add_reply(&mut self, reply: Reply) {
@@ -353,10 +387,11 @@ impl Transaction {
                 reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
                 written[place] |= is_written;
             }
-            for ((key, cell), annotation) in self.keys.iter().zip(&cells).zip(annotations) {
-                if key.may_replace && cell.is_written || cell.was_deleted {
-                    self.raise(annotation, Reach::GivenUp);
-                }
+            for (place, cell) in
+                cells.iter().enumerate().filter(|(_, it)| it.is_written || it.was_deleted)
+            {
+                let reach = self.reach(place, cell.was_deleted);
+                reach.into_iter().for_each(|reach| self.raise(&mut annotations[place], reach));
             }
             values = cells.drain(..).map(Cell::into_value).collect();
         }
@@ -434,7 +469,7 @@ impl Transaction {
                 name: name.clone(),
                 may_write,
                 is_locked: may_write,
-                may_replace: false,
+                reach: None,
                 must_settle: false,
                 watched: None,
             });

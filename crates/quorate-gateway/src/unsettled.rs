@@ -29,7 +29,7 @@ struct State {
     is_inverted: bool,
     spare_blocks: Vec<SemaphorePermit<'static>>,
     /// The undeclared keys that a barrier of unknown outcome may have written, until it has ended.
-    strays: Vec<u64>,
+    strays: Vec<Vec<u8>>,
 }
 
 impl Unsettled {
@@ -77,10 +77,10 @@ impl Unsettled {
     }
 
     pub(crate) fn note_stray(&self, key: &[u8]) {
-        self.state().strays.push(self.hasher.hash_one(key));
+        self.state().strays.push(key.into());
     }
 
-    pub(crate) fn take_strays(&self) -> Vec<u64> {
+    pub(crate) fn take_strays(&self) -> Vec<Vec<u8>> {
         std::mem::take(&mut self.state().strays)
     }
 

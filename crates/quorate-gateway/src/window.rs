@@ -13,8 +13,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quorate_client::MAX_VALUE;
+use tokio::time::Instant;
 
 use crate::action::Method;
+use crate::resp::Reply;
+use crate::steps::Outcome;
 
 /// The least that an operation counts for, in bytes.
 const LEAST_BYTES: usize = 4 << 10;
@@ -47,6 +50,38 @@ const fn load(method: Method) -> usize {
 /// What a call costs that rides on another, and how many may do so however busy the cluster is.
 const RIDER_LOAD: usize = load(Method::Update);
 const ASSURED_RIDERS: usize = 7;
+
+/// What each command costs in a wave that only reads, and in any other.
+const WAVE_LOADS: (usize, usize) = (2 * load(Method::Get), RIDER_LOAD);
+
+/// How large a wave may be.
+pub(crate) struct Room {
+    /// In commands, if it only reads.
+    pub(crate) to_read: usize,
+    /// In commands, if it may write.
+    pub(crate) to_write: usize,
+    /// In the values that it is sure to return.
+    pub(crate) values: usize,
+}
+
+/// How large a wave is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Size {
+    pub(crate) commands: usize,
+    pub(crate) values: usize,
+    pub(crate) may_write: bool,
+}
+
+impl Size {
+    pub(crate) fn fits(self, room: &Room) -> bool {
+        let most = if self.may_write { room.to_write } else { room.to_read };
+        self.commands <= most && self.values <= room.values
+    }
+
+    fn load(self) -> usize {
+        self.commands * if self.may_write { WAVE_LOADS.1 } else { WAVE_LOADS.0 }
+    }
+}
 
 /// What all connections have in flight.
 pub(crate) struct InFlight {
@@ -92,6 +127,10 @@ pub(crate) struct Window {
     limits: (usize, usize),
     /// Whether it last refused an operation for lack of room in the pool of load.
     wants_load: bool,
+    /// The same, for a wave that left commands behind.
+    pub(crate) is_cramped: bool,
+    /// The wave that its one call serves, and when that began.
+    wave: Option<(Size, Instant)>,
     /// What it has yet to add to the shared limit on load.
     growth: isize,
     /// The largest recent value. It fades by an eighth with each operation that reads a key.
@@ -114,6 +153,8 @@ impl Window {
             parts,
             limits,
             wants_load,
+            is_cramped: false,
+            wave: None,
             growth,
             recent,
             assumed,
@@ -174,22 +215,65 @@ impl Window {
         }
     }
 
-    /// An operation that was given up has no `duration`. While the limit on load holds work back, it
-    /// doubles with each round of quick operations, and creeps up with slower ones. It halves with each
-    /// round that takes over three eighths of the timeout.
+    /// How large a wave may be, if nothing is in flight and its replies have `room` bytes. It aims at half of those,
+    /// since it fails whole if they don't fit.
+    pub(crate) fn room_for_wave(&mut self, room: usize, is_long: bool) -> Room {
+        self.synchronize();
+        let size = self.recent.max(self.assumed);
+        let values = (self.limits.0 / size.max(LEAST_BYTES)).min(room / 2 / size.max(1));
+        let width = if is_long { self.width } else { usize::MAX };
+        // A few commands cost about as much together as apart, but thousands of connections must go one by one.
+        let InFlight { load, load_limit, .. } = &*self.shared;
+        let is_swamped = load.total.load(Relaxed) > 2 * load_limit.load(Relaxed);
+        let least = if is_swamped { 1 } else { 1 + ASSURED_RIDERS };
+        let [to_read, to_write] =
+            [WAVE_LOADS.0, WAVE_LOADS.1].map(|load| (self.limits.1 / load).clamp(least, width));
+        Room { to_read, to_write, values }
+    }
+
+    pub(crate) fn wave_started(&mut self, size: Size) {
+        self.wave = Some((size, Instant::now()));
+    }
+
+    /// Notes how a call has ended, if it served a wave.
+    pub(crate) fn wave_ended(&mut self, outcome: &Outcome) {
+        let Some((size, began)) = self.wave.take() else { return };
+        match outcome {
+            Ok(Reply::Array(replies)) => {
+                self.adapt(size.commands, size.load(), Some(began.elapsed()));
+                self.fade(size.values);
+                self.saw(replies.iter().map(Reply::size).max().unwrap_or(0));
+            }
+            Err(failure) if failure.is_transient() => self.adapt(size.commands, size.load(), None),
+            _ => {}
+        }
+    }
+
+    /// An operation that was given up has no `duration`.
     pub(crate) fn ended(&mut self, method: Method, duration: Option<Duration>) {
         (self.running, self.load) = (self.running - 1, self.load - load(method));
-        let (load, eighth) = (load(method) as isize, self.timeout.as_micros() / 8);
+        self.adapt(1, load(method), duration);
+        self.fade((method != Method::Clock).into());
+    }
+
+    /// While the limit on load holds work back, it doubles with each round of quick operations, and creeps up with
+    /// slower ones. It halves with each round that takes over three eighths of the timeout.
+    fn adapt(&mut self, operations: usize, load: usize, duration: Option<Duration>) {
+        let (load, eighth) = (load as isize, self.timeout.as_micros() / 8);
         let took = duration.map_or(u128::MAX, |duration| duration.as_micros());
         let change = isize::from(took <= 2 * eighth) - isize::from(took > 3 * eighth);
+        let change = change * operations as isize;
         self.width = self.width.saturating_add_signed(change).clamp(WIDTHS.0, WIDTHS.1);
         self.growth += match took {
             took if took > 3 * eighth => -load / 2,
-            _ if !self.wants_load => 0,
+            _ if !self.wants_load && !self.is_cramped => 0,
             took if took > 2 * eighth => load / 8,
             _ => load,
         };
-        if method != Method::Clock {
+    }
+
+    fn fade(&mut self, reads: usize) {
+        for _ in 0..reads {
             [self.recent, self.assumed] = [self.recent, self.assumed].map(|size| size * 7 / 8);
         }
     }
@@ -198,7 +282,8 @@ impl Window {
     pub(crate) fn synchronize(&mut self) {
         let InFlight { bytes, load, load_limit } = &*self.shared;
         let size = self.recent.max(self.assumed).max(LEAST_BYTES);
-        let part = (self.running.saturating_sub(1) * size).min(CONNECTION_BYTES);
+        let wave = self.wave.map_or(Size::default(), |(size, _)| size);
+        let part = ((self.running.saturating_sub(1) + wave.values) * size).min(CONNECTION_BYTES);
         let (others, sharers) = bytes.update(&mut self.parts.0, part);
         // What the others leave, or else an equal share. They then shrink as their operations end.
         let share = SHARED_BYTES.saturating_sub(others).max(SHARED_BYTES / sharers);
@@ -212,7 +297,8 @@ impl Window {
         }
         // A connection that does not pipeline leaves the shared counters alone.
         let pipelines = self.running > 1 || self.load > self::load(Method::Call) || self.wants_load;
-        let part = if pipelines { self.load } else { 0 };
+        let has_waves = self.wave.is_some() || self.is_cramped;
+        let part = if pipelines || has_waves { self.load + wave.load() } else { 0 };
         let ((others, sharers), limit) =
             (load.update(&mut self.parts.1, part), load_limit.load(Relaxed));
         // An equal share of what is free. Only the first half goes to those who want more than that.
@@ -223,7 +309,7 @@ impl Window {
 
 impl Drop for Window {
     fn drop(&mut self) {
-        (self.running, self.load) = (0, 0);
+        (self.running, self.load, self.wave) = (0, 0, None);
         self.synchronize();
     }
 }

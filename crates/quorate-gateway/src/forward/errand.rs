@@ -82,13 +82,29 @@ impl Errand {
             &self.operation,
         ) {
             (Some(trip), _) => Ok(self.follow(homes.clone(), trip, latest).boxed()),
-            (None, Operation::Call(Call::Transact(it), _))
-                if it.may_write() && !it.may_update() =>
-            {
+            (None, Operation::Call(Call::Transact(it), _)) if it.may_lock() && !it.may_update() => {
                 Ok(self.stay(homes.clone(), latest).boxed())
+            }
+            (None, Operation::Call(Call::Transact(it), _)) if it.is_merged && !it.may_lock() => {
+                Ok(self.read(homes.clone()).boxed())
             }
             _ => Err(self),
         }
+    }
+
+    /// Runs merged reads here, with no lock. If their keys keep changing, it locks them as a write would, and so at
+    /// their home. Locks that every gateway took for itself would hold up the home, and fail its writes.
+    async fn read(mut self, homes: Arc<Homes>) -> Result<Found, Self> {
+        let Operation::Call(Call::Transact(transaction), room) = &mut self.operation else {
+            return Err(self);
+        };
+        let (call, clients) = (Call::Transact(transaction.clone()), homes.settings.clients.clone());
+        let has_time = || Instant::now() + homes.settings.timeout / 8 < self.deadline;
+        match call.run(clients, self.deadline, room.another()).await {
+            Err(failure) if failure.is_timeout && has_time() => transaction.lock_reads(),
+            found => return Ok(found),
+        }
+        self.send(&homes)?.await
     }
 
     /// Runs a transaction here, and recalls it if it waits for a key that has turned out to have a home. The
@@ -133,7 +149,7 @@ impl Errand {
                 homes.route([&self.key].into_iter(), false)
             }
             Operation::Call(Call::Transact(it), _)
-                if it.bytes() <= MAX_FORWARDED && it.may_write() =>
+                if it.bytes() <= MAX_FORWARDED && it.may_lock() =>
             {
                 homes.route(it.keys(), !it.may_update())
             }
@@ -160,7 +176,13 @@ impl Errand {
         };
         borsh::object_length(&work).ok().filter(|bytes| *bytes <= MAX_FORWARDED)?;
         let caller = judge.caller()?.clone();
-        let job = Job::Write { hot: is_hot.then_some(key), caller: caller.describe(), work };
+        // Reads alone keep no key hot.
+        let is_read = matches!(&self.operation, Operation::Call(call, _) if !call.may_write());
+        let job = Job::Write {
+            hot: (is_hot && !is_read).then_some(key),
+            caller: caller.describe(),
+            work,
+        };
         let assent = Assent { caller: caller.clone(), latest, room, given: None };
         homes.sent.inc();
         Some(Trip { key, caller, sent: link.run(job, self.deadline, Some(assent)) })
@@ -214,7 +236,7 @@ impl Errand {
             let is_awaited = Instant::now() < caller.due || !caller.sender.leaving.is_cancelled();
             // An attempt that times out at the next home holds the key until it has been rolled back.
             if Instant::now() + timeout / 2 >= self.deadline || !is_awaited {
-                return Ok(Err(Failure::not_applied(HOME_LOST)));
+                return Ok(Err(Failure { is_timeout: true, ..Failure::not_applied(HOME_LOST) }));
             }
             match self.route(&homes).and_then(|route| self.set_out(&homes, route, latest)) {
                 Some(next) => trip = next,

@@ -18,7 +18,7 @@ use crate::steps::{Outcome, Run, State, StepId};
 use crate::store::{Done, Found, Store};
 use crate::transaction::Transaction;
 
-const MOST_MERGED: usize = 128;
+pub(crate) const MOST_MERGED: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Merges {
@@ -83,7 +83,9 @@ impl<S: Store> Lanes<S> {
             let is_next = count + idle(join.end) - idle(id) >= join.missing;
             let has_time = self.limit(id) >= self.limit(first)
                 && (id..join.end).all(|step| self.obstacle(step, hurried).is_none());
-            let runs_alone = self.barriers.contains(&id) || !join.carried.is_empty();
+            let runs_alone = self.barriers.contains(&id)
+                || !join.carried.is_empty()
+                || transaction.must_resolve != merged.must_resolve;
             let must_wait =
                 || id > first && (id..join.end).any(|it| self.blocker(&self.steps[it]).is_some());
             if !is_next || !has_time || runs_alone || must_wait() || !merged.absorb(transaction) {

@@ -14,11 +14,8 @@ use crate::store::Store;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 impl<S: Store> Lanes<S> {
-    /// Loads that share keys must not fail each other, so a long pipeline's `SET`s end only the writes
-    /// that were given up.
     pub(super) fn reach(&self, step: &Step) -> Option<Reach> {
-        let is_load = |reach| reach == Reach::Overdue && self.deadlines.is_long();
-        step.reach.map(|reach| if is_load(reach) { Reach::GivenUp } else { reach })
+        step.reach.map(|reach| reach.in_pipeline(self.deadlines.is_long()))
     }
 
     pub(super) fn blocker(&self, step: &Step) -> Option<Blocker> {

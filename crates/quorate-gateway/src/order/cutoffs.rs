@@ -25,6 +25,14 @@ pub(crate) enum Reach {
     All,
 }
 
+impl Reach {
+    /// Loads that share keys must not fail each other, so the `SET`s of a pipeline that `is_long` end only the
+    /// writes that were given up.
+    pub(crate) fn in_pipeline(self, is_long: bool) -> Self {
+        if self == Self::Overdue && is_long { Self::GivenUp } else { self }
+    }
+}
+
 /// A gateway's run, and one of its connections. Neither is 0, which stands for several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Source {

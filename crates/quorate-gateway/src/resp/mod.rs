@@ -5,4 +5,4 @@ mod request;
 
 pub(crate) use quorate_commands::{Protocol, Reply, integer, quote};
 pub use request::check_parser;
-pub(crate) use request::{MAX_REQUEST, Parsed, Parser};
+pub(crate) use request::{Excess, MAX_REQUEST, Parsed, Parser};

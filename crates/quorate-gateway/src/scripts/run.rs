@@ -17,7 +17,6 @@ use quorate_scripts::{Host, Limits, Stop};
 use super::Eval;
 use super::time::Aim;
 use crate::effort::Allows;
-use crate::order::Reach;
 use crate::resources::Resources;
 use crate::resp::Reply;
 use crate::session;
@@ -143,11 +142,9 @@ impl Scope {
                 let written = cells.into_iter().enumerate().filter_map(|(place, cell)| {
                     let mut mark = prelude.marks.remove(&place);
                     if cell.is_written {
-                        let is_replaced = cell.was_deleted
-                            || run.replaced.contains(&place)
-                            || self.transaction.may_replace(place);
+                        let is_replaced = cell.was_deleted || run.replaced.contains(&place);
                         mark.get_or_insert_default()
-                            .add(true, is_replaced.then_some(Reach::GivenUp));
+                            .add(true, self.transaction.reach(place, is_replaced));
                     }
                     let script_time = run.script_times.get(&place).copied();
                     mark.map(|mark| {

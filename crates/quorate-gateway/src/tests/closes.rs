@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, Peer, each};
+use super::{Fate, Gateway, Peer, apply, each};
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -21,7 +21,7 @@ impl Gateway {
 }
 
 /// The write runs, waits behind a transaction, and is not yet parsed.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_ends_the_writes_of_a_connection_whose_close_is_still_unread() {
     let behind_reads = each("GET", 5000) + "SET k old\n";
     for commands in ["SET k old EX 100\n", "MSET j 1 i 1\nMSET k old j 2\n", &behind_reads] {
@@ -37,7 +37,7 @@ async fn a_set_ends_the_writes_of_a_connection_whose_close_is_still_unread() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_finds_one_close_among_many_and_waits_for_no_open_connection() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100), Fate::Overtaken(1000)]);
@@ -55,7 +55,7 @@ async fn a_set_finds_one_close_among_many_and_waits_for_no_open_connection() {
 }
 
 /// Another key's `SET` learns of the close. The write is read only afterwards, soon or too late.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_remedy_ends_a_write_that_a_closed_connection_has_yet_to_read() {
     for (remedy, value) in [("SET k new", "$3|new|"), ("ERASE k", "$-1|")] {
         for (delay, reply) in [(MOMENT, "+OK"), (200 * MOMENT, "-NOTAPPLIED")] {
@@ -76,7 +76,7 @@ async fn a_remedy_ends_a_write_that_a_closed_connection_has_yet_to_read() {
 }
 
 /// The remedy is read long before it is parsed: with the commands that fill the pipeline, or after them.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write() {
     let remedies = [("SET k new", "$3|new|"), ("ERASE k", "$-1|")];
     for ((remedy, value), is_later) in remedies.into_iter().flat_map(|it| [(it, true), (it, false)])
@@ -100,7 +100,7 @@ async fn a_remedy_behind_a_full_pipeline_ends_a_closed_connections_unread_write(
 }
 
 /// Only the `ERASE` must wait for the transaction, and its close comes after the `SET`.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_set_passes_a_write_that_waits_and_is_about_to_half_close() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);

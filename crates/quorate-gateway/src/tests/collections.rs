@@ -5,10 +5,10 @@ use std::time::Duration;
 use quorate_client::MAX_VALUE;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, request};
+use super::{Fate, Gateway, apply, request};
 use crate::budget::Budget;
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_burst_of_commands_on_a_collection_is_one_update() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -18,7 +18,7 @@ async fn a_burst_of_commands_on_a_collection_is_one_update() {
     assert_eq!(peer.ask("SETTLE k|MGET k j|EXISTS k j").await, "*1|$1|c|*2|$-1|$-1|:1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pop_whose_reply_does_not_fit_takes_nothing() {
     let gateway = Gateway::with(|shared| shared.budget = Budget::new(0));
     let mut peer = gateway.connect();
@@ -29,7 +29,7 @@ async fn a_pop_whose_reply_does_not_fit_takes_nothing() {
     assert_eq!(peer.ask("LPUSH k a|LPOP k 10|LLEN k").await, format!(":11|{refusal}|:11|"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_transaction_in_which_a_collection_overflows_applies_nothing() {
     let gateway = Gateway::new();
     let (mut peer, half) = (gateway.connect(), "x".repeat(MAX_VALUE / 2));
@@ -41,7 +41,7 @@ async fn a_transaction_in_which_a_collection_overflows_applies_nothing() {
     assert_eq!(peer.ask("GET balance|HLEN cards").await, "$-1|:1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_member_that_was_given_up_is_not_added_after_its_removal() {
     for removal in ["SETTLE k|SREM k a", "DEL k"] {
         let gateway = Gateway::new();
@@ -56,7 +56,7 @@ async fn a_member_that_was_given_up_is_not_added_after_its_removal() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_family_that_is_left_out_is_named() {
     let mut peer = Gateway::new().connect();
     for (command, family) in [("blpop", "block"), ("XADD", "streams"), ("PUBLISH", "publishing")] {
@@ -65,7 +65,7 @@ async fn a_family_that_is_left_out_is_named() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_gateway_flushes_only_if_it_is_allowed_to() {
     let gateway = Gateway::new();
     for command in ["FLUSHDB", "FLUSHALL ASYNC"] {
@@ -74,7 +74,7 @@ async fn a_gateway_flushes_only_if_it_is_allowed_to() {
     assert!(gateway.started().is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_failed_scan_closes_an_unnamed_connection_with_no_reply() {
     let gateway = Gateway::new();
     for scan in ["HSCAN", "SSCAN", "ZSCAN"] {

@@ -1,4 +1,4 @@
-use super::Gateway;
+use super::{Gateway, apply};
 use crate::users::Users;
 
 /// Checks each exchange, in order, on one connection.
@@ -9,7 +9,7 @@ async fn check(gateway: &Gateway, exchanges: &[(&str, &str)]) {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn set_honours_its_options() {
     let exchanges = [
         ("SET k a XX|SET k a IFEQ ''|GET k", "$-1|$-1|$-1|"),
@@ -24,7 +24,7 @@ async fn set_honours_its_options() {
     check(&Gateway::new(), &exchanges).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn counters_check_their_range() {
     let not_integer = "-ERR value is not an integer or out of range|";
     let exchanges = [
@@ -38,7 +38,7 @@ async fn counters_check_their_range() {
     check(&Gateway::new(), &exchanges).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn repeated_keys_count_as_in_redis() {
     let long_key = format!("DEL a {}|EXISTS a", "k".repeat(1025));
     let exchanges = [
@@ -51,14 +51,14 @@ async fn repeated_keys_count_as_in_redis() {
     check(&Gateway::new(), &exchanges).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn each_reply_uses_the_protocol_of_its_own_turn() {
     let replies = Gateway::new().connect().ask("GET k|HELLO 3|GET k|HELLO 4|RESET|GET k").await;
     assert!(replies.starts_with("$-1|%7|$6|server|$7|quorate|"), "{replies}");
     assert!(replies.ends_with("|_|-NOPROTO unsupported protocol version|+RESET|$-1|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn handshakes_are_answered() {
     let exchanges = [
         ("HELLO 3 z|GET k", "-ERR Syntax error in HELLO option|$-1|"),
@@ -77,7 +77,7 @@ async fn handshakes_are_answered() {
     check(&Gateway::new(), &exchanges).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn questions_about_commands_and_settings_get_the_replies_of_redis() {
     let gateway = Gateway::new();
     let exchanges = [
@@ -103,11 +103,11 @@ async fn questions_about_commands_and_settings_get_the_replies_of_redis() {
     assert!(replies.ends_with("|$3|get|:2|~1|+readonly|:1|:1|:1|~0|~0|~0|~0|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn nothing_inside_a_refused_transaction_runs() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
-    let too_many = format!("DEL{}", super::each("", 8193).replace('\n', ""));
+    let too_many = format!("DEL{}", crate::tests::each("", 8193).replace('\n', ""));
     let too_long = format!("*2|$3|GET|$1048577|{}", "k".repeat(1_048_577));
     for refused in
         ["MULTI", "WATCH k", "SETTLE k", "ERASE k", "BLPOP k 0", "GET", &too_many, &too_long]
@@ -122,7 +122,7 @@ async fn nothing_inside_a_refused_transaction_runs() {
     assert_eq!(peer.ask("EXEC|INCR k").await, "-ERR EXEC without MULTI|:1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn nothing_runs_on_a_connection_that_was_refused_its_database_or_tracking() {
     let gateway = Gateway::new();
     for (refused, undo) in [
@@ -142,7 +142,7 @@ async fn nothing_runs_on_a_connection_that_was_refused_its_database_or_tracking(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_peer_that_asks_for_fewer_replies_is_told_and_closed() {
     let gateway = Gateway::new();
     for mode in ["SKIP", "off"] {
@@ -154,7 +154,7 @@ async fn a_peer_that_asks_for_fewer_replies_is_told_and_closed() {
     assert!(gateway.started().is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_password_guards_every_command() {
     let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let no_auth = "-NOAUTH Authentication required.|";
@@ -170,7 +170,7 @@ async fn the_password_guards_every_command() {
     assert!(gateway.connect().ask("HELLO 3 AUTH default secret|GET k").await.ends_with("|_|"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn http_closes_the_connection_before_its_body() {
     let gateway = Gateway::new();
     for start in ["POST / HTTP/1.1", "PUT / HTTP/1.1|Host: example"] {
@@ -181,13 +181,13 @@ async fn http_closes_the_connection_before_its_body() {
     assert!(gateway.started().is_empty());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn errors_escape_what_they_quote_and_quote_no_value() {
     let replies = Gateway::new().connect().ask(r#""a\r\n+OK\x1b\xff" secret"#).await;
     assert_eq!(replies, r"-UNSUPPORTED unknown command 'a\r\n+OK\x1b\xff'|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_protocol_error_follows_the_earlier_replies_and_closes() {
     let mut peer = Gateway::new().connect();
     let replies = peer.ask("INCR k|*1|$x|INCR k").await;
@@ -196,7 +196,7 @@ async fn a_protocol_error_follows_the_earlier_replies_and_closes() {
 }
 
 /// The store's two times are 1,000 and 1,001 seconds.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_deadline_counts_from_the_later_time_and_has_passed_only_by_the_earlier() {
     let gateway = Gateway::new();
     check(&gateway, &[("SET k 1 EX 10|INCR k|EXPIRETIME k|PTTL k", "+OK|:2|:1011|:10000|")]).await;

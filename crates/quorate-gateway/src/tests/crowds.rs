@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, Peer, each};
+use super::{Fate, Gateway, Peer, apply, each};
 
 const MOMENT: Duration = Duration::from_millis(5);
 
@@ -21,7 +21,7 @@ impl Gateway {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_crowd_that_half_closes_is_served_and_the_last_write_stays() {
     for (shapes, replies) in [
         (&["SET k #"][..], "+OK|"),
@@ -47,7 +47,7 @@ async fn a_crowd_that_half_closes_is_served_and_the_last_write_stays() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn erases_that_wait_long_for_transactions_refuse_none_of_each_other() {
     let gateway = &Gateway::new();
     gateway.script([Fate::After(900)]);
@@ -61,7 +61,7 @@ async fn erases_that_wait_long_for_transactions_refuse_none_of_each_other() {
     assert_eq!(join_all(crowd).await, [["+OK"; 2]; 16]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_erase_that_has_waited_does_not_take_effect_after_a_later_one() {
     let gateway = Gateway::new();
     // The second operation is slow, whichever erase it serves.
@@ -76,7 +76,7 @@ async fn an_erase_that_has_waited_does_not_take_effect_after_a_later_one() {
     assert_eq!(peers[2].ask("SET k new").await + &peers[2].ask("GET k").await, "+OK|$3|new|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_overwrite_is_saved_although_a_later_one_fails() {
     for fate in [Fate::NotApplied, Fate::Unknown] {
         let gateway = Gateway::new();
@@ -92,7 +92,7 @@ async fn an_overwrite_is_saved_although_a_later_one_fails() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_does_not_stand_in_for_an_erase_which_ends_more() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);
@@ -106,7 +106,7 @@ async fn a_set_does_not_stand_in_for_an_erase_which_ends_more() {
     assert_eq!(gateway.connect().ask("GET k").await, "$3|new|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_settle_waits_for_the_overwrites_that_wait() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(1000)]);
@@ -119,7 +119,7 @@ async fn a_settle_waits_for_the_overwrites_that_wait() {
     assert_eq!(replies, ["+OK|", "+OK|", "+OK|", "$1|3|"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_behind_a_slow_mget_ends_an_overdue_write() {
     let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));
@@ -132,7 +132,7 @@ async fn a_set_behind_a_slow_mget_ends_an_overdue_write() {
     assert_eq!(other.ask("GET k").await, "$1|2|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused() {
     for commands in ["SET k #|MSET k # j 2", "INCR k|SET k #", "MSET k # j 2|SET k #"] {
         let gateway = Gateway::new();
@@ -148,7 +148,7 @@ async fn a_crowd_that_half_closes_behind_transactions_is_slowed_and_not_refused(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn open_callers_that_pipeline_a_remedy_and_a_transaction_take_no_turns() {
     for commands in [
         "ERASE k\nMSET k 1 j 1\n",
@@ -171,7 +171,7 @@ async fn open_callers_that_pipeline_a_remedy_and_a_transaction_take_no_turns() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_carried_remedy_sees_and_ends_what_it_would_have_alone() {
     for (remedy, reply) in [
         ("ERASE k|DEL k j", "+OK|:0|"),
@@ -192,7 +192,7 @@ async fn a_carried_remedy_sees_and_ends_what_it_would_have_alone() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_carried_write_fails_with_its_transaction_only_if_the_outcome_is_unknown() {
     for (fates, replies, left) in [
         ([Fate::NotApplied, Fate::After(1), Fate::NotApplied], ["+OK", "-NOT", "+OK"], "$1|3|"),
@@ -211,7 +211,7 @@ async fn a_carried_write_fails_with_its_transaction_only_if_the_outcome_is_unkno
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_open_crowd_that_pipelines_erases_and_unnamed_execs_takes_no_turns() {
     let gateway = &Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(50));
@@ -225,7 +225,7 @@ async fn an_open_crowd_that_pipelines_erases_and_unnamed_execs_takes_no_turns() 
 }
 
 /// A caller that is not named is answered only once its `EXEC` is resolved.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_carried_command_is_answered_by_its_timeout_although_its_exec_is_not() {
     for (remedy, code) in [("ERASE", "-UNKNOWN"), ("SETTLE", "-NOTAPPLIED")] {
         for (fate, last, left) in
@@ -246,7 +246,7 @@ async fn a_carried_command_is_answered_by_its_timeout_although_its_exec_is_not()
 }
 
 /// A transaction carries only the commands just ahead of it.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 #[should_panic(expected = "a write of the crowd was refused")]
 async fn known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns() {
     let gateway = &Gateway::new();
@@ -261,7 +261,7 @@ async fn known_issue_an_open_crowd_whose_erases_are_not_carried_takes_turns() {
     assert!(!replies.concat().contains("NOTAPPLIED"), "a write of the crowd was refused");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 #[should_panic(expected = "a half-closed caller was refused")]
 async fn known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_closed() {
     let gateway = Gateway::new();
@@ -271,7 +271,7 @@ async fn known_issue_another_gateway_ends_a_slow_write_of_a_caller_that_half_clo
     assert!(slow.replies().await == "+OK|", "a half-closed caller was refused");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_transaction_keeps_its_place_while_it_reads_the_time() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);
@@ -289,7 +289,7 @@ async fn a_transaction_keeps_its_place_while_it_reads_the_time() {
     assert!(replies.starts_with("-NOTAPPLIED") && replies.ends_with("|$1|2|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_shared_connections_transactions_recover_from_one_slow_call() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -315,7 +315,13 @@ async fn failed_payments(duration: u64) -> usize {
     peer.first_lines(500).await[100..].iter().filter(|reply| *reply != "+OK").count()
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
+async fn a_shared_connection_is_served_while_transactions_take_nearly_half_of_the_timeout() {
+    assert_eq!(failed_payments(700).await, 0);
+}
+
+/// Ordered pipelines fail more, since a write that times out takes those behind it along.
+#[apply(unordered)]
 async fn a_shared_connection_is_served_while_transactions_take_over_half_of_the_timeout() {
     for (duration, most) in [(700, 0), (800, 200), (1100, 350)] {
         let failed = failed_payments(duration).await;
@@ -324,7 +330,7 @@ async fn a_shared_connection_is_served_while_transactions_take_over_half_of_the_
 }
 
 /// A payment waits for its connection's running transaction, and then needs as long itself.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 #[should_panic(expected = "payments have failed")]
 async fn known_issue_a_shared_connection_fails_payments_that_take_over_half_of_the_timeout() {
     assert!(failed_payments(800).await == 0, "payments have failed");

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use quorate_protocol::time::SECOND;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, each};
+use super::{Fate, Gateway, apply, each};
 use crate::limits::DEFAULT_TIMEOUT;
 use crate::order::{Arrivals, Caller, Cutoffs};
 
@@ -28,7 +28,7 @@ const REPLACEMENTS: [(&str, &str); 7] = [
     ("SETTLE k", "*2|$-1|$-1|"),
 ];
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_write_of_a_closed_connection_takes_effect_after_a_later_replacement() {
     for ahead in [None, Some(0), Some(-90), Some(1000), Some(HOUR)] {
         for (write, (replacement, left)) in
@@ -49,7 +49,7 @@ async fn no_write_of_a_closed_connection_takes_effect_after_a_later_replacement(
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_settle_ends_the_write_of_another_gateways_open_connection() {
     for (write, remedy) in WRITES.iter().flat_map(|it| [(it, "SETTLE k"), (it, "ERASE k")]) {
         let first = Gateway::new();
@@ -63,7 +63,7 @@ async fn a_settle_ends_the_write_of_another_gateways_open_connection() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_ends_a_write_that_another_gateway_has_slowed_for_a_timeout() {
     let first = Gateway::unmerged();
     first.state().usual_fate = Some(Fate::After(20));
@@ -75,7 +75,7 @@ async fn a_set_ends_a_write_that_another_gateway_has_slowed_for_a_timeout() {
     assert_eq!(peer.ask("GET k").await, "$1|2|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_in_a_long_pipeline_ends_a_closed_connections_write() {
     let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));
@@ -87,7 +87,7 @@ async fn a_set_in_a_long_pipeline_ends_a_closed_connections_write() {
     assert_eq!(peer.ask("GET k").await, "$3|new|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_clock_that_is_ahead_fails_no_prompt_write_of_another_gateway() {
     // The second is far enough ahead to be ignored by a slow write too.
     for (ahead, round) in [(1500, 50), (HOUR, 1000)] {
@@ -104,7 +104,7 @@ async fn a_clock_that_is_ahead_fails_no_prompt_write_of_another_gateway() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_crowd_that_half_closes_on_two_gateways_is_served() {
     let first = Gateway::new();
     let gateways = [first.sibling(80), first];
@@ -116,7 +116,7 @@ async fn a_crowd_that_half_closes_on_two_gateways_is_served() {
     assert_eq!(join_all(crowd.iter_mut().map(|peer| peer.replies())).await, ["+OK|"; 200]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_commands_behind_a_refused_overwrite_see_the_later_value() {
     let gateway = Gateway::new();
     gateway.script([Fate::Overtaken(100)]);
@@ -129,7 +129,7 @@ async fn the_commands_behind_a_refused_overwrite_see_the_later_value() {
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_comparison_that_fails_ends_no_write() {
     let gateway = Gateway::new();
     for failed in ["SET k 2 XX", "MULTI|SET k 2 XX|EXEC"] {
@@ -141,7 +141,7 @@ async fn a_comparison_that_fails_ends_no_write() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_of_a_part_of_a_key_ends_no_other() {
     for (earlier, later) in [
         ("RPUSH k a", "RPUSH k b"),
@@ -159,7 +159,7 @@ async fn a_write_of_a_part_of_a_key_ends_no_other() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_write_is_applied_once_the_servers_may_have_dropped_its_keys_cutoffs() {
     let arrivals = Arrivals::new(DEFAULT_TIMEOUT, || 0, || 100 * SECOND).unwrap();
     let sender = arrivals.sender(1, &Default::default());
@@ -179,7 +179,7 @@ fn corrected(right: &Gateway, ahead: i64) -> Gateway {
     gateway
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_clock_that_was_put_right_saves_no_write_from_a_later_replacement() {
     for ahead in [1500, HOUR, 480 * HOUR] {
         for (slow, replacing) in [(1, &[0][..]), (0, &[1]), (1, &[1, 0]), (0, &[0, 1])] {
@@ -199,7 +199,7 @@ async fn a_clock_that_was_put_right_saves_no_write_from_a_later_replacement() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_clock_that_steps_back_keeps_the_order_of_its_own_gateways_commands() {
     let ahead = Arc::new(AtomicI64::new(HOUR));
     let gateway = Gateway::new().sibling_with(ahead.clone());
@@ -212,7 +212,7 @@ async fn a_clock_that_steps_back_keeps_the_order_of_its_own_gateways_commands() 
     assert_eq!(gateway.send_and_close("INCR k").await.replies().await, ":8|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_write_of_a_closed_connection_brings_back_a_key_that_any_command_has_deleted() {
     for (command, left) in [
         ("EXPIRE k 0", "$-1|"),

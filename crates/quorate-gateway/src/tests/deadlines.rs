@@ -5,7 +5,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, advance, sleep};
 
-use super::{Fate, Gateway, Peer, each};
+use super::{Fate, Gateway, Peer, apply, each};
 
 /// How long Jedis waits, which is less than go-redis and redis-py do.
 const STOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ fn count(replies: &[String], code: &str) -> usize {
     replies.iter().filter(|reply| reply.starts_with(code)).count()
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn waiting_in_a_keys_line_counts_toward_the_timeout() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(1200), Fate::Stalled]);
@@ -37,26 +37,26 @@ async fn waiting_in_a_keys_line_counts_toward_the_timeout() {
     assert_eq!((count(&replies, "-NOTAPPLIED"), gateway.started()), (1, vec!["get"]));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_outage_answers_a_whole_pipeline_within_one_timeout() {
     for fate in [Fate::Stalled, Fate::Hung] {
         let gateway = Gateway::new();
         gateway.state().usual_fate = Some(fate);
         let replies = answered_in_time(&gateway, each("INCR", 20_000)).await;
-        let started = gateway.started().len();
+        let started = gateway.state().keys_to_write;
         assert_eq!(count(&replies, "-UNKNOWN"), started);
         assert_eq!(count(&replies, "-NOTAPPLIED"), 20_000 - started);
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_slow_cluster_does_not_stretch_a_short_pipeline() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(1400));
     answered_in_time(&gateway, each("incr", 1000)).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_barrier_that_times_out_refuses_only_what_waited_behind_it() {
     for waiting in [0, 2] {
         let gateway = Gateway::new();
@@ -69,7 +69,7 @@ async fn a_barrier_that_times_out_refuses_only_what_waited_behind_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_connection_works_again_after_a_timeout() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -80,7 +80,7 @@ async fn a_connection_works_again_after_a_timeout() {
     assert_eq!(peer.ask("INCR k").await, ":1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn long_pipelines_see_no_error_while_they_advance() {
     for fate in [Fate::After(200), Fate::Queued(200)] {
         let gateway = Gateway::new();
@@ -100,7 +100,7 @@ async fn long_pipelines_see_no_error_while_they_advance() {
 }
 
 /// The cluster ends 10,000 operations a second, and is sent two, ten and forty timeouts' worth at once.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn short_pipelines_see_no_error_under_overload() {
     for (connections, depth) in [(10, 3000), (50, 3000), (3000, 200)] {
         let gateway = Gateway::new();
@@ -119,7 +119,7 @@ async fn short_pipelines_see_no_error_under_overload() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_long_pipeline_starts_gently_on_a_cluster_that_used_to_be_quick() {
     let gateway = Gateway::new();
     for fate in [Fate::After(1), Fate::Queued(2000)] {
@@ -141,7 +141,7 @@ async fn slow_cluster_and(library: &str) -> (Gateway, Peer) {
 
 const GO_REDIS: &str = "go-redis(,go1.24.1)";
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn go_redis_gets_every_reply_to_its_writes_before_it_sends_them_again() {
     let large_reads = each("GET", 1000) + "incr last\n";
     for commands in [each("incr", 100_000), each("GET", 100_000) + "incr last\n", large_reads] {
@@ -150,7 +150,7 @@ async fn go_redis_gets_every_reply_to_its_writes_before_it_sends_them_again() {
         let began = Instant::now();
         peer.send(&commands).await;
         let replies = peer.first_lines(commands.lines().count()).await;
-        let updates = gateway.started().into_iter().filter(|kind| *kind == "update").count();
+        let updates = gateway.state().keys_to_write;
         assert!(updates == 0 || began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
         assert_eq!(count(&replies, ":") + count(&replies, "-ERR"), updates);
         sleep(STOCK_TIMEOUT / 8).await;
@@ -158,14 +158,14 @@ async fn go_redis_gets_every_reply_to_its_writes_before_it_sends_them_again() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn go_redis_may_take_long_over_reads() {
     let (_, mut peer) = slow_cluster_and(GO_REDIS).await;
     peer.send(each("get", 50_000)).await;
     assert_eq!(count(&peer.first_lines(50_000).await, "$-1"), 50_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pipeline_that_was_cut_short_is_not_resumed_while_it_is_still_coming() {
     let (gateway, mut peer) = slow_cluster_and(GO_REDIS).await;
     peer.send(each("incr", 50_000) + "incr ").await;
@@ -178,7 +178,7 @@ async fn a_pipeline_that_was_cut_short_is_not_resumed_while_it_is_still_coming()
     assert_eq!((peer.replies().await, gateway.started().len()), (EXPIRED.repeat(20), 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn redis_py_is_never_kept_from_sending_updates() {
     for (keys, fits) in [(30_000, true), (100_000, false)] {
         let (gateway, mut peer) = slow_cluster_and("redis-py").await;
@@ -187,18 +187,18 @@ async fn redis_py_is_never_kept_from_sending_updates() {
         assert!(began.elapsed() < STOCK_TIMEOUT, "{:?}", began.elapsed());
         let replies = peer.first_lines(keys).await;
         let refused = count(&replies, "-NOTAPPLIED");
-        assert_eq!((refused == 0, gateway.started().len()), (fits, keys - refused));
+        assert_eq!((refused == 0, gateway.state().keys_to_write), (fits, keys - refused));
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn redis_py_may_load_any_amount_with_plain_sets() {
     let (_, mut peer) = slow_cluster_and("redis-py").await;
     peer.send(each("SET", 10_000).replace('\n', &format!(" {:.>10000}", "\n"))).await;
     assert_eq!(count(&peer.first_lines(10_000).await, "+OK"), 10_000);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn short_pipelines_of_go_redis_are_answered_in_time_under_overload() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::Queued(50));
@@ -206,7 +206,7 @@ async fn short_pipelines_of_go_redis_are_answered_in_time_under_overload() {
     join_all((0..40).map(|_| answered_in_time(&gateway, commands.clone()))).await;
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn writes_that_lay_in_the_socket_of_a_paused_gateway_are_not_applied() {
     let gateway = Gateway::new();
     let (mut gone, mut waiting) = (gateway.connect(), gateway.connect());
@@ -223,7 +223,7 @@ async fn writes_that_lay_in_the_socket_of_a_paused_gateway_are_not_applied() {
     assert_eq!(waiting.ask("SET k 3|QUIT").await, "+OK|+OK|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_was_half_read_when_the_gateway_woke_is_not_applied() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -234,7 +234,7 @@ async fn a_write_that_was_half_read_when_the_gateway_woke_is_not_applied() {
     assert_eq!(peer.ask(" 1").await, EXPIRED);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_short_pause_refuses_nothing() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();

@@ -16,7 +16,7 @@ async fn failed_exec(hello: &str, fate: Fate) -> (String, Peer) {
 }
 
 /// The scripted store gives no id, so this is a transaction that the gateway has failed to resolve.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_caller_with_no_name_gets_no_reply_to_an_exec_that_stays_unknown() {
     for hello in ["PING", "CLIENT SETINFO LIB-NAME phpredis", "erase k"] {
         let (replies, peer) = failed_exec(hello, Fate::Unknown).await;
@@ -29,7 +29,7 @@ async fn a_caller_with_no_name_gets_no_reply_to_an_exec_that_stays_unknown() {
     assert_eq!(gateway.connect().ask(&format!("{}|PING", PAYMENT.to_lowercase())).await, QUEUED);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn it_is_closed_only_once_its_later_commands_have_ended() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -40,7 +40,7 @@ async fn it_is_closed_only_once_its_later_commands_have_ended() {
     assert_eq!(gateway.state().in_flight, 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_overdue_exec_is_answered_by_its_call_which_alone_has_its_id() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(2000)]);
@@ -51,7 +51,7 @@ async fn an_overdue_exec_is_answered_by_its_call_which_alone_has_its_id() {
     assert!(replies.starts_with("*2|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn redis_rs_gets_the_error_for_each_command() {
     for (fate, code) in [(Fate::Unknown, "-UNKNOWN "), (Fate::NotApplied, "-NOTAPPLIED ")] {
         let (replies, _) = failed_exec("CLIENT SETINFO LIB-NAME redis-rs", fate).await;
@@ -63,7 +63,7 @@ async fn redis_rs_gets_the_error_for_each_command() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn other_callers_get_one_error() {
     for hello in ["CLIENT SETINFO LIB-NAME ioredis", "HELLO 3"] {
         let (replies, _) = failed_exec(hello, Fate::Unknown).await;
@@ -97,7 +97,7 @@ fn an_error_gives_its_transactions_id_only_at_its_end() {
     assert_eq!(cause.find(&id), Some(cause.len() - id.len()), "{cause}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn redis_rs_gets_the_error_of_a_limit_for_each_command_too() {
     let gateway = Gateway::new();
     gateway.fill(1, 1 << 20);

@@ -5,10 +5,10 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, advance, sleep};
 
-use super::{Fate, Gateway, each};
+use super::{Fate, Gateway, apply, each};
 use crate::limits::DEFAULT_TIMEOUT;
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_waited_through_a_pause_is_refused_behind_any_number_of_reads() {
     for reads in [1000, 6000] {
         let gateway = Gateway::new();
@@ -25,7 +25,7 @@ async fn a_write_that_waited_through_a_pause_is_refused_behind_any_number_of_rea
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_on_a_shared_connection_that_falls_behind_has_one_timeout() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(50));
@@ -42,7 +42,7 @@ async fn a_write_on_a_shared_connection_that_falls_behind_has_one_timeout() {
     assert_eq!(other.ask("GET k").await, "$3|new|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_of_a_closed_connection_comes_before_a_later_settle_or_overwrite() {
     for (remedy, replies) in
         [("SETTLE k", "$3|old|$3|old|"), ("ERASE k", "+OK|$-1|"), ("SET k new", "+OK|$3|new|")]
@@ -57,7 +57,7 @@ async fn a_write_of_a_closed_connection_comes_before_a_later_settle_or_overwrite
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_before_quit_comes_before_a_later_erase() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100), Fate::After(100)]);
@@ -67,7 +67,7 @@ async fn a_write_before_quit_comes_before_a_later_erase() {
     assert_eq!(peer.ask("ERASE k").await + &peer.ask("GET k").await, "+OK|$-1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_of_a_failed_connection_comes_before_a_later_settle() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100)]);
@@ -79,7 +79,7 @@ async fn a_write_of_a_failed_connection_comes_before_a_later_settle() {
 }
 
 /// A client proposes no update after its deadline, so a later `SETTLE` decides this one.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_is_still_running_is_answered_only_after_its_deadline() {
     let answered_after = async |fate| {
         let gateway = Gateway::new();
@@ -95,7 +95,7 @@ async fn a_write_that_is_still_running_is_answered_only_after_its_deadline() {
     assert!(answered_after(Fate::Hung).await >= answered_after(Fate::Stalled).await);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -107,7 +107,7 @@ async fn the_update_after_an_unknown_write_of_its_key_always_writes() {
     assert_eq!(gateway.started(), ["update", "rewrite", "update"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_transaction_that_fails_leaves_fewer_keys_for_the_next_to_settle() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -119,7 +119,7 @@ async fn a_transaction_that_fails_leaves_fewer_keys_for_the_next_to_settle() {
     assert_eq!(gateway.state().unsettled, [0, 5, 3, 1, 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_connection_with_many_unknown_keys_still_knows_which_they_are() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -135,7 +135,7 @@ async fn a_connection_with_many_unknown_keys_still_knows_which_they_are() {
     assert_eq!(gateway.state().unsettled[20..], [2, 0]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_transaction_does_not_settle_the_keys_that_it_is_sure_to_write() {
     for (fate, left) in [(Fate::After(1), 1), (Fate::NotApplied, 3)] {
         let gateway = Gateway::new();
@@ -149,7 +149,7 @@ async fn a_transaction_does_not_settle_the_keys_that_it_is_sure_to_write() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -161,7 +161,7 @@ async fn a_read_of_a_list_does_not_pass_for_the_end_of_an_unknown_write() {
     assert_eq!(gateway.started(), ["update", "get", "rewrite"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
     let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(100));
@@ -176,7 +176,7 @@ async fn a_shutdown_answers_a_slowed_pipeline_within_one_timeout() {
     assert!(replies[saved..].iter().all(|reply| reply.starts_with("-NOTAPPLIED")));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_connection_with_thousands_of_unknown_writes_settles_the_last_of_them() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -192,7 +192,7 @@ async fn a_connection_with_thousands_of_unknown_writes_settles_the_last_of_them(
 }
 
 /// Nothing in its bytes tells the write from one that was sent after the erase. The threat model says so.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_a_proxy_holds_counts_from_when_it_reaches_the_gateway() {
     let gateway = Gateway::new();
     let (mut caller, mut proxy) = tokio::io::duplex(64);
@@ -205,7 +205,7 @@ async fn a_write_that_a_proxy_holds_counts_from_when_it_reaches_the_gateway() {
     assert_eq!(other.ask("GET session").await, "$3|old|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_killed_connection_writes_nothing_more_whatever_holds_its_commands() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(100), Fate::After(100)]);

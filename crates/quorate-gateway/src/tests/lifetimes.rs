@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, apply};
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_lifetime_counts_from_when_its_write_is_applied() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -18,7 +18,7 @@ async fn a_lifetime_counts_from_when_its_write_is_applied() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_time_left_counts_from_when_the_key_was_read() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -27,14 +27,14 @@ async fn the_time_left_counts_from_when_the_key_was_read() {
     assert_eq!(peer.ask("PTTL k").await, ":300|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn no_reading_of_the_clocks_serves_a_command_behind_a_call() {
     let gateway = Gateway::new();
     gateway.connect().ask("TTL k|SET k 1 EX 9|MSET k 2 j 2|TTL k").await;
     assert_eq!(gateway.started(), ["clock", "get", "overwrite", "call", "clock", "get"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_read_rides_on_a_deadline_that_was_judged_before_it_arrived() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -45,7 +45,7 @@ async fn no_read_rides_on_a_deadline_that_was_judged_before_it_arrived() {
     assert_eq!(gateway.started(), ["overwrite", "get"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_deadline_that_no_record_can_hold_is_refused() {
     let mut peer = Gateway::new().connect();
     let replies = peer.ask("SET k v EXAT 15000000000000|EXPIRETIME k").await;
@@ -56,7 +56,7 @@ async fn a_deadline_that_no_record_can_hold_is_refused() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn only_the_ttl_of_a_key_with_a_deadline_needs_the_clocks() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -69,7 +69,7 @@ async fn only_the_ttl_of_a_key_with_a_deadline_needs_the_clocks() {
     assert!(peer.ask("TTL brief").await.starts_with("-NOTAPPLIED"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn getex_takes_a_repeated_option() {
     let mut peer = Gateway::new().connect();
     let commands =
@@ -77,7 +77,7 @@ async fn getex_takes_a_repeated_option() {
     assert_eq!(peer.ask(commands).await, "+OK|$1|v|:100|$1|v|:-1|-ERR syntax error|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_ttls_of_one_key_go_without_the_clocks_together() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();

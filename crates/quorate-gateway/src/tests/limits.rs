@@ -4,7 +4,7 @@ use std::time::Duration;
 use quorate_client::MAX_VALUE;
 use tokio::time::{sleep, timeout};
 
-use super::{Fate, Gateway, each, request};
+use super::{Fate, Gateway, apply, each, request};
 use crate::budget::Budget;
 use crate::limits::{CONNECTION_BYTES, MAX_DEPTH, PATIENCE};
 use crate::users::Users;
@@ -15,7 +15,7 @@ fn set(length: usize) -> Vec<u8> {
     request(&["SET", "k", &"v".repeat(length)])
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_largest_value_passes_and_a_larger_one_is_refused_before_it_is_sent() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -29,7 +29,7 @@ async fn the_largest_value_passes_and_a_larger_one_is_refused_before_it_is_sent(
     assert_eq!(gateway.0.budget.buffered(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_pipeline_past_the_depth_waits_and_loses_nothing() {
     let gateway = Gateway::patient();
     let mut peer = gateway.connect();
@@ -42,13 +42,13 @@ async fn a_pipeline_past_the_depth_waits_and_loses_nothing() {
     assert!(peer.replies().await == ":1|".repeat(1 + MAX_DEPTH + 2000));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_peer_may_send_a_long_pipeline_before_it_reads() {
     let mut peer = Gateway::new().connect();
     assert!(peer.ask(&"GET k|".repeat(100_000)).await == "$-1|".repeat(100_000));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped() {
     let gateway = Gateway::new();
     gateway.fill(4000, MAX_VALUE);
@@ -63,7 +63,7 @@ async fn a_peer_that_never_reads_is_held_to_its_limit_and_then_dropped() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn large_values_wait_for_a_slow_reader_and_keep_their_order() {
     let gateway = Gateway::new();
     gateway.fill(100, MAX_VALUE);
@@ -73,7 +73,7 @@ async fn large_values_wait_for_a_slow_reader_and_keep_their_order() {
     assert_eq!(peer.first_lines(300).await, [&["$1048576"; 200][..], &["$-1"; 100]].concat());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn peers_that_never_read_leave_room_for_others_and_give_way() {
     const LIMIT: usize = 16 << 20;
     let gateway = Gateway::with(|shared| shared.budget = Budget::new(LIMIT));
@@ -89,7 +89,7 @@ async fn peers_that_never_read_leave_room_for_others_and_give_way() {
     assert!(!gateway.0.budget.is_scarce());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_length_that_is_only_declared_takes_no_memory() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -97,7 +97,7 @@ async fn a_length_that_is_only_declared_takes_no_memory() {
     assert_eq!((peer.replies().await, gateway.0.budget.buffered()), (String::new(), 0));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn requests_that_are_declared_together_cannot_overrun_the_budget() {
     const LIMIT: usize = 4 << 20;
     let gateway = Gateway::with(|shared| shared.budget = Budget::new(LIMIT));
@@ -115,7 +115,7 @@ async fn requests_that_are_declared_together_cannot_overrun_the_budget() {
     assert!(!gateway.0.budget.is_scarce());
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
     let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 19));
     gateway.fill(1000, MAX_VALUE);
@@ -132,7 +132,7 @@ async fn a_reply_that_cannot_fit_is_refused_before_its_write() {
     assert_eq!(gateway.0.budget.buffered(), 0);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pipeline_is_answered_though_its_replies_would_not_fit_at_once() {
     let gateway = Gateway::new();
     gateway.fill(200_000, 1000);
@@ -143,7 +143,7 @@ async fn a_pipeline_is_answered_though_its_replies_would_not_fit_at_once() {
     assert!(peer.first_lines(200_000).await.iter().all(|reply| reply == "$1000"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -159,7 +159,7 @@ async fn each_command_past_the_backlog_is_refused_and_the_connection_lives() {
     assert_eq!(peer.ask("INCR n").await, ":1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_long_command_before_the_password_is_not_waited_for() {
     let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let mut peer = gateway.connect();
@@ -168,7 +168,7 @@ async fn a_long_command_before_the_password_is_not_waited_for() {
     assert_eq!(gateway.connect().ask("AUTH secret|*100").await, "+OK|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn only_an_idle_peer_that_has_logged_in_may_stay_silent() {
     let gateway = Gateway::with(|shared| shared.users = Users::sole(Some("secret")));
     let [mut idle, mut halfway, mut anonymous] = [(); 3].map(|()| gateway.connect());

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_client::Content;
 use tokio::time::timeout;
 
-use super::{Fate, Gateway, request};
+use super::{Fate, Gateway, apply, request};
 use crate::call::Call;
 use crate::command::Work;
 use crate::guesses::Source;
@@ -63,7 +63,7 @@ fn a_transaction_stops_at_the_first_reply_that_does_not_fit_and_changes_nothing(
     );
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn blank_lines_between_commands_count_toward_the_pipelines_limit() {
     let gateway = Gateway::patient();
     gateway.state().usual_fate = Some(Fate::Hung);

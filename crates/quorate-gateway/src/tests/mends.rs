@@ -5,13 +5,13 @@ use std::time::Duration;
 use quorate_client::keys::Role;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, apply};
 use crate::action::KeyAction;
 use crate::budget::{Account, Budget};
 use crate::call::Call;
 use crate::mend::Mend;
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_shared_connection_keeps_up_with_mgets_of_a_common_key() {
     for more in ["", "GET common\n", "EXISTS common\n"] {
         let gateway = Gateway::new();
@@ -31,7 +31,7 @@ async fn a_shared_connection_keeps_up_with_mgets_of_a_common_key() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn no_read_rides_on_a_mend_past_a_write_of_one_of_its_keys() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -40,7 +40,7 @@ async fn no_read_rides_on_a_mend_past_a_write_of_one_of_its_keys() {
     assert_eq!(replies, "*2|$1|1|$1|1|*2|$1|1|$1|1|:2|*2|$1|1|$1|2|$1|1|:-1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn the_riders_of_a_mend_that_fails_read_for_themselves() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(5), Fate::After(5), Fate::After(1), Fate::NotApplied]);
@@ -48,19 +48,19 @@ async fn the_riders_of_a_mend_that_fails_read_for_themselves() {
     assert_eq!(replies, "-NOTAPPLIED no  quorum|*2|$-1|$-1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_mend_reads_no_more_values_for_exists_than_the_pipeline_has_room_for() {
     let gateway = Gateway::new();
     gateway.fill(300, 1 << 20);
     gateway.script([Fate::After(500)]);
     let mut peer = gateway.connect();
-    peer.send(super::each("EXISTS common", 300)).await;
+    peer.send(crate::tests::each("EXISTS common", 300)).await;
     assert_eq!(peer.first_lines(300).await, [":1"; 300]);
     assert!(gateway.state().most_mended <= 32, "{}", gateway.state().most_mended);
 }
 
 /// The library's own timeouts are in real time, so only the gateway's can end the call here.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_mend_ends_with_its_commands_timeout() {
     let (clients, _servers) = crate::clients::tests::of_silent_servers(Role::Reader, 1);
     let (_renewals, clients) = tokio::sync::watch::channel(clients.into());

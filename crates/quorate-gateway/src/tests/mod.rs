@@ -1,5 +1,33 @@
 //! Whole connections, over an in-memory pipe and a scripted store, in virtual time.
 
+/// Makes a test that runs in virtual time, on gateways whose pipelines are ordered or not.
+macro_rules! in_mode {
+    ($is_ordered:literal $(#[$attribute:meta])* async fn $name:ident() $body:block) => {
+        $(#[$attribute])*
+        #[tokio::test(start_paused = true)]
+        async fn $name() {
+            crate::tests::IS_ORDERED.set($is_ordered);
+            $body
+        }
+    };
+}
+
+/// For a test of what only `--unordered-pipelines` does.
+macro_rules! unordered {
+    ($($test:tt)*) => { in_mode!(false $($test)*); };
+}
+
+/// For a test of what holds with that option and without it.
+macro_rules! both_modes {
+    ($(#[$attribute:meta])* async fn $name:ident() $body:block) => {
+        mod $name {
+            use super::*;
+            in_mode!(true $(#[$attribute])* async fn ordered() $body);
+            in_mode!(false $(#[$attribute])* async fn unordered() $body);
+        }
+    };
+}
+
 mod closes;
 mod collections;
 mod commands;
@@ -23,7 +51,9 @@ mod stalls;
 mod transactions;
 mod turns;
 mod users;
+mod waves;
 
+use std::cell::Cell;
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::atomic::AtomicI64;
@@ -36,21 +66,23 @@ use bytes::Bytes;
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use macro_rules_attribute::apply;
 use quorate_client::{Annotated, Provenance};
 use quorate_engine::client::Times;
 use quorate_engine::composite::Answer;
 use quorate_protocol::time::{Micros, SECOND};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::action::{Value, convert};
 use crate::budget::Budget;
-use crate::call::Call;
+use crate::call::{Call, latest};
 use crate::connection::{self, Accepted, Shared};
 use crate::guesses::Source;
 use crate::heartbeat::Heartbeat;
+use crate::lanes::NO_ROOM;
 use crate::limits::{DEFAULT_TIMEOUT, SHARED_BYTES};
 use crate::listing::Listings;
 use crate::mend;
@@ -59,7 +91,13 @@ use crate::order::{Arrivals, Sender};
 use crate::reading::Reading;
 use crate::resp::{Protocol, Reply};
 use crate::store::{Done, Failure, Found, Operation, Queue, Store};
+use crate::transaction::Halt;
 use crate::users::Users;
+
+thread_local! {
+    /// The mode of the gateways that this thread's test makes.
+    static IS_ORDERED: Cell<bool> = const { Cell::new(true) };
+}
 
 pub(crate) fn request(words: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let words = words.iter().map(|word| Reply::Bulk(Bytes::copy_from_slice(word.as_ref())));
@@ -93,6 +131,8 @@ enum Fate {
     Unknown,
     /// It is reported as unknown at its deadline.
     Stalled,
+    /// It is reported as unknown at once, with a transaction's id.
+    Undecided,
     /// It takes effect after waiting this many microseconds for each operation in flight.
     Queued(u64),
     /// It never ends.
@@ -120,10 +160,14 @@ struct State {
     fates: VecDeque<Fate>,
     /// For those after them, which otherwise take a millisecond.
     usual_fate: Option<Fate>,
-    /// Whether it refuses a merged transaction at once, as if that were too large.
+    /// Whether it refuses merged writes at once, as if that were too large.
     refuses_merges: bool,
     connections: u64,
     in_flight: usize,
+    /// The same, where a merged transaction counts once for each key.
+    load: usize,
+    /// How many keys the operations that have started may write, in all.
+    keys_to_write: usize,
     most_in_flight: usize,
     /// The most commands that one mend has read.
     most_mended: usize,
@@ -140,7 +184,7 @@ struct Memory(Arc<Mutex<State>>);
 impl Memory {
     fn run(
         &self,
-        kind: &'static str,
+        (kind, load): (&'static str, usize),
         written: Vec<Bytes>,
         deadline: Instant,
         effect: impl FnOnce(&mut State) -> Done + Send + 'static,
@@ -152,7 +196,8 @@ impl Memory {
         state.most_in_flight = state.most_in_flight.max(state.in_flight);
         let fate = state.fates.pop_front().or(state.usual_fate).unwrap_or(Fate::After(1));
         let is_hopeless = matches!(fate, Fate::Needs(it) if Instant::now() + Duration::from_millis(it) > deadline);
-        let queue = state.in_flight as u64;
+        state.load += load;
+        let queue = state.load as u64;
         // Like a client, it keeps the order of a key's updates, and lets no transaction pass anything.
         let (ended, mut ahead, is_call) = (CancellationToken::new(), Vec::new(), kind == "call");
         for key in written.into_iter().filter(|_| matches!(fate, Fate::After(_) | Fate::Unknown)) {
@@ -165,9 +210,11 @@ impl Memory {
                 Fate::After(delay) | Fate::Overtaken(delay) | Fate::Shed(delay) => {
                     sleep(Duration::from_millis(delay)).await
                 }
-                Fate::NotApplied | Fate::NoRoom | Fate::RoomFor(_) | Fate::Unknown => {
-                    sleep(Duration::from_millis(10)).await
-                }
+                Fate::NotApplied
+                | Fate::NoRoom
+                | Fate::RoomFor(_)
+                | Fate::Unknown
+                | Fate::Undecided => sleep(Duration::from_millis(10)).await,
                 Fate::Outage => {
                     sleep_until(deadline.min(Instant::now() + Duration::from_secs(1))).await
                 }
@@ -180,7 +227,7 @@ impl Memory {
             }
             join_all(ahead.iter().map(CancellationToken::cancelled)).await;
             let mut state = memory.0.lock().unwrap();
-            state.in_flight -= 1;
+            (state.in_flight, state.load) = (state.in_flight - 1, state.load - load);
             let before = match fate {
                 Fate::RoomFor(room) => {
                     Some((room, state.values.clone(), state.annotations.clone()))
@@ -212,6 +259,7 @@ impl Memory {
                     Err(unknown)
                 }
                 Fate::Stalled | Fate::Hung => Err(unknown),
+                Fate::Undecided => Err(Failure::undecided("lost", "0".repeat(80).parse().unwrap())),
             }
         });
         operation.map(Result::unwrap).boxed()
@@ -230,7 +278,7 @@ struct Calls(Memory, FuturesUnordered<BoxFuture<'static, (u64, Found)>>);
 
 impl Queue for Calls {
     fn push(&mut self, tag: u64, key: &Bytes, operation: Operation, deadline: Instant) {
-        if matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged)
+        if matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged && it.may_write())
             && self.0.0.lock().unwrap().refuses_merges
         {
             return self
@@ -244,6 +292,7 @@ impl Queue for Calls {
             Operation::Update(ref batch) if batch.must_write => "rewrite",
             Operation::Update(_) => "update",
             Operation::Clock => "clock",
+            Operation::Call(Call::Resolve(_), _) => "resolve",
             Operation::Call(..) => "call",
         };
         if let Operation::Call(Call::Mend(mends), _) = &operation {
@@ -265,9 +314,26 @@ impl Queue for Calls {
             }
             _ => vec![key.clone()],
         };
+        let (load, keys_to_write) = match &operation {
+            Operation::Call(Call::Transact(it), _) => (
+                if it.is_merged { written.len() } else { 1 },
+                it.keys().filter(|key| it.part(key).0).count(),
+            ),
+            _ => (1, written.len()),
+        };
+        self.0.0.lock().unwrap().keys_to_write += keys_to_write;
+        // A real call watches its own deadline.
+        let gives_up = matches!(&operation, Operation::Call(Call::Transact(it), _) if it.is_merged && !it.must_resolve);
+        let fits = match &operation {
+            Operation::Call(call, room) => Some(call.fits(room.another())),
+            _ => None,
+        };
         let (key, began) = (key.clone(), reading());
-        let call =
-            self.0.run(kind, written, deadline, move |State { values, annotations, .. }| {
+        let call = self.0.run(
+            (kind, load),
+            written,
+            deadline,
+            move |State { values, annotations, .. }| {
                 let found = values.get(&key).cloned().flatten();
                 let annotation_of = |key: &Bytes| annotations.get(key).cloned().unwrap_or_default();
                 match operation {
@@ -294,9 +360,13 @@ impl Queue for Calls {
                         let mut contents: Vec<_> = transaction.keys().map(read).collect();
                         let mut new = Vec::from_iter(transaction.keys().map(annotation_of));
                         let written = &mut vec![false; new.len()];
-                        let reply = transaction
-                            .run(&mut contents, &mut new, (written, &Default::default()), |_| true)
-                            .unwrap();
+                        let (pages, fits) = (Default::default(), fits.expect("it is a call"));
+                        let reply =
+                            match transaction.run(&mut contents, &mut new, (written, &pages), fits)
+                            {
+                                Err(Halt::NoRoom) => Failure::not_applied(NO_ROOM).into_reply(),
+                                reply => reply.unwrap(),
+                            };
                         annotations.extend(transaction.keys().cloned().zip(new));
                         values.extend(
                             transaction
@@ -317,10 +387,18 @@ impl Queue for Calls {
                         });
                         return Done::Reply(mend::reply(&mends, results).unwrap());
                     }
+                    Operation::Call(Call::Resolve(_), _) => return Done::Reply(Reply::Integer(0)),
                     Operation::Call(..) => unimplemented!("only a cluster has versions and marks"),
                 }
                 Done::Value(found, provenance)
-            });
+            },
+        );
+        let call = match gives_up {
+            true => timeout_at(latest(deadline), call)
+                .map(|ended| ended.unwrap_or(Err(Failure::unknown("deadline"))))
+                .boxed(),
+            false => call,
+        };
         self.1.push(call.map(move |found| (tag, found)).boxed());
     }
 
@@ -365,6 +443,7 @@ impl Gateway {
             store: Memory::default(),
             timeout: DEFAULT_TIMEOUT,
             users: Users::sole(None),
+            is_ordered: IS_ORDERED.get(),
             in_flight: Arc::default(),
             arrivals: arrivals(DEFAULT_TIMEOUT, 0),
             scripts: Arc::default(),

@@ -5,13 +5,13 @@ use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, apply};
 
 const UNKNOWN: &str = "-UNKNOWN deadline; to learn the outcome, send SETTLE with the key|";
 const FENCED: &str =
     "-NOTAPPLIED an earlier write to this key in the pipeline may yet take effect|";
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -23,7 +23,7 @@ async fn a_burst_on_one_key_takes_the_fewest_and_cheapest_operations() {
     assert_eq!(gateway.started(), ["get", "overwrite"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
     let gateway = Gateway::new();
     let replies = gateway.connect().ask("GET k|SETTLE k|INCR k|SETTLE k|DEL k|ERASE k|GET k").await;
@@ -35,7 +35,7 @@ async fn settling_and_erasing_never_ride_on_a_weaker_operation() {
     assert_eq!(gateway.started(), ["update", "overwrite"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_slow_key_delays_the_replies_of_others_but_not_their_effect() {
     let gateway = Gateway::patient();
     let mut peer = gateway.connect();
@@ -46,7 +46,7 @@ async fn a_slow_key_delays_the_replies_of_others_but_not_their_effect() {
     assert_eq!(peer.replies().await, ":1|+OK|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_read_never_joins_a_round_that_began_before_it() {
     let gateway = Gateway::patient();
     let mut peer = gateway.connect();
@@ -56,7 +56,7 @@ async fn a_read_never_joins_a_round_that_began_before_it() {
     assert_eq!(gateway.started(), ["get", "get"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -72,7 +72,7 @@ async fn an_unknown_outcome_fences_its_key_until_the_peer_has_been_told() {
     assert_eq!(peer.ask("INCR k").await, ":2|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_transaction_of_unknown_outcome_fences_all_of_its_keys() {
     let gateway = Gateway::unmerged();
     gateway.script([Fate::Unknown]);
@@ -80,7 +80,7 @@ async fn a_transaction_of_unknown_outcome_fences_all_of_its_keys() {
     assert_eq!(replies, format!("{UNKNOWN}{FENCED}{FENCED}:1|"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn an_unknown_outcome_fences_a_flush_in_its_pipeline() {
     for (before, after) in [("SET k 1\nFLUSHDB\n", "PING"), ("SET k 1\n", "FLUSHDB|PING")] {
         let gateway = Gateway::with(|it| it.listings = crate::listing::Listings::new(true).into());
@@ -94,14 +94,14 @@ async fn an_unknown_outcome_fences_a_flush_in_its_pipeline() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_long_pipeline_of_transactions_on_one_key_sees_no_error() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(100));
     assert_eq!(gateway.connect().ask(&"MSET a 1 b 1|".repeat(100)).await, "+OK|".repeat(100));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_fence_outlasts_a_request_that_was_already_arriving() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -111,7 +111,7 @@ async fn a_fence_outlasts_a_request_that_was_already_arriving() {
     assert_eq!(peer.ask(" 2").await, FENCED);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_was_not_applied_stops_nothing() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -121,7 +121,7 @@ async fn a_write_that_was_not_applied_stops_nothing() {
     assert_eq!(peer.ask("INCR k").await, "-NOTAPPLIED no  quorum|:1|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_delete_that_fails_has_deleted_no_key() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -131,7 +131,7 @@ async fn a_delete_that_fails_has_deleted_no_key() {
     assert_eq!(peer.ask("DEL a b").await, ":2|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn commands_in_flight_outlast_a_half_close_and_a_shutdown() {
     let gateway = Gateway::patient();
     let (mut closing, mut peer) = (gateway.connect(), gateway.connect());
@@ -157,7 +157,9 @@ proptest! {
             0..60,
         ),
         delays in vec(0..9u64, 200),
+        is_ordered: bool,
     ) {
+        super::IS_ORDERED.set(is_ordered);
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
             let gateway = Gateway::new();
@@ -181,14 +183,14 @@ proptest! {
 }
 
 /// An update would write nothing if it left the value as it was.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_plain_set_is_an_overwrite_even_behind_an_update() {
     let gateway = Gateway::new();
     assert_eq!(gateway.connect().ask("DEL k|SET k 1|INCR k").await, ":0|+OK|:2|");
     assert_eq!(gateway.started(), ["update", "overwrite"]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_script_that_may_use_any_key_runs_between_the_commands_around_it() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();

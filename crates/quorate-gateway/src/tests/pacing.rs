@@ -1,6 +1,6 @@
 //! A pipeline is paced by the values that it reads, whatever it shows of them.
 
-use super::{Fate, Gateway, each};
+use super::{Fate, Gateway, apply, each};
 use crate::action::Value;
 
 /// The most operations that are in flight at once. A connection may have 16 values of 1 MiB.
@@ -12,7 +12,7 @@ async fn most_in_flight(gateway: Gateway, commands: String, round: u64) -> usize
     gateway.state().most_in_flight
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn values_that_have_expired_count() {
     let gateway = Gateway::new();
     gateway.state().expired_bytes = 1 << 20;
@@ -20,7 +20,7 @@ async fn values_that_have_expired_count() {
     assert!(most <= 20, "{most}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_reading_of_the_clocks_is_no_sign_of_small_values() {
     for commands in [each("TTL", 600), each("EXPIRE", 600).replace('\n', " 100\n")] {
         let gateway = Gateway::new();
@@ -31,7 +31,7 @@ async fn a_reading_of_the_clocks_is_no_sign_of_small_values() {
 }
 
 /// An `APPEND` of nothing is the same update, and renews no key.
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn an_update_that_may_renew_its_key_counts_as_the_transaction_that_it_becomes() {
     let most = async |length, commands| {
         let gateway = Gateway::new();
@@ -53,7 +53,7 @@ async fn an_update_that_may_renew_its_key_counts_as_the_transaction_that_it_beco
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
     for (keys, wait, refused) in [(10_000, 1000, 0), (10_000, 0, 8), (20, 1000, 8)] {
         let gateway = Gateway::new();
@@ -67,7 +67,7 @@ async fn a_long_pipelines_write_that_the_client_sheds_starts_again() {
 }
 
 /// The oldest write takes nearly the whole timeout. Those beside it end sooner or as late.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_slow_write_that_succeeds_fails_none_that_wait_behind_it() {
     for (oldest, beside) in [(1450, 1450), (1450, 1250)] {
         let gateway = Gateway::new();
@@ -80,7 +80,7 @@ async fn a_slow_write_that_succeeds_fails_none_that_wait_behind_it() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
     let gateway = Gateway::new();
     gateway.state().usual_fate = Some(Fate::After(600));
@@ -95,7 +95,7 @@ async fn many_pipelines_merge_fewer_calls_while_those_are_slow() {
 }
 
 /// Cy's payment rides on Ann's, and one of its steps is put aside until the slow reply.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_slow_merged_call_in_a_long_pipeline_has_no_other_run_twice() {
     let pay = |payer, payee| format!("MULTI\nDECR {payer}\nINCR {payee}\nEXEC\n");
     for beside in [1, 1200, 1205] {
@@ -112,7 +112,7 @@ async fn a_slow_merged_call_in_a_long_pipeline_has_no_other_run_twice() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_slow_mend_in_a_long_pipeline_answers_all_its_riders() {
     let gateway = Gateway::new();
     gateway.script([Fate::After(1), Fate::After(1), Fate::After(1200)]);

@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{advance, sleep};
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, apply};
 
 /// Has the gateway read `remedy` and then `write` after a pause. Returns the write's replies, and the key.
 async fn after_a_pause(remedy: &str, write: &str, is_closed: bool) -> (String, String) {
@@ -27,7 +27,7 @@ async fn after_a_pause(remedy: &str, write: &str, is_closed: bool) -> (String, S
     (Vec::from_iter(codes).join("|"), second.ask("GET k").await)
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_waited_through_a_pause_is_refused_if_its_remedy_was_read_first() {
     for (remedy, is_closed, value) in [
         ("ERASE k", false, "$-1|"),
@@ -43,7 +43,7 @@ async fn a_write_that_waited_through_a_pause_is_refused_if_its_remedy_was_read_f
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pause_refuses_no_write_that_nothing_may_have_overtaken() {
     for (remedy, write, replies) in [
         ("ERASE j", "ERASE k|SET k 1", "+OK|+OK"),
@@ -55,9 +55,9 @@ async fn a_pause_refuses_no_write_that_nothing_may_have_overtaken() {
 }
 
 /// The close lies behind more than the connection takes at once, and so may the write.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_long_pipeline_that_waited_through_a_pause_hides_neither_its_close_nor_its_write() {
-    let (write, reads) = ("SET k old EX 100\n", super::each("GET", 6000));
+    let (write, reads) = ("SET k old EX 100\n", crate::tests::each("GET", 6000));
     for commands in [["SET k old\n", &reads], [write, &reads], [&reads, write]] {
         for (round, is_close_seen) in [(30, true), (400, true), (30, false), (400, false)] {
             let gateway = Gateway::new();

@@ -1,10 +1,10 @@
 //! Pipelines in a full namespace.
 
-use super::{Fate, Gateway};
+use super::{Fate, Gateway, apply};
 
 const FULL: &str = "-NOTAPPLIED full|";
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_settle_goes_on_without_the_write_that_was_refused_with_it() {
     for (write, operation) in [("SET k v", "overwrite"), ("APPEND k v", "update")] {
         let gateway = Gateway::new();
@@ -24,14 +24,14 @@ async fn rounds_to_refuse(write: fn(usize) -> String) -> usize {
     gateway.started().len()
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn the_repeats_of_a_refused_write_are_refused_with_it() {
     assert_eq!(rounds_to_refuse(|_| "INCR k".into()).await, 2);
     assert_eq!(rounds_to_refuse(|_| "SET k v".into()).await, 2);
     assert_eq!(rounds_to_refuse(|_| "HINCRBY k f 1".into()).await, 2);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_refused_write_is_tried_again_behind_one_that_may_have_made_room() {
     let gateway = Gateway::new();
     gateway.script([Fate::NoRoom; 2]);
@@ -49,7 +49,7 @@ async fn run_when_nearly_full(pipelines: &[String]) -> (String, usize) {
     (replies, gateway.started().len())
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_they_would_alone() {
     for shape in [
         "SET k #",
@@ -69,7 +69,7 @@ async fn refused_writes_that_differ_share_their_rounds_and_get_the_replies_that_
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 #[should_panic(expected = "a round for each")]
 async fn known_issue_refused_writes_that_keep_shrinking_hold_up_later_replies() {
     let writes = Vec::from_iter((0..100).map(|turn| format!("SET k {}", "v".repeat(200 - turn))));

@@ -1,6 +1,6 @@
 //! A refusal that Redis would not give must not pass for an answer.
 
-use super::{Fate, Gateway, request};
+use super::{Fate, Gateway, apply, request};
 use crate::limits::DEFAULT_TIMEOUT;
 
 const INCREMENT: &str = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n";
@@ -11,7 +11,7 @@ const INCREMENT_IF_PRESENT: &str = "
     else return false end
     ";
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
     let gateway = Gateway::new();
     for (hello, code) in [
@@ -30,7 +30,7 @@ async fn a_caller_with_no_name_gets_a_code_that_phpredis_raises() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_from() {
     for (script, fate, expected) in [
         (INCREMENT, Fate::NotApplied, "-LOADING NOTAPPLIED "),
@@ -53,7 +53,7 @@ async fn a_failed_increment_of_django_redis_gets_no_error_that_it_falls_back_fro
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_script_that_is_too_long_aborts_its_transaction() {
     let mut peer = Gateway::new().connect();
     peer.ask("MULTI|SET k 1").await;
@@ -61,7 +61,7 @@ async fn a_script_that_is_too_long_aborts_its_transaction() {
     assert!(peer.ask("EXEC").await.contains("-EXECABORT"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_refused_watch_aborts_the_next_transaction() {
     let long = "k".repeat(2 << 20);
     let many = |name| request(&[&[name][..], &["k"; 20_000]].concat());
@@ -80,7 +80,7 @@ async fn a_refused_watch_aborts_the_next_transaction() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_caller_that_a_refusal_has_left_inside_multi_gets_no_command_confirmed() {
     let mut peer = Gateway::new().connect();
     for (end, reply) in [("DISCARD", "+OK|"), ("EXEC", "-EXECABORT")] {

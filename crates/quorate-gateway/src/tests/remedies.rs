@@ -6,12 +6,12 @@ use futures_util::future::join_all;
 use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
-use super::{Fate, Gateway, each};
+use super::{Fate, Gateway, apply, each};
 use crate::limits::DEFAULT_TIMEOUT;
 
 const MOMENT: Duration = Duration::from_millis(5);
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_settle_or_erase_waits_for_the_write_of_a_connection_that_is_still_open() {
     for write in ["SET k old EX 100\n", "MSET k old j old\n"] {
         for (remedy, replies) in [("SETTLE k", "$3|old|$3|old|"), ("ERASE k", "+OK|$-1|")] {
@@ -27,7 +27,7 @@ async fn a_settle_or_erase_waits_for_the_write_of_a_connection_that_is_still_ope
 }
 
 /// The write is parsed behind the shorter line, and not behind the longer one.
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwritten() {
     for transactions in [500, 3000] {
         for (remedy, value) in [("SETTLE k", "$-1|"), ("ERASE k", "$-1|"), ("SET k 2", "$1|2|")] {
@@ -47,7 +47,7 @@ async fn a_write_far_behind_is_refused_once_its_key_has_been_settled_or_overwrit
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_full_pipeline_does_not_hide_the_end_of_its_connection() {
     let (write, reads) = ("SET k old EX 100\n", each("GET", 5000));
     for commands in [[write, &reads], [&reads, write]] {
@@ -63,7 +63,7 @@ async fn a_full_pipeline_does_not_hide_the_end_of_its_connection() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_peer_that_reads_no_reply_does_not_hold_its_keys() {
     let gateway = Gateway::new();
     gateway.fill(100, 1 << 20);
@@ -73,7 +73,7 @@ async fn a_peer_that_reads_no_reply_does_not_hold_its_keys() {
     assert_eq!(gateway.connect().ask("ERASE 99").await, "+OK|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_crowd_on_one_key_neither_takes_turns_nor_starves_others() {
     for commands in ["SET k 1\nQUIT\n", "ERASE k\nQUIT\n", "ERASE k\nPING\n"] {
         let gateway = &Gateway::new();
@@ -89,7 +89,7 @@ async fn a_crowd_on_one_key_neither_takes_turns_nor_starves_others() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn bulk_loads_of_the_same_keys_refuse_none_of_each_others_sets() {
     let gateway = &Gateway::new();
     gateway.state().usual_fate = Some(Fate::Queued(1000));
@@ -106,7 +106,7 @@ async fn bulk_loads_of_the_same_keys_refuse_none_of_each_others_sets() {
     assert_eq!(join_all(loads).await, [true; 2]);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_that_is_sent_with_quit_comes_after_every_write_of_a_closed_connection() {
     let gateway = Gateway::new();
     gateway.script([300, 200, 100].map(Fate::Overtaken));
@@ -121,7 +121,7 @@ async fn a_set_that_is_sent_with_quit_comes_after_every_write_of_a_closed_connec
     assert_eq!(gateway.connect().ask("GET k").await, "$1|3|");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn pipelines_of_a_remedy_and_a_write_of_one_key_do_not_take_turns() {
     for commands in ["ERASE k\nSET k 1\n", "SETTLE k\nSET k 1\n"] {
         let gateway = &Gateway::new();
@@ -139,7 +139,7 @@ async fn pipelines_of_a_remedy_and_a_write_of_one_key_do_not_take_turns() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_set_behind_an_mget_of_its_key_still_ends_an_overdue_write() {
     let gateway = Gateway::unmerged();
     gateway.state().usual_fate = Some(Fate::After(20));

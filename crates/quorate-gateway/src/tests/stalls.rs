@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 
-use super::{Fate, Gateway, Peer, each};
+use super::{Fate, Gateway, Peer, apply, each};
 use crate::limits::{DEFAULT_TIMEOUT, LONGEST_STALL};
 
 const STALL: Duration = Duration::from_secs(5);
@@ -22,7 +22,7 @@ async fn stalled(library: &str, commands: &str) -> (Gateway, Peer) {
     (gateway, peer)
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pipeline_whose_errors_would_be_hidden_waits_out_a_stall() {
     for library in ["jedis", "ioredis"] {
         for shape in ["SET # 1\n", "INCR #\nGET #\n", "SET # 1 EX 100\n", "MSET # 1 j 1\n"] {
@@ -38,7 +38,7 @@ async fn a_pipeline_whose_errors_would_be_hidden_waits_out_a_stall() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     let (gateway, mut peer) = stalled("ioredis", "SET k old\nSET j old\n").await;
     assert_eq!(gateway.sibling(0).connect().ask("MSET k new i 1").await, "+OK|");
@@ -47,7 +47,7 @@ async fn a_write_that_has_waited_out_a_stall_replaces_no_later_one() {
     assert!(replies.starts_with("-NOTAPPLIED") && replies.ends_with("|+OK|*2|$3|new|$3|old|"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_lone_write_and_other_libraries_keep_their_timeout() {
     for (library, commands) in [("jedis", "SET k 1\n"), ("redis-py", "SET k 1\nSET j 1\n")] {
         let (_gateway, mut peer) = stalled(library, commands).await;
@@ -55,7 +55,7 @@ async fn a_lone_write_and_other_libraries_keep_their_timeout() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn the_wait_ends_with_its_connection_or_its_gateway_and_nothing_lands_afterwards() {
     for is_stopping in [false, true] {
         let (gateway, mut peer) = stalled("jedis", &each("INCR", 1000)).await;
@@ -72,7 +72,7 @@ async fn the_wait_ends_with_its_connection_or_its_gateway_and_nothing_lands_afte
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_pipeline_whose_errors_would_be_hidden_waits_for_replicas_to_restart() {
     let (gateway, mut peer) = stalled("jedis", "").await;
     gateway.state().usual_fate = Some(Fate::Outage);

@@ -6,10 +6,10 @@ use quorate_client::{Kind, MAX_VALUE};
 use quorate_protocol::record::MAX_NAME;
 use tokio::time::{Instant, sleep};
 
-use super::{Fate, Gateway, Peer, Value};
+use super::{Fate, Gateway, Peer, Value, apply};
 use crate::limits::DEFAULT_TIMEOUT;
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transaction() {
     let (gateway, long) = (Gateway::new(), "k".repeat(MAX_NAME + 1));
     let mut peer = gateway.connect();
@@ -32,7 +32,7 @@ async fn a_command_that_passes_a_limit_of_quorates_own_fails_its_whole_transacti
     assert!(replies.contains("*2|:-1|-ERR invalid expire time"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_damaged_collection_fails_its_whole_transaction() {
     let gateway = Gateway::new();
     let rubbish = Value { kind: Kind::List, deadline: None, bytes: "rubbish".into() };
@@ -41,7 +41,7 @@ async fn a_damaged_collection_fails_its_whole_transaction() {
     assert!(replies.contains("|-NOTAPPLIED ") && replies.ends_with("|:1|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn an_unknown_script_fails_its_whole_transaction() {
     let request = format!("MULTI|DECR payer|EVALSHA {:040} 1 payee|EXEC|GET payer", 0);
     for (hello, code) in
@@ -53,7 +53,7 @@ async fn an_unknown_script_fails_its_whole_transaction() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn exists_of_several_keys_is_mended_like_mget() {
     let gateway = Gateway::new();
     let mut peer = gateway.connect();
@@ -63,7 +63,7 @@ async fn exists_of_several_keys_is_mended_like_mget() {
     assert!(gateway.started().contains(&"call"));
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn a_pipelines_transactions_on_one_key_run_together_and_each_gets_its_own_reply() {
     let pay = |payer| {
         format!("MULTI|DECR {payer}|PING|INCR shop|SET last {payer} EX 9|EXEC|COPY shop x{payer}|")
@@ -79,7 +79,7 @@ async fn a_pipelines_transactions_on_one_key_run_together_and_each_gets_its_own_
     assert_eq!(merged.started().iter().filter(|kind| **kind == "call").count(), 5);
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(unordered)]
 async fn merged_transactions_share_an_unknown_outcome_but_no_refusal() {
     let gateway = Gateway::new();
     gateway.script([Fate::Unknown]);
@@ -94,7 +94,7 @@ async fn merged_transactions_share_an_unknown_outcome_but_no_refusal() {
     assert!(replies.ends_with("|:1|$1|3|"), "{replies}");
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_cutoff_ends_only_its_own_transaction_in_a_merged_pipeline() {
     let gateway = Gateway::new();
     gateway.script([Fate::Overtaken(500)]);
@@ -114,7 +114,7 @@ async fn send_a_slow_pipeline(gateway: &Gateway) -> Peer {
     peer
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_write_far_behind_merged_ones_is_refused_once_its_key_has_been_settled_or_overwritten() {
     let (absent, set) = ("$-1|", "$1|2|");
     for (remedy, value) in
@@ -137,7 +137,7 @@ async fn a_write_far_behind_merged_ones_is_refused_once_its_key_has_been_settled
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[apply(both_modes)]
 async fn a_shutdown_answers_a_merged_pipeline_within_one_timeout() {
     let gateway = Gateway::new();
     let mut peer = send_a_slow_pipeline(&gateway).await;

@@ -25,8 +25,8 @@ pub(crate) struct Packed {
 
 impl<W> Key<W> {
     fn with<V>(&self, watched: Option<V>) -> Key<V> {
-        let Self { may_write, is_locked, may_replace, must_settle, .. } = *self;
-        Key { name: self.name.clone(), may_write, is_locked, may_replace, must_settle, watched }
+        let Self { may_write, is_locked, reach, must_settle, .. } = *self;
+        Key { name: self.name.clone(), may_write, is_locked, reach, must_settle, watched }
     }
 }
 

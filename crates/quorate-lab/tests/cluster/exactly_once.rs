@@ -243,7 +243,7 @@ fn a_script_ends_an_unknown_write_of_a_key_that_it_has_not_declared() {
 
 #[test]
 fn a_scripts_unknown_write_of_an_undeclared_key_fences_its_pipeline() {
-    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
+    let mut cluster = Fixture::unordered(Some(4));
     let address = cluster.manifest().gateways[0].address;
     cluster.eventually("a script ends as unknown", |cluster| {
         let replicas = names(&cluster.nodes());
@@ -276,9 +276,9 @@ fn increment(key: &str) -> Cmd {
     cmd("INCR").arg(key).clone()
 }
 
-/// After an unknown write, the first such `request` settles its key, and no other writes it.
+/// After an unknown write in an unordered pipeline, the first such `request` settles its key, and no other writes it.
 fn settles_once(request: impl Fn(&str, &mut Connection) -> RedisResult<()>) {
-    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(4), Some(1)));
+    let mut cluster = Fixture::unordered(Some(4));
     let mut connection = connect(cluster.manifest().gateways[0].address).unwrap();
     cluster.eventually("the request follows an unknown write", |cluster| {
         let (client, mut is_seen) = (cluster.client(), false);

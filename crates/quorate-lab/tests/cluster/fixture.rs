@@ -58,6 +58,13 @@ impl Fixture {
         self
     }
 
+    /// Four replicas, and a gateway with `--unordered-pipelines`.
+    pub fn unordered(rtt: Option<u32>) -> Self {
+        Self::start(1, |args| {
+            (args.rtt, args.dev.gateways, args.dev.unordered_pipelines) = (rtt, Some(1), true)
+        })
+    }
+
     pub fn start(faults: u8, adjust: impl FnOnce(&mut Args)) -> Self {
         let dir = TempDir::with_prefix("quorate-test-").unwrap();
         let dev = dev::Args {

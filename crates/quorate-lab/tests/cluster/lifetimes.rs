@@ -30,9 +30,10 @@ fn begin<T>(cluster: &Fixture, call: &mut LocalBoxFuture<T>) {
     assert!(call.now_or_never().is_none());
 }
 
+/// An ordered pipeline would take effect at one instant.
 #[test]
 fn a_pipelined_lifetime_counts_from_after_the_commands_before_it() {
-    let mut cluster = Fixture::start(1, |args| (args.rtt, args.dev.gateways) = (Some(10), Some(1)));
+    let mut cluster = Fixture::unordered(Some(10));
     let (address, mut replies) = (cluster.manifest().gateways[0].address, Vec::new());
     let set = "SET k v EX 3600|PEXPIRETIME k";
     cluster.eventually("the gateway takes every command", |_| {

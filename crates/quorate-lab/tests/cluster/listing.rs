@@ -102,7 +102,7 @@ fn a_flush_ends_although_reading_the_deleted_keys_outlasts_the_timeout() {
 
 #[test]
 fn a_flush_fences_the_keys_whose_deletes_may_yet_take_effect() {
-    let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
+    let mut cluster = Fixture::unordered(None);
     let (client, address) = (cluster.client(), cluster.manifest().gateways[0].address);
     let (names, mut all) = (Vec::from_iter((0..KEYS).map(|it| it.to_string())), pipe());
     all.cmd("FLUSHDB");

@@ -23,7 +23,18 @@ pub fn eval(source: &str, keys: &[&str]) -> Cmd {
 
 /// A cluster whose gateway has so long a timeout that a busy machine fails no command.
 pub fn patient() -> (Fixture, SocketAddr) {
-    let mut cluster = Fixture::start(1, |args| args.dev.gateways = Some(1));
+    patient_gateway_of(Fixture::start(1, |args| args.dev.gateways = Some(1)))
+}
+
+/// The same, with ordered pipelines and then with unordered ones.
+fn patient_in_both_modes(test: impl Fn(Connection)) {
+    for start in [patient, || patient_gateway_of(Fixture::unordered(None))] {
+        let (_cluster, address) = start();
+        test(connect(address).unwrap());
+    }
+}
+
+fn patient_gateway_of(mut cluster: Fixture) -> (Fixture, SocketAddr) {
     make_patient(&mut cluster);
     let address = cluster.manifest().gateways[0].address;
     (cluster, address)
@@ -147,26 +158,26 @@ fn an_endless_script_applies_nothing_and_frees_its_keys() {
 
 #[test]
 fn undeclared_keys_keep_their_order_in_a_pipeline() {
-    let (_cluster, address) = patient();
-    let mut connection = connect(address).unwrap();
-    let mut all = pipe();
-    for _ in 0..30 {
-        all.incr("n", 1).add_command(eval("return redis.call('INCR', 'n')", &[])).incr("n", 1);
-    }
-    assert_eq!(all.query(&mut connection), Ok(Vec::from_iter(1..=90)));
+    patient_in_both_modes(|mut connection| {
+        let mut all = pipe();
+        for _ in 0..30 {
+            all.incr("n", 1).add_command(eval("return redis.call('INCR', 'n')", &[])).incr("n", 1);
+        }
+        assert_eq!(all.query(&mut connection), Ok(Vec::from_iter(1..=90)));
 
-    // These transactions take turns, so a script that did not wait would pass most of them.
-    let mut all = pipe();
-    for turn in 1..=20 {
-        all.mset(&[("n", turn), ("other", turn)]).ignore().incr("n", 0).ignore();
-    }
-    all.add_command(eval("return redis.call('INCR', 'n')", &[]));
-    assert_eq!(all.query(&mut connection), Ok((21,)));
+        // These transactions take turns, so a script that did not wait would pass most of them.
+        let mut all = pipe();
+        for turn in 1..=20 {
+            all.mset(&[("n", turn), ("other", turn)]).ignore().incr("n", 0).ignore();
+        }
+        all.add_command(eval("return redis.call('INCR', 'n')", &[]));
+        assert_eq!(all.query(&mut connection), Ok((21,)));
+    });
 }
 
 #[test]
 fn a_script_that_first_strays_in_a_pipeline_keeps_the_order_or_is_refused() {
-    let (_cluster, address) = patient();
+    let (_cluster, address) = patient_gateway_of(Fixture::unordered(None));
     let mut connection = connect(address).unwrap();
     for (after, expected) in [("m", Some(2)), ("n", None)] {
         let source = format!("if ARGV[1] then return redis.call('INCR', 'n') end -- {after}");
@@ -185,21 +196,32 @@ fn a_script_that_first_strays_in_a_pipeline_keeps_the_order_or_is_refused() {
 }
 
 #[test]
-fn a_merged_script_does_not_take_its_neighbours_key_for_its_own() {
+fn a_script_that_first_strays_in_an_ordered_pipeline_goes_in_its_turn() {
     let (_cluster, address) = patient();
     let mut connection = connect(address).unwrap();
-    let both = "redis.call('INCR', KEYS[1]) redis.call('APPEND', KEYS[2], '1')";
-    eval(both, &["a", "warm"]).exec(&mut connection).unwrap();
-    for round in 0..5 {
-        let strays = format!(
-            "redis.call('INCR', KEYS[1]) if ARGV[1] then redis.call('APPEND', ARGV[1], '3') end -- {round}"
-        );
-        eval(&strays, &["a"]).exec(&mut connection).unwrap();
-        let (mut all, log) = (pipe(), format!("log{round}"));
-        all.add_command(eval(both, &["a", &log])).append(&log, "2");
-        all.add_command(eval(&strays, &["a"])).arg(&log).exec(&mut connection).unwrap();
-        assert_eq!(get(&mut connection, &log).unwrap(), "123");
-    }
+    let source = "if ARGV[1] then return redis.call('INCR', 'n') end";
+    eval(source, &["k"]).exec(&mut connection).unwrap();
+    let mut all = pipe();
+    all.mset(&[("n", 1), ("other", 1)]).ignore().add_command(eval(source, &["k"])).arg(1);
+    assert_eq!(all.incr("n", 10).get("n").query(&mut connection), Ok((2, 12, 12)));
+}
+
+#[test]
+fn a_merged_script_does_not_take_its_neighbours_key_for_its_own() {
+    patient_in_both_modes(|mut connection| {
+        let both = "redis.call('INCR', KEYS[1]) redis.call('APPEND', KEYS[2], '1')";
+        eval(both, &["a", "warm"]).exec(&mut connection).unwrap();
+        for round in 0..5 {
+            let strays = format!(
+                "redis.call('INCR', KEYS[1]) if ARGV[1] then redis.call('APPEND', ARGV[1], '3') end -- {round}"
+            );
+            eval(&strays, &["a"]).exec(&mut connection).unwrap();
+            let (mut all, log) = (pipe(), format!("log{round}"));
+            all.add_command(eval(both, &["a", &log])).append(&log, "2");
+            all.add_command(eval(&strays, &["a"])).arg(&log).exec(&mut connection).unwrap();
+            assert_eq!(get(&mut connection, &log).unwrap(), "123");
+        }
+    });
 }
 
 #[test]

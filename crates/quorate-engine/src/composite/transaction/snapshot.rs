@@ -14,7 +14,7 @@ use futures_util::{FutureExt, TryFutureExt, future};
 
 use super::scheduler::{self, Claim, Function, Shown, Terms};
 use super::{Declared, MAX_TRANSACTION_KEYS, reading};
-use crate::client::Operation;
+use crate::client::{Cause, Operation};
 use crate::composite::executor::{Handle, all};
 use crate::composite::held::Held;
 use crate::composite::{Answer, MAX_BYTES};
@@ -169,7 +169,10 @@ impl Passes<'_> {
             if changed.is_empty() {
                 break;
             }
-            if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
+            if pass >= OPTIMISTIC_PASSES && self.handle.is_divisible {
+                // Its caller can read fewer keys at once, or lock them where their writes are merged.
+                return Err(Cause::Locked.into());
+            } else if pass >= OPTIMISTIC_PASSES && self.may_lock(keys) {
                 let locked = read_locked(self.handle, &self.names_of(keys)).await?;
                 self.replace(keys, locked);
                 break;

@@ -1,6 +1,7 @@
 //! Gateways that find each other, and send the writes of a hot key to its home.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::{BufRead, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,9 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread::{self, JoinHandle};
 
+use quorate_client::keys::{Owner, Role};
 use rustix::process::Signal;
 
-use super::{Gateway, Peer, logged_address, patient_gateway};
+use super::{Gateway, Peer, logged_address, patient_command, patient_gateway};
 use crate::harness::{Dev, eventually, signal};
 
 const PAY: &str = "redis.call('incr', KEYS[2]) return redis.call('incr', KEYS[1])";
@@ -224,4 +226,38 @@ fn a_home_whose_clock_is_wrong_fails_no_write_and_is_avoided() {
         is_over.store(true, Relaxed);
         callers.into_iter().for_each(|caller| _ = caller.join().unwrap());
     }
+}
+
+/// A gateway that locked the keys for itself would hold up their home, and one with a reader's credential can't.
+#[test]
+fn pipelined_reads_of_keys_that_keep_changing_go_to_their_home_or_one_by_one() {
+    let dev = Dev::start("--gateways 0");
+    let writers = ["a", "b", "c"].map(|name| patient_gateway(&dev, name, ""));
+    let mut command = patient_command(&dev, "reader", "");
+    let owner = Owner::load(&dev.path("cluster/client/dev.owner")).unwrap();
+    fs::remove_file(dev.path("reader.credential")).unwrap();
+    owner.issue(Role::Reader, None).save(&dev.path("reader.credential")).unwrap();
+    let reader = Gateway::run(&dev, "reader.log", &mut command);
+    let read = |gateway: &Gateway| {
+        let commands = ["GET x|GET u|GET y|GET v|GET w"; 4].join("|");
+        let replies = converse(&mut Peer::connect(gateway.address), &commands);
+        let counts = replies.iter().map(|it| if it == "$-1" { 0 } else { it.parse().unwrap() });
+        let counts = Vec::<u64>::from_iter(counts);
+        assert!(counts.chunks(5).flat_map(|it| [it[0], it[2]]).is_sorted(), "{replies:?}");
+    };
+    let both = "MULTI\nINCR x\nINCR y\nEXEC\n";
+    for (request, lines) in [(both, 6), ("INCR u\n", 1), ("INCR v\n", 1), ("INCR w\n", 1)] {
+        let mut stream = Peer::connect(writers[0].address).0;
+        // It ends with its gateway.
+        thread::spawn(move || {
+            while stream.get_mut().write_all(request.as_bytes()).is_ok() {
+                (&mut stream).lines().take(lines).for_each(drop);
+            }
+        });
+    }
+    eventually("reads go to the home", || {
+        writers[1..].iter().for_each(read);
+        writers[1..].iter().any(|gateway| gateway.metric("sent_home_total") > 0)
+    });
+    (0..10).for_each(|_| read(&reader));
 }

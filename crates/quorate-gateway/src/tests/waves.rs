@@ -1,0 +1,278 @@
+//! A connection's commands take effect in the order sent, whatever their keys and whatever fails.
+
+use std::time::Duration;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use quorate_client::MAX_VALUE;
+use tokio::time::{Instant, sleep};
+
+use super::{Fate, Gateway, Peer, each, request};
+use crate::budget::Budget;
+use crate::limits::{DEFAULT_TIMEOUT, MAX_DEPTH};
+
+const MOMENT: Duration = Duration::from_millis(2);
+
+impl Peer {
+    /// The first words of the replies to these commands, none of which may be an array.
+    async fn codes(&mut self, commands: &str) -> String {
+        self.send(commands.replace('|', "\n") + "\n").await;
+        let lines = self.first_lines(commands.split('|').count()).await;
+        Vec::from_iter(lines.iter().filter_map(|line| line.split(' ').next())).join("|")
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlock_does_not_overtake_a_slow_write() {
+    let gateway = Gateway::patient();
+    let (mut peer, mut other) = (gateway.connect(), gateway.connect());
+    peer.ask("SET lock 1").await;
+    gateway.script([Fate::After(2500)]);
+    assert_eq!(peer.ask("MSET a 1 b 1").await + &peer.ask("DEL lock").await, "");
+    assert_eq!(other.codes("EXISTS lock").await, ":1");
+    assert_eq!(peer.replies().await, "+OK|:1|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wave_takes_the_cheapest_operations_that_keep_the_order() {
+    for (commands, started) in [
+        ("SET a 1", &["overwrite"][..]),
+        ("INCR a|GET a|INCR a", &["update"]),
+        ("GET a|GET b|MGET a c", &["call"]),
+        ("GET a|GET b|SET c 1|GET d", &["call", "overwrite", "get"]),
+        ("GET a|SET b 1|PING|MSET c 1 d 1|ERASE e|TTL a", &["call"]),
+        ("SET a 1|SET b 1|SETTLE c|SET d 1", &["call", "settle", "overwrite"]),
+        // The caller has no name, so only its `EXEC` may outlast its timeout.
+        ("SET a 1|MULTI|INCR b|EXEC|SET c 1", &["overwrite", "call"]),
+    ] {
+        let gateway = Gateway::new();
+        gateway.connect().ask(commands).await;
+        assert_eq!(gateway.started(), started, "{commands}");
+        assert_eq!(gateway.state().most_in_flight, 1, "{commands}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_does_not_pipeline_never_waits() {
+    let gateway = Gateway::new();
+    let (mut peer, began) = (gateway.connect(), Instant::now());
+    for _ in 0..100 {
+        assert_eq!(peer.codes("SET k 1").await, "+OK");
+    }
+    assert_eq!(began.elapsed(), Duration::from_millis(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_callers_of_a_shared_connection_come_to_share_one_wave() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::After(20));
+    let mut peer = gateway.connect();
+    peer.send("INCR a\nINCR b\n").await;
+    sleep(MOMENT).await;
+    peer.send("INCR c\nINCR d\n").await;
+    peer.first_lines(2).await;
+    peer.send("INCR e\nINCR f\n").await;
+    peer.replies().await;
+    assert_eq!(gateway.started(), ["call"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_of_unknown_outcome_is_ended_before_the_next_command() {
+    for (write, fate, started) in [
+        ("SET a 1", Fate::Stalled, &["settle", "get"][..]),
+        ("MSET a 1 b 1", Fate::Undecided, &["resolve", "get"]),
+        ("MSET a 1 b 1", Fate::Stalled, &["settle", "settle", "get"]),
+        ("SET a 1|SET b 1", Fate::Undecided, &["resolve", "get"]),
+    ] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        gateway.script([fate]);
+        assert!(peer.codes(write).await.split('|').all(|code| code == "-UNKNOWN"));
+        sleep(DEFAULT_TIMEOUT).await;
+        gateway.started();
+        assert_eq!(peer.codes("GET other").await, "$-1");
+        assert_eq!(gateway.started(), started, "{write}");
+        assert_eq!(peer.codes("INCR a").await, ":1");
+        assert_eq!(gateway.started(), ["update"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_runs_while_a_write_stays_in_doubt() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.state().usual_fate = Some(Fate::Stalled);
+    assert_eq!(peer.codes("SET a 1").await, "-UNKNOWN");
+    for fate in [Fate::Stalled, Fate::Hung, Fate::Outage, Fate::Shed(0)] {
+        sleep(DEFAULT_TIMEOUT).await;
+        gateway.started();
+        gateway.state().usual_fate = Some(fate);
+        assert_eq!(peer.codes("DEL lock|GET b").await, "-NOTAPPLIED|-NOTAPPLIED");
+        assert!(gateway.started().iter().all(|kind| *kind == "settle"), "{fate:?}");
+    }
+    gateway.state().usual_fate = None;
+    assert_eq!(peer.codes("DEL lock").await, ":0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_doubt_that_nothing_can_end_closes_the_connection() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Undecided, Fate::NotApplied]);
+    assert_eq!(peer.codes("MSET a 1 b 1").await, "-UNKNOWN");
+    assert_eq!(peer.codes("SET c 1|GET c").await, "-NOTAPPLIED|-NOTAPPLIED");
+    peer.closed().await.unwrap();
+    assert_eq!(gateway.started(), ["call", "resolve"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_settle_that_ends_a_doubt_ends_no_write_of_another_connection() {
+    let gateway = Gateway::new();
+    let (mut peer, mut other) = (gateway.connect(), gateway.connect());
+    gateway.script([Fate::Unknown, Fate::Overtaken(500)]);
+    assert_eq!(peer.codes("INCR a").await, "-UNKNOWN");
+    other.send("INCR a\n").await;
+    sleep(MOMENT).await;
+    assert_eq!(peer.codes("GET b").await, "$-1");
+    assert_eq!(other.replies().await, ":2|");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_is_at_fault_fails_alone_and_in_its_place() {
+    let gateway = Gateway::new();
+    gateway.state().usual_fate = Some(Fate::RoomFor(20));
+    let (long, mut peer) = ("v".repeat(21), gateway.connect());
+    let commands = format!("INCR a|INCR b|INCR a|SET c {long}|INCR b|EXISTS c|INCR a");
+    assert_eq!(peer.codes(&commands).await, ":1|:1|:2|-NOTAPPLIED|:2|:0|:3");
+
+    gateway.state().usual_fate = None;
+    gateway.fill(1, MAX_VALUE);
+    assert_eq!(peer.codes("INCR a|APPEND 0 x|INCR b").await, ":4|-ERR|:3");
+    gateway.started();
+    peer.send(each("INCR", 1000)).await;
+    peer.first_lines(1000).await;
+    assert!(gateway.started().len() < 30, "the waves have stayed small");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_follows_one_that_timed_out_or_met_overload() {
+    for fate in [Fate::Shed(0), Fate::Outage, Fate::Needs(2000), Fate::Unknown] {
+        // The first two of the last are served by one lane, in two operations.
+        for first in
+            ["MSET a 1 b 1|SETTLE z", "SET a 1|SETTLE z", "INCR lock|SET lock 2|SETTLE lock"]
+        {
+            let gateway = Gateway::new();
+            let mut peer = gateway.connect();
+            peer.ask("SET lock 1").await;
+            gateway.script([fate]);
+            let codes = peer.codes(&format!("{first}|PING|DEL lock|SET c 1")).await;
+            let rest = codes.split_once('|').unwrap().1.replace("-NOTAPPLIED", "");
+            assert_eq!(rest.trim_matches('|'), "+PONG", "{first} {fate:?}");
+            assert_eq!(peer.codes("DEL lock").await, ":1", "{first} {fate:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_are_refused_until_the_input_is_empty_and_reads_go_on() {
+    let gateway = Gateway::new();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::Shed(10)]);
+    peer.send("SET a 1\nGET b\nSET c").await;
+    assert_eq!(peer.replies().await, "-NOTAPPLIED busy|$-1|");
+    assert_eq!(peer.codes(" 1").await, "-NOTAPPLIED");
+    assert_eq!(peer.codes("SET c 1").await, "+OK");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_write_follows_one_that_found_no_memory() {
+    let gateway = Gateway::with(|shared| shared.budget = Budget::new(1 << 19));
+    let mut peer = gateway.connect();
+    peer.send([request(&["SET", "a", &"v".repeat(MAX_VALUE)]), "SET b 1\n".into()].concat()).await;
+    let replies = peer.first_lines(2).await;
+    assert!(replies[1].starts_with("-NOTAPPLIED an earlier write"), "{replies:?}");
+    assert_eq!(peer.codes("SET b 1").await, "+OK");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pipeline_past_the_depth_waits_and_loses_nothing() {
+    let gateway = Gateway::patient();
+    let mut peer = gateway.connect();
+    gateway.script([Fate::After(5000)]);
+    peer.ask("INCR first").await;
+    peer.send(each("INCR", MAX_DEPTH + 2000)).await;
+    sleep(Duration::from_secs(6)).await;
+    assert!(peer.replies().await == ":1|".repeat(1 + MAX_DEPTH + 2000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_patient_wave_outlasts_its_timeout() {
+    for (library, is_patient) in [("redis-py", false), ("ioredis", true)] {
+        let gateway = Gateway::new();
+        let mut peer = gateway.connect();
+        peer.ask(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+        gateway.script([Fate::Needs(1900)]);
+        let expected =
+            if is_patient { "+OK|$-1|+OK" } else { "-NOTAPPLIED|-NOTAPPLIED|-NOTAPPLIED" };
+        assert_eq!(peer.codes("SET a 1|GET c|SET b 1").await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_set_or_an_erase_in_a_wave_ends_what_it_would_have_alone() {
+    for (commands, delay) in
+        [("ERASE k|SET j 1", MOMENT), ("SET k new|SET j 1", 2 * DEFAULT_TIMEOUT)]
+    {
+        let gateway = Gateway::unmerged();
+        gateway.state().usual_fate = Some(Fate::After(20));
+        let mut slowed = gateway.connect();
+        slowed.send("MSET hot 1 a 1\n".repeat(300) + "MSET hot 1 k old\n").await;
+        sleep(delay + Duration::from_millis(100)).await;
+        gateway.state().refuses_merges = false;
+        gateway.state().usual_fate = Some(Fate::After(300));
+        gateway.script([Fate::After(1)]);
+        assert_eq!(gateway.sibling(0).connect().codes(commands).await, "+OK|+OK");
+        assert!(slowed.first_lines(301).await[300].starts_with("-NOTAPPLIED"), "{commands}");
+    }
+}
+
+fn any_fate() -> impl Strategy<Value = Fate> {
+    prop_oneof![
+        20 => (0..9u64).prop_map(Fate::Overtaken),
+        1 => Just(Fate::Shed(3)),
+        1 => Just(Fate::Unknown),
+        1 => Just(Fate::Outage),
+    ]
+}
+
+proptest! {
+    /// Each write raises one of four keys to its own number. What the store holds is then always a prefix of them.
+    #[test]
+    fn the_store_never_shows_a_write_without_the_earlier_ones(
+        writes in vec((0..4usize, 0..3u8), 1..40),
+        fates in vec(any_fate(), 60),
+    ) {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(async {
+            let gateway = Gateway::new();
+            gateway.script(fates);
+            let commands = writes.iter().enumerate().map(|(number, (key, form))| match form {
+                0 => format!("SET {key} {number}\n"),
+                1 => format!("MSET {key} {number} other 1\nGET {key}\n"),
+                _ => format!("SET {key} {number}\nSETTLE other\n"),
+            });
+            let mut peer = gateway.connect();
+            peer.send(String::from_iter(commands)).await;
+            for _ in 0..400 {
+                sleep(Duration::from_millis(1)).await;
+                let shown = [0, 1, 2, 3].map(|key: usize| {
+                    let value = gateway.state().values.get(key.to_string().as_bytes()).cloned();
+                    Some(str::from_utf8(&value??.bytes).unwrap().parse::<usize>().unwrap())
+                });
+                let count = shown.iter().flatten().max().map_or(0, |last| last + 1);
+                let prefix = [0, 1, 2, 3].map(|key| writes[..count].iter().rposition(|it| it.0 == key));
+                assert_eq!(shown, prefix);
+            }
+        });
+    }
+}

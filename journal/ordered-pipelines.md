@@ -1,0 +1,66 @@
+# A connection's commands take effect in order
+
+## The problem
+
+[The earlier decision](order-across-keys.md) kept only each key's commands in order, since anything more is slow. A tester then showed [an ordinary program that created money](bugs/unlock-overtakes-its-write.md), with no fault and no error.
+So order is the default, and `--unordered-pipelines` keeps the old way.
+
+## The options
+
+A load generator emulated each scheme in front of 0.4.1, at f = 3 and a round trip of 5 ms. These are commands a second, for 15 gets to 3 writes.
+
+| Scheme | 1 connection of 256 callers, uniform | The same, Zipf | 16 connections of 64, uniform |
+|---|---|---|---|
+| Unordered | 11,300 | 7,370 | 26,600 |
+| Runs of reads and of writes take turns | 206 | 261 | 1,920 |
+| All that waits is one `MULTI` | 2,410 | 2,710 | 4,180 |
+| Waves | 3,520 | 3,840 | 5,840 |
+
+Cutting a run at hot keys, or at 32 reads, was two to twelve times slower than waves.
+
+## Waves
+
+A connection has one wave in flight, which takes all that waits. Its commands have been sent and none has been answered, so they may share an instant. Waves don't overlap, so the order holds.
+`waves.rs` does no I/O. It sits above the lanes, which it gives one wave at a time.
+
+| What waits | The wave |
+|---|---|
+| One command, or commands on one key | The lanes run them as before |
+| Reads | One snapshot |
+| Reads and one write | The earlier reads, the write and the later reads go in turn |
+| Anything else | One transaction, of up to 256 KiB and 128 scripts |
+| `SETTLE`, `WATCH`, a watched `EXEC`, a listing, or a script that is new, slow or has used undeclared keys | It goes alone |
+
+After a wave, the next waits up to 1 ms for as many commands as were answered. A caller that does not pipeline has always sent that many, so it never waits. Its command passes one more queue, and nothing is allocated for it.
+
+## Failures
+
+- **An unknown outcome does not end its wave.** The caller gets `UNKNOWN` in time. Before its next command, the gateway resolves the transaction, or settles the key without ending other connections' writes. That holds even for a command that was sent after the error,
+  since nothing in the bytes tells the two apart. If the doubt can never be ended, the connection closes.
+- **A transaction that was not applied is halved** until the command at fault runs alone. That one rule covers quotas, size limits, damaged records, rights, cutoffs, a client that sheds load and a script that strays. Each success lets waves grow by a quarter again.
+- **A write that times out or meets overload** refuses the later writes, until its error is written and the input is empty. So does a request that found no memory. A failed read refuses nothing, since no command behind it could have depended on its reply.
+- **A wave ends when its first command must.** So it takes no write that has less patience than that, and no unnamed `EXEC` unless it began with one. Cutting at every change of kind would have split ioredis's waves into single commands.
+
+## Reads of hot keys
+
+A snapshot locks the keys that keep changing. Taken at 16 gateways, such locks made a home's writes fail by the thousand, where the same reads as separate gets did no harm. Waves turn those gets into snapshots.
+
+| Option | Verdict |
+|---|---|
+| Never lock, and answer one changing key in each pass | A round for each hot read, like the scheme that takes turns |
+| Send a wave home if it has keys that are known to be hot | Most such waves need no lock, and reads would keep keys hot for ever |
+| Try without locks, and go to the home only if that fails | Chosen. A merged snapshot gives up where it would have locked, and starts again as a transaction that locks its keys |
+
+A reader's credential can't lock, so its wave is halved until at most one key keeps changing. A lone `MGET` still locks at its own gateway.
+
+## What went wrong on the way
+
+- Counting a wave's keys against the window, and assuming values of 1 MiB for a new connection, starved a shared connection whose transactions took 700 ms: 356 of 400 payments failed. A wave now counts its commands, and the assumption binds only those that return values.
+- With no assured size, 48 callers' `ERASE k` and `MSET k` ran apart, and refused each other. With eight commands assured, 3,000 connections overran the timeout together. So eight are assured until the gateway has twice its limit in flight.
+- The first version let a wave grow only after one of its full size. Alternating reads and writes then stayed at one command for ever, since a wave of two has only one write.
+
+## Cost
+
+The emulation above kept a fifth to a half of the unordered rate.
+
+Mixed waves lock the keys that they only read, once those are over 32. A wave of over 16 keys also takes two rounds to learn its values' sizes. Both could go.
