@@ -30,6 +30,7 @@ use crate::lists::Lists;
 use crate::multi_get::MultiGet;
 use crate::pending::{Finish, Name, Pending, Updated};
 use crate::queue::Queue;
+use crate::restored_locks::Search;
 use crate::room::Room;
 use crate::scan::{Scan, ScanPosition};
 use crate::seal::Namer;
@@ -91,6 +92,7 @@ struct Shared {
     spawner: Spawner,
     combiner: Combiner,
     lists: Lists,
+    search: Search,
 }
 
 impl Client {
@@ -128,6 +130,7 @@ impl Client {
             namer: Namer::new(&access.secrets),
             combiner: Combiner::new(link.budget(Namer::new(&access.secrets))),
             lists: Lists::new(&Namer::new(&access.secrets), room),
+            search: Search::default(),
             link,
             spawner,
         };
@@ -154,6 +157,10 @@ impl Client {
 
     pub(crate) fn lists(&self) -> &Lists {
         &self.shared.lists
+    }
+
+    pub(crate) fn search(&self) -> &Search {
+        &self.shared.search
     }
 
     pub(crate) fn room(&self) -> Room {

@@ -67,6 +67,7 @@ mod loader;
 mod multi_get;
 mod pending;
 mod queue;
+mod restored_locks;
 mod roll;
 mod room;
 mod scan;

@@ -233,9 +233,11 @@ impl Client {
 
     /// Looks for transactions that crashed clients have left, and finishes or aborts those that an
     /// earlier call also found, before it returns. Gateways do so once a second.
-    /// It also begins to free some unused pages of long lists. It does nothing for a reader.
+    /// It also begins to free some unused pages of long lists. After a restore or a salvage, it has every key read
+    /// once in the background, which ends the locks that came back. It does nothing for a reader.
     pub fn sweep(&self) -> Running<()> {
         self.sweep_some_lists();
+        self.search_for_restored_locks();
         Running(self.spawner().sweep(self.deadline()).boxed(), None)
     }
 
@@ -257,10 +259,10 @@ impl Client {
         &self,
         amend: impl Fn(&[u8]) -> Option<Bytes> + Clone + Send + 'static,
     ) -> Running<Bytes> {
-        Running::new(self.spawner().roster(self.deadline(), amend))
+        Running::new(self.spawner().amend_note(self.deadline(), composite::Note::Roster, amend))
     }
 
-    fn deadline(&self) -> Micros {
+    pub(crate) fn deadline(&self) -> Micros {
         Now::read().steady + self.timeout_micros()
     }
 }

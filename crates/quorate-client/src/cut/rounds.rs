@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use quorate_engine::client::{Success, Times};
 use quorate_engine::envelope::Space;
 use quorate_engine::listing::{Pass, Witnesses};
+use quorate_engine::transactions::resolve::receipt_keys;
 use quorate_engine::transactions::status::State;
 use quorate_protocol::map::{GroupId, Map, SlotSet};
 use quorate_protocol::record::Id;
@@ -246,9 +247,10 @@ impl<'a> Rounds<'a> {
                 _ => None,
             })
         })?;
-        decisions.find_receipts(|name| {
-            let row = self.table.lookup()(self.client.id_in(Space::Receipt, name))?;
-            Ok(matches!(row.copy, Copy::Write { .. }))
+        decisions.find_receipts(|id| {
+            let keys = receipt_keys(id, |space, name| self.client.id_in(space, name));
+            let [first, second] = keys.map(|key| self.table.lookup()(key));
+            Ok([first?, second?].iter().any(|row| matches!(row.copy, Copy::Write { .. })))
         })?;
         loop {
             let overtaken = decisions.overtaken(|id| match self.table.lookup()(id)?.copy {

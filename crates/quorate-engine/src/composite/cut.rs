@@ -17,7 +17,7 @@ use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::transactions::plaintext::Plaintext;
 use crate::transactions::reads::backed_up;
-use crate::transactions::resolve::receipt_name;
+use crate::transactions::resolve::expiry;
 use crate::transactions::status::{AttemptId, Entry, State, Status};
 use crate::transactions::upgrade::OldStatus;
 use crate::transactions::version::{Body, Intent, Stamp, Version};
@@ -125,28 +125,32 @@ impl Decisions {
     }
 
     /// Finds the intents that a restore has brought back after their rollback. `has_receipt` says whether the
-    /// copy has this name in [`Space::Receipt`].
+    /// copy has either of an attempt's [`receipt_keys`](crate::transactions::resolve::receipt_keys).
     pub fn find_receipts(
         &mut self,
-        mut has_receipt: impl FnMut(&[u8]) -> io::Result<bool>,
+        mut has_receipt: impl FnMut(AttemptId) -> io::Result<bool>,
     ) -> io::Result<()> {
         for &id in &self.lockers {
-            let status = self.records.get(&id.record);
-            if status.is_some_and(|it| it.state(id.serial).is_none())
-                && has_receipt(&receipt_name(id))?
-            {
+            if self.is_gone(id) && has_receipt(id)? {
                 self.rolled_back.insert(id);
             }
         }
         Ok(())
     }
 
+    fn is_gone(&self, id: AttemptId) -> bool {
+        self.records.get(&id.record).is_some_and(|it| it.state(id.serial).is_none())
+    }
+
     /// A live status record could show a later commit, so only the copy's count. It gives nothing for a lost
-    /// attempt's intent.
+    /// attempt's intent, or for one that may have outlived its abort receipt.
     fn version(&self, key: Id, body: Body) -> Option<Version> {
         Some(match body {
             Body::Plain(version) => version,
             Body::Intent(intent) if self.rolled_back.contains(&intent.id) => intent.old,
+            Body::Intent(it) if self.is_gone(it.id) && self.has_passed(expiry(it.id)) => {
+                return None;
+            }
             Body::Intent(intent) => match self.records.get(&intent.id.record) {
                 Some(status) => backed_up(&intent, status)?.clone(),
                 None => intent.old,

@@ -25,7 +25,7 @@ pub use self::position::ScanPosition;
 pub use self::scan::{Entry, Listed, Lists, Purpose, Scan};
 pub use self::transaction::{
     Commitment, Committed, Consent, Declared, Keep, Kept, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_KEYS, PATIENCE, Provenance, Seen, Transaction,
+    MAX_TRANSACTION_KEYS, Note, PATIENCE, Provenance, Seen, Transaction,
 };
 pub use self::update::update;
 pub use self::window::{MAX_BYTES, Window};

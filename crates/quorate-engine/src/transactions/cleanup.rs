@@ -26,7 +26,8 @@ pub enum CleanupStep<'a> {
 /// How the keys of a decided attempt are unlocked.
 #[derive(Clone, Copy, Debug)]
 pub struct Unlocking {
-    id: AttemptId,
+    /// The attempt.
+    pub id: AttemptId,
     /// If not, a key that lacks the intent needs an identity write, which shuts out one that its prepare
     /// has not seen.
     pub has_committed: bool,

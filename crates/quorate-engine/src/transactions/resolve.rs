@@ -3,12 +3,12 @@
 use bytes::Bytes;
 
 use super::plaintext::Plaintext;
-use super::status::{AttemptId, State, StatusCopy};
+use super::status::{AttemptId, State, Status, StatusCopy};
 use super::version::Stamp;
 use crate::envelope::{Content, Space};
 use quorate_protocol::crypto::encode;
 use quorate_protocol::formats::ballot::{Ballot, Era};
-use quorate_protocol::record::Namespace;
+use quorate_protocol::record::{Id, Namespace};
 use quorate_protocol::time::{Micros, SECOND};
 
 /// How long after an attempt began its abort receipt expires.
@@ -41,14 +41,36 @@ pub fn receipt_name(id: AttemptId) -> Vec<u8> {
     encode(&id)
 }
 
+/// The key of an attempt's abort receipt, and the one that releases up to 0.4.1 gave it.
+///
+/// The first shares the slot of the status record, so no restore erases the receipt and keeps the entry's removal.
+pub fn receipt_keys(id: AttemptId, id_of: impl Fn(Space, &[u8]) -> Id) -> [Id; 2] {
+    let hashed = id_of(Space::Receipt, &receipt_name(id));
+    let mut beside = hashed;
+    beside.0[..2].copy_from_slice(&id_of(Space::Status, &Status::name(id.record)).0[..2]);
+    [beside, hashed]
+}
+
 /// An attempt's abort receipt, to be written at `ballot`.
 pub fn receipt(id: AttemptId, ballot: Ballot) -> Plaintext {
     let content = Content { deadline: Some(expiry(id)), ..Content::string(Bytes::new()) };
     Plaintext::hidden(Space::Receipt, &receipt_name(id), ballot, Some(content))
 }
 
-fn expiry(id: AttemptId) -> Micros {
+/// The time from which an attempt's abort receipt may be dropped.
+pub fn expiry(id: AttemptId) -> Micros {
     id.serial.ballot.counter.saturating_add(RECEIPT_LIFETIME)
+}
+
+impl Resolution {
+    /// That of an attempt which is gone, by the stamp of its abort receipt. An expired one that is still there counts.
+    pub fn by_receipt(id: AttemptId, stamp: Stamp) -> Self {
+        match stamp {
+            Stamp::Written(_) => Self::Aborted,
+            Stamp::Missing(horizon) if horizon.clock >= expiry(id) => Self::Unknown,
+            Stamp::Missing(_) => Self::Committed,
+        }
+    }
 }
 
 /// What a client knows of its namespace, from no earlier than the read that it judges.
@@ -80,13 +102,12 @@ impl Resolver {
         }
     }
 
-    /// Judges by the stamp of the abort receipt's key. An expired receipt that is still there counts.
+    /// Judges [by the abort receipt](Resolution::by_receipt).
     pub fn by_receipt(&self, id: AttemptId, stamp: Stamp) -> Resolution {
-        match stamp {
-            _ if self.has_lost_track(id) => Resolution::Unknown,
-            Stamp::Written(_) => Resolution::Aborted,
-            Stamp::Missing(horizon) if horizon.clock >= expiry(id) => Resolution::Unknown,
-            Stamp::Missing(_) => Resolution::Committed,
+        if self.has_lost_track(id) {
+            Resolution::Unknown
+        } else {
+            Resolution::by_receipt(id, stamp)
         }
     }
 }

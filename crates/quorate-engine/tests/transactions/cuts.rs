@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use quorate_engine::client::Times;
 use quorate_engine::composite::{Copied, Decisions, Mode, Overtaken, PATIENCE, Spawner, Update};
 use quorate_engine::envelope::{Content, Space};
+use quorate_engine::transactions::resolve::receipt_keys;
 use quorate_protocol::record::{Id, MAX_VALUE};
 use quorate_protocol::time::{MILLISECOND, SECOND};
 
@@ -30,7 +31,8 @@ impl Copy {
         }
         let status = |name: &[u8]| Ok(writes.get(&id(Space::Status, name)).map(|it| it.0.clone()));
         decisions.find_spoiled(status).unwrap();
-        decisions.find_receipts(|name| Ok(writes.contains_key(&id(Space::Receipt, name)))).unwrap();
+        let has_receipt = |of| Ok(receipt_keys(of, id).iter().any(|key| writes.contains_key(key)));
+        decisions.find_receipts(has_receipt).unwrap();
         Self(decisions, writes)
     }
 

@@ -8,7 +8,10 @@ use quorate_engine::composite::{Call, PATIENCE, Spawner, Update};
 use quorate_engine::envelope::{Content, Space};
 use quorate_engine::error::{Error, Reason};
 use quorate_engine::transactions::id::TransactionId;
+use quorate_engine::transactions::resolve::{RECEIPT_LIFETIME, receipt_keys, receipt_name};
+use quorate_engine::transactions::status::Status;
 use quorate_engine::transactions::version::Body;
+use quorate_protocol::map::slot;
 use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 use crate::cuts::Copy;
@@ -67,7 +70,77 @@ fn with_a_restored_lock() -> (World, Spawner) {
 
 #[test]
 fn restoring_one_groups_disks_commits_no_lock_that_was_rolled_back() {
+    check_rollback(with_a_restored_lock());
+}
+
+/// The restored group has every slot but the status record's.
+#[test]
+fn a_restore_that_spares_a_status_record_spares_its_receipts() {
     let (mut world, writer) = with_a_restored_lock();
+    let Body::Intent(intent) = world.body("a") else { panic!("it is locked") };
+    let record = id(Space::Status, &Status::name(intent.id.record));
+    let keys = receipt_keys(intent.id, id);
+    keys.into_iter()
+        .filter(|key| slot(key) != slot(&record))
+        .for_each(|it| world.registers.erase(it));
+    check_rollback((world, writer));
+}
+
+#[test]
+fn a_receipt_counts_where_an_earlier_release_has_put_it() {
+    let (mut world, writer) = with_a_restored_lock();
+    let Body::Intent(intent) = world.body("a") else { panic!("it is locked") };
+    let [key, _] = receipt_keys(intent.id, id);
+    let (receipt, old_key) = (world.top(key), id(Space::Receipt, &receipt_name(intent.id)));
+    world.registers.erase(key);
+    world.registers.plant(old_key, receipt.origin, receipt.plaintext.unwrap());
+    check_rollback((world, writer));
+}
+
+fn drop_receipts(world: &mut World) {
+    world.time += RECEIPT_LIFETIME + SECOND;
+    world.registers.seal(world.time, Some(world.time));
+}
+
+#[test]
+fn a_writers_get_ends_a_restored_lock_for_good() {
+    let (mut committed, writer) = answered();
+    let copy = committed.top(id(Space::User, b"b"));
+    committed.heal();
+    committed.pass(SECOND);
+    committed.registers.plant(id(Space::User, b"b"), copy.origin, copy.plaintext.unwrap());
+    for ((mut world, writer), value) in [(with_a_restored_lock(), 1), ((committed, writer), 2)] {
+        world.announce_recovery();
+        let before = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
+        drop_receipts(&mut world);
+        let after = world.wait(writer.snapshot(world.deadline(), names("a b"))).unwrap();
+        for (name, (before, after)) in ["a", "b"].into_iter().zip(before.into_iter().zip(after)) {
+            assert_eq!(after.content, Some(Content::string(vec![value])), "{name} has changed");
+            assert!(after.version == before.version && !world.is_locked(name));
+        }
+    }
+}
+
+#[test]
+fn a_restored_lock_that_outlives_its_receipt_is_not_taken_for_committed() {
+    let (mut world, writer) = with_a_restored_lock();
+    let reader = world.client(false, PATIENCE);
+    world.announce_recovery();
+    drop_receipts(&mut world);
+    let unreadable = Some(Error::from(Cause::BadStatus));
+    for client in [&reader, &writer] {
+        assert_eq!(world.wait(client.snapshot(world.deadline(), names("a"))).err(), unreadable);
+    }
+    let copy = |all: &mut [Option<Content>]| all[1] = all[0].clone();
+    let copied = world.wait(writer.transact_declared(world.deadline(), declare("a c"), copy));
+    assert_eq!(copied.err(), unreadable);
+    assert!(Copy::of(&world).is_unreadable("a"));
+    world.start(0, "a", put("a", vec![3], None));
+    world.finish().unwrap();
+    assert_eq!(world.stored("a"), Some(Content::string(vec![3])));
+}
+
+fn check_rollback((mut world, writer): (World, Spawner)) {
     assert_eq!(Copy::of(&world).content("a"), world.stored("b"), "in a backup");
     let reader = world.client(false, PATIENCE);
     let seen = world.wait(reader.snapshot(world.deadline(), names("a b"))).unwrap();

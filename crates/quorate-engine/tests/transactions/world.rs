@@ -14,9 +14,12 @@ use quorate_engine::error::Error;
 use quorate_engine::transactions::seen::public;
 use quorate_engine::transactions::status::{Entry, State, Status};
 use quorate_engine::transactions::version::{Body, Version};
-use quorate_protocol::formats::ballot::Ballot;
+use quorate_protocol::crypto::{Cluster, SecretKey, Signed};
+use quorate_protocol::formats::ballot::{Ballot, Era};
+use quorate_protocol::formats::era::{EraCertificate, Recovery, Remedy};
 use quorate_protocol::map::{Layout, SLOTS};
-use quorate_protocol::record::Id;
+use quorate_protocol::record::{Id, Namespace};
+use quorate_protocol::rules::eras::Eras;
 use quorate_protocol::time::{MILLISECOND, Micros, Now, SECOND};
 
 use crate::registers::{Progress, Registers, Running, Step, Top};
@@ -103,8 +106,9 @@ pub fn id(space: Space, name: &[u8]) -> Id {
     Id(id)
 }
 
+/// A receipt's id begins like its status record's, and goes on with the zeros of its namespace.
 pub fn is_status(id: Id) -> bool {
-    id.0[0] == Space::Status as u8
+    id.0[0] == Space::Status as u8 && id.0[3] != 0
 }
 
 pub fn names(names: &str) -> Vec<Vec<u8>> {
@@ -175,6 +179,19 @@ impl World {
             .drain(..)
             .for_each(|(_, running)| _ = self.registers.fail(&running, Cause::Locked));
         self.heal();
+    }
+
+    /// Tells the clients that are running of a salvage, which is as good as a restore to them.
+    pub fn announce_recovery(&mut self) {
+        let (operator, namespace) = (SecretKey::from_seed([1; 32]), Namespace([0; 8]));
+        let cluster = Cluster { operator: operator.public(), nonce: 0 };
+        let recovery = Recovery { namespace, era: Era(2), group: 0, remedy: Remedy::Salvage };
+        let signed = EraCertificate::Recovery(Signed::new(&cluster, &operator, recovery).into());
+        let mut eras = Eras::new(namespace);
+        eras.learn(signed.verify(&cluster).unwrap());
+        for client in 0..self.clients.len() {
+            self.deliver(client, vec![Output::NewEras(eras.clone().into())]);
+        }
     }
 
     pub fn heal(&mut self) {

@@ -24,6 +24,7 @@ mod released;
 mod reruns;
 mod reserved_drafts;
 mod restored;
+mod restored_locks;
 mod rotation;
 mod slips;
 mod space;

@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use futures_util::future::{Either, LocalBoxFuture, join_all, select};
 
 use super::groups::{self, Need};
-use super::recovery::{rewrite, was_rolled_back};
+use super::recovery::{rewrite, unlock_restored, was_rolled_back};
 use super::sharing::share;
 use super::waiting::Wait;
 use super::{status, upgrade};
@@ -85,7 +85,7 @@ pub(super) struct Stored {
 }
 
 impl Stored {
-    fn of(read: Success) -> Result<Self, Error> {
+    pub(super) fn of(read: Success) -> Result<Self, Error> {
         let found = read.source.expect("a get has a source");
         let (origin, watermark, ballot) = (found.origin, found.watermark, found.rank.ballot);
         let Some(plaintext) = read.found else {
@@ -349,7 +349,12 @@ async fn finish(
             found = Box::pin(follow_premises(handle, key, earlier)).await?.unwrap_or(found);
         }
         match found {
-            Glance::Found(name, seen) => return Ok((name, seen)),
+            Glance::Found(name, seen) => {
+                if let Source::Intent(_, id) = seen.source {
+                    Box::pin(unlock_restored(handle, key, id)).await?;
+                }
+                return Ok((name, seen));
+            }
             Glance::Due { name, seen, has_expired: true, .. } if !handle.may_write() => {
                 return Ok((name, seen));
             }

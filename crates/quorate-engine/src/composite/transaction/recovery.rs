@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_channel::oneshot;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join, join_all, try_join};
 
 use super::reading::Stored;
 use super::sharing::by_deadline;
@@ -12,7 +12,6 @@ use super::upgrade;
 use super::waiting::LONGEST_PATIENCE;
 use crate::client::{Cause, Decision, Found, Growth, Operation, Write};
 use crate::composite::executor::Handle;
-use crate::envelope::Space;
 use crate::error::{Error, Reason};
 use crate::transactions::cleanup::{Cleanup, CleanupStep, Unlocking};
 use crate::transactions::plaintext::Plaintext;
@@ -73,11 +72,20 @@ pub(super) async fn save_hidden(
     handle: &Handle,
     make: impl Fn(Ballot) -> Plaintext + Send + 'static,
 ) -> Result<(), Error> {
-    let (Plaintext { space, name, .. }, wall) = (make(Ballot::ZERO), handle.now().wall);
+    let Plaintext { space, name, .. } = make(Ballot::ZERO);
+    save_at(handle, handle.id(space, &name), make).await
+}
+
+async fn save_at(
+    handle: &Handle,
+    key: Id,
+    make: impl Fn(Ballot) -> Plaintext + Send + 'static,
+) -> Result<(), Error> {
+    let wall = handle.now().wall;
     let write =
         Write::new(move |turn| housekeeping(&make(turn.parent.ballot), turn.parent.ballot, wall));
     let write = finishing(Write { takes_rubbish: true, ..write });
-    handle.start(handle.id(space, &name), write).await.map(drop)
+    handle.start(key, write).await.map(drop)
 }
 
 /// Starts to tidy a key or to roll it back. Gives the ballot of the write, if that was needed.
@@ -112,7 +120,8 @@ pub(super) async fn clean_up(handle: &Handle, mut cleanup: Cleanup) -> Result<()
                 }
             }
             CleanupStep::SaveReceipt => {
-                save_hidden(handle, move |ballot| resolve::receipt(id, ballot)).await?;
+                let [key, _] = receipt_keys(handle, id);
+                save_at(handle, key, move |ballot| resolve::receipt(id, ballot)).await?;
                 cleanup.saved_receipt();
             }
             CleanupStep::Remove => {
@@ -133,20 +142,59 @@ pub(super) fn resolver(handle: &Handle, saved: &Saved) -> Resolver {
     }
 }
 
-pub(super) async fn receipt_stamp(handle: &Handle, name: &[u8]) -> Result<Stamp, Error> {
-    match Stored::read(handle, handle.id(Space::Receipt, name)).await?.body {
+pub(super) async fn hidden_stamp(handle: &Handle, key: Id) -> Result<Stamp, Error> {
+    let read = handle.start(key, Operation::Admitted(Box::new(Operation::Get))).await?;
+    match Stored::of(read)?.body {
         Body::Plain(version) => Ok(version.stamp),
         _ => Err(Cause::BadStatus.into()),
     }
 }
 
-/// Whether an attempt that is gone has aborted. A restore may have brought back its intents.
+fn receipt_keys(handle: &Handle, id: AttemptId) -> [Id; 2] {
+    resolve::receipt_keys(id, |space, name| handle.id(space, name))
+}
+
+/// The stamp of an attempt's abort receipt, under either of its keys.
+pub(super) async fn receipt_stamp(handle: &Handle, id: AttemptId) -> Result<Stamp, Error> {
+    let [first, second] = receipt_keys(handle, id).map(|key| hidden_stamp(handle, key));
+    Ok(match try_join(first, second).await? {
+        (Stamp::Missing(first), Stamp::Missing(second)) => Stamp::Missing(first.join(second)),
+        (written @ Stamp::Written(_), _) | (_, written) => written,
+    })
+}
+
+/// Whether a restore or a salvage since the attempt may have brought back its intents.
+fn predates_recovery(handle: &Handle, id: AttemptId) -> bool {
+    id.serial.ballot.era < handle.with(|it| it.recovered)
+}
+
+/// Whether an attempt that is gone has aborted. It fails if a restore may have brought back an intent that has
+/// outlived the receipt.
 pub(super) async fn was_rolled_back(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
     if !handle.with(|it| it.statuses.copies.is_gone(id)) {
         return Ok(false);
     }
-    let receipt = handle.id(Space::Receipt, &resolve::receipt_name(id));
-    Ok(handle.start(receipt, Operation::Admitted(Box::new(Operation::Get))).await?.found.is_some())
+    match Resolution::by_receipt(id, receipt_stamp(handle, id).await?) {
+        Resolution::Unknown if predates_recovery(handle, id) => Err(Cause::BadStatus.into()),
+        resolution => Ok(resolution == Resolution::Aborted),
+    }
+}
+
+/// Has a writer unlock a key whose intent a restore may have brought back. No cleanup will come for that, and
+/// its decision is not known for ever.
+pub(super) async fn unlock_restored(handle: &Handle, key: Id, id: AttemptId) -> Result<(), Error> {
+    if !handle.may_write() || !predates_recovery(handle, id) {
+        return Ok(());
+    }
+    let status = status::read(handle, id.record).await?.status;
+    let has_committed = match status.state(id.serial) {
+        Some(State::Open) => return Ok(()),
+        Some(state) => state == State::Committed,
+        None if status.is_lost(id.serial) => return Ok(()),
+        None => !was_rolled_back(handle, id).await?,
+    };
+    let unlocked = unlock(handle, (key, Ballot::ZERO), Unlocking { id, has_committed });
+    unlocked.await.map(drop).map_err(Error::into_not_applied)
 }
 
 pub(super) async fn resolve(handle: &Handle, id: AttemptId) -> Result<bool, Error> {
@@ -154,7 +202,7 @@ pub(super) async fn resolve(handle: &Handle, id: AttemptId) -> Result<bool, Erro
     let resolution = match resolver(handle, &saved).by_status(id, &saved.copy) {
         ResolveStep::Done(resolution) => resolution,
         ResolveStep::ReadReceipt => {
-            let stamp = receipt_stamp(handle, &resolve::receipt_name(id)).await?;
+            let stamp = receipt_stamp(handle, id).await?;
             resolver(handle, &saved).by_receipt(id, stamp)
         }
         ResolveStep::Abort => unreachable!("an abort leaves no open entry"),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures_util::future::join_all;
 
 use super::reading::Stored;
-use super::recovery::{finishing, receipt_stamp, rewrite, save_hidden};
+use super::recovery::{finishing, hidden_stamp, rewrite, save_hidden};
 use super::sharing::share;
 use crate::client::{Cause, Decision, Operation, Success, Write};
 use crate::composite::executor::{Handle, all};
@@ -87,7 +87,8 @@ pub(super) async fn pass(
 
 pub(super) async fn resolve(handle: &Handle, id: OldId) -> Result<bool, Error> {
     let status = decided(handle, id).await?;
-    let receipt = receipt_stamp(handle, &upgrade::receipt_name(id)).await?;
+    let receipt =
+        hidden_stamp(handle, handle.id(Space::Receipt, &upgrade::receipt_name(id))).await?;
     Ok(status.resolve(id, matches!(receipt, Stamp::Written(_))) == Resolution::Committed)
 }
 

@@ -196,6 +196,12 @@ impl Registers {
         }
     }
 
+    /// Takes a key back to before its first write, as a restore may.
+    #[allow(dead_code, reason = "the tests of transactions use it")]
+    pub fn erase(&mut self, id: Id) {
+        self.keys.remove(&id);
+    }
+
     /// Gives a key a record as an earlier release has left it.
     pub fn plant(&mut self, id: Id, ballot: Ballot, plaintext: Bytes) {
         self.key(id).top =

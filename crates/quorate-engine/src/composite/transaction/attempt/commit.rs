@@ -21,7 +21,7 @@ use crate::error::{Error, ErrorKind};
 use crate::transactions::attempt::{Attempt, AttemptStep, Prepared};
 use crate::transactions::id::TransactionId;
 use crate::transactions::plaintext::Plaintext;
-use crate::transactions::resolve::{Resolution, receipt_name};
+use crate::transactions::resolve::Resolution;
 use crate::transactions::status::{AttemptId, StatusCopy};
 use crate::transactions::version::{Body, MAX_UNLOCKED, Premise, Premises};
 use crate::transactions::writes;
@@ -254,7 +254,7 @@ impl Owner {
             status::edit(handle, id.record, Edit::Commit(id.serial)).await.map_err(unknown)?;
         attempt.saved_commit(saved.copy.clone(), &resolver(handle, &saved));
         if attempt.step() == AttemptStep::ReadReceipt {
-            let stamp = receipt_stamp(handle, &receipt_name(id)).await.map_err(unknown)?;
+            let stamp = receipt_stamp(handle, id).await.map_err(unknown)?;
             attempt.read_receipt(stamp, &resolver(handle, &saved));
         }
         match attempt.step() {
