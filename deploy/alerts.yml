@@ -144,7 +144,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.replica }} keeps refusing reads, or showing old records with no cause"
+          summary: "{{ $labels.replica }} keeps refusing or ignoring its tests, or showing old records with no cause"
       - alert: QuorateReplicaBehind
         # The cause is the replica's word, and a liar could change it, so it is not a label of the alert.
         expr: max by (replica) (quorate_gateway_replica_behind) > 0

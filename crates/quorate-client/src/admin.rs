@@ -19,6 +19,7 @@ mod checkup;
 mod emergencies;
 mod findings;
 mod forks;
+mod liars;
 mod lock;
 mod ordinary;
 mod quorums;

@@ -189,8 +189,10 @@ impl Driver {
         let mut woke = None;
         self.endpoint.poll(timeout, |event| {
             let now = *woke.get_or_insert_with(Now::read);
-            if let quorate_net::Event::Receiving(node) = event {
-                return self.machine.receiving(now, node);
+            match event {
+                quorate_net::Event::Receiving(node) => return self.machine.receiving(now, node),
+                quorate_net::Event::Garbled(node) => return self.machine.garbled(node),
+                _ => {}
             }
             let Some(event) = client_event(event) else { return };
             self.monitor.saw(now.steady, &event);

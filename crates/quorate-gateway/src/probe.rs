@@ -157,10 +157,11 @@ impl Collector for Readings {
         labelled(&mut out, "replica_up", help, "replica", flags(|it| it != Health::Unreachable))?;
         let help = "Whether the replica is connected, and has left requests unanswered for 2 s";
         labelled(&mut out, "replica_silent", help, "replica", flags(|it| it == Health::Silent))?;
-        let Verdicts { failed, behind } = clients.checkups.verdicts(&map, &clients.all[0]);
+        let Verdicts { failed, behind, convictions, .. } =
+            clients.checkups.verdicts(&map, &clients.all[0]);
         let verdicts =
             map.nodes.iter().map(|(id, it)| (it.name.as_str(), gauge(failed.contains(id).into())));
-        let help = "Whether the replica refused reads, or showed old records with no cause, when last tested";
+        let help = "Whether the replica refused or ignored requests, or showed old records with no cause, when last tested";
         labelled(&mut out, "replica_failed_checkup", help, "replica", verdicts)?;
         let help = "On how many tested keys the replica lags, by the cause that it claims";
         let mut family =
@@ -173,8 +174,12 @@ impl Collector for Readings {
         let counts = |count: fn(Reputation) -> u64| {
             replicas().map(move |(name, reputation)| (name, ConstCounter::new(count(reputation))))
         };
-        let help = "Answers that no honest replica gives";
-        labelled(&mut out, "replica_lies", help, "replica", counts(|of| of.lies))?;
+        let lies = map.nodes.iter().map(|(id, node)| {
+            let told = reputations.get(&node.name).map_or(0, |of| of.lies);
+            (node.name.as_str(), ConstCounter::new(told + convictions.get(id).unwrap_or(&0)))
+        });
+        let help = "Answers that no honest replica gives, and checkups that have proved a lie";
+        labelled(&mut out, "replica_lies", help, "replica", lies)?;
         let help = "Reads on which the replica was outvoted";
         labelled(&mut out, "replica_dissents", help, "replica", counts(|of| of.dissents))?;
         let help = "Times that the replica was late, and others were asked";

@@ -128,6 +128,8 @@ pub enum Event {
     PeerDisconnected(NodeId),
     /// Part of a peer's reply came, and the rest is still on its way.
     PeerReceiving(NodeId),
+    /// A peer has sent something that can't be decoded.
+    PeerGarbled(NodeId),
     /// A peer's reply came, in its session's order.
     PeerReply(NodeId, Reply),
     /// The commit in flight is durable, marked and visible, or changed nothing.

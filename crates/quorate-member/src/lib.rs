@@ -187,6 +187,7 @@ impl<S: Storage> Machine for Replica<S> {
             Event::PeerConnected(peer) => self.peer_connected(peer),
             Event::PeerDisconnected(peer) => self.peer_disconnected(peer),
             Event::PeerReceiving(peer) => self.peer_receiving(peer),
+            Event::PeerGarbled(peer) => self.peer_garbled(peer),
             Event::PeerReply(peer, reply) => self.peer_reply(peer, reply),
             Event::Committed(Ok(())) => {
                 if let Some(stage) = self.staging.land(self.tuning.commit_interval) {

@@ -99,6 +99,7 @@ impl<M: Machine> EventLoop<'_, '_, M> {
                 }
                 quorate_net::Event::Reply(peer, reply) => Event::PeerReply(peer, reply),
                 quorate_net::Event::Receiving(peer) => Event::PeerReceiving(peer),
+                quorate_net::Event::Garbled(peer) => Event::PeerGarbled(peer),
             };
             handle(&mut self.machine, event);
         });

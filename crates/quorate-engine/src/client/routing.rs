@@ -42,6 +42,11 @@ impl<C: Cipher> Client<C> {
         }
     }
 
+    /// Notes that `node` has sent something that can't be decoded.
+    pub fn garbled(&mut self, node: NodeId) {
+        self.cx.caught_lying(node, Offence::UnfitReply);
+    }
+
     fn take_reply(&mut self, node: NodeId, reply: Reply) {
         let (now, cx) = (self.cx.now.steady, &mut self.cx);
         let fits = reply.fits(&cx.links.map);

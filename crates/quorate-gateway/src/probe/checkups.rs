@@ -23,6 +23,10 @@ pub(crate) struct Verdicts {
     pub(crate) failed: BTreeSet<NodeId>,
     /// Those that lag on so many of the keys that were checked, for a cause that an honest replica may have.
     pub(crate) behind: BTreeMap<NodeId, (usize, Excuse)>,
+    /// How many checkups have proved that each lies.
+    pub(crate) convictions: BTreeMap<NodeId, u64>,
+    /// Those that were late in the last one. A restart can cause that, so they fail only if they are late again.
+    late: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -50,15 +54,13 @@ impl Checkups {
             let (map, access, shared) = (map.clone(), self.access.clone(), self.latest.clone());
             let live = live.clone();
             let check = move || {
-                let found = Admin::as_client(map.clone(), &access)
-                    .map(|mut it| it.checkup_beside(&live, PATIENCE));
-                let failed = found.as_ref().map(failed_in).unwrap_or_default();
-                let groups = map.layout.groups.keys().map(|&group| map.layout.members(group));
-                let failed = outvoted(&failed, groups, map.faults());
-                let verdicts =
-                    Verdicts { failed, behind: found.as_ref().map(behind_in).unwrap_or_default() };
-                *shared.lock().unwrap() =
-                    Latest { verdicts, ended: Some(Instant::now()), is_running: false };
+                let examine = |mut admin: Admin| (admin.checkup_beside(&live, PATIENCE), admin);
+                let found = Admin::as_client(map, &access).map(examine);
+                let mut latest = shared.lock().unwrap();
+                if let Ok((checkup, admin)) = found {
+                    latest.verdicts.add(admin.map(), &checkup);
+                }
+                (latest.ended, latest.is_running) = (Some(Instant::now()), false);
             };
             latest.is_running = thread::Builder::new().name("checkup".into()).spawn(check).is_ok();
         }
@@ -66,7 +68,23 @@ impl Checkups {
     }
 }
 
-/// Replicas that are silent, can't be reached or have a stalled disk have metrics of their own.
+impl Verdicts {
+    fn add(&mut self, map: &Map, checkup: &Checkup) {
+        for (&id, node) in map.nodes.iter().filter(|(id, _)| checkup.convicts(map, **id)) {
+            *self.convictions.entry(id).or_insert_with(|| {
+                tracing::warn!(replica = ?node.name, "a checkup has proved that a replica lies");
+                0
+            }) += 1;
+        }
+        let groups = map.layout.groups.keys().map(|&group| map.layout.members(group));
+        self.failed = outvoted(&failed_in(checkup), groups, map.faults());
+        let late = late_in(checkup);
+        self.failed.extend(late.intersection(&self.late));
+        (self.late, self.behind) = (late, behind_in(checkup));
+    }
+}
+
+/// A replica that gives no report at all is silent or can't be reached, which have metrics of their own.
 fn failed_in(checkup: &Checkup) -> BTreeSet<NodeId> {
     let has_failed = |node: &&NodeId| {
         let fault = checkup.findings.get(node).and_then(|finding| finding.fault.as_ref());
@@ -81,6 +99,16 @@ fn failed_in(checkup: &Checkup) -> BTreeSet<NodeId> {
         ) || matches!(checkup.statuses[node], Err(Problem::Refused(_)))
     };
     checkup.statuses.keys().filter(has_failed).copied().collect()
+}
+
+/// Those that said that they vote, and then left a read or a commit undone.
+fn late_in(checkup: &Checkup) -> BTreeSet<NodeId> {
+    let is_late = |fault: &Fault| match fault {
+        Fault::Failed(problem) => !matches!(problem, Problem::Refused(_)),
+        fault => *fault == Fault::Stalled,
+    };
+    let late = checkup.findings.iter().filter(|(_, it)| it.fault.as_ref().is_some_and(is_late));
+    late.map(|(node, _)| *node).collect()
 }
 
 fn behind_in(checkup: &Checkup) -> BTreeMap<NodeId, (usize, Excuse)> {
@@ -106,7 +134,38 @@ fn outvoted<'a>(
 
 #[cfg(test)]
 mod tests {
+    use quorate_client::admin::Finding;
+    use quorate_protocol::crypto::{Cluster, PublicKey, SecretKey};
+    use quorate_protocol::map::Node;
+    use quorate_protocol::placement::first_map;
+    use quorate_protocol::status::Status;
+
     use super::*;
+
+    #[test]
+    fn a_replica_that_reports_and_keeps_leaving_its_tests_undone_fails() {
+        let operator = SecretKey::from_seed([1; 32]);
+        let nodes = [0, 1, 2, 3].map(|it| {
+            let (name, address) = (format!("s{it}"), format!("s{it}:1"));
+            Node { provider: name.clone(), name, address, key: PublicKey([it; 32]) }
+        });
+        let body = first_map(Cluster { operator: operator.public(), nonce: 0 }, 1, &nodes);
+        let map = Map::sign(body.unwrap(), &operator).unwrap();
+        for fault in [Fault::Failed(Problem::Silent), Fault::Stalled] {
+            let mut verdicts = Verdicts::default();
+            for (late, has_failed) in [(1, false), (2, false), (2, true), (1, false)] {
+                let finding = Finding { fault: Some(fault.clone()), read_time: None };
+                let statuses = map.nodes.keys().map(|id| (*id, Ok(Status::idle(&map)))).collect();
+                let findings = [(NodeId(late), finding)].into();
+                verdicts.add(&map, &Checkup { statuses, findings, keys: 1 });
+                assert_eq!(
+                    verdicts.failed,
+                    has_failed.then_some(NodeId(late)).into_iter().collect()
+                );
+            }
+            assert!(verdicts.convictions.is_empty());
+        }
+    }
 
     #[test]
     fn nobody_is_blamed_in_a_group_where_more_than_f_fail() {

@@ -99,6 +99,10 @@ impl<S: Storage> Replica<S> {
         self.sets.each.iter_mut().for_each(|set| set.passes.receiving(now, peer));
     }
 
+    pub(crate) fn peer_garbled(&mut self, peer: NodeId) {
+        self.peers.accuse(peer, Offence::UnfitReply);
+    }
+
     pub(crate) fn peer_reply(&mut self, peer: NodeId, reply: Reply) {
         self.with_follower(peer, |replica, follower| {
             if let Err(offence) = replica.hear(follower, reply) {

@@ -337,6 +337,7 @@ impl Endpoint {
             peer.backoff = FIRST_BACKOFF;
         }
         peer.session = None;
+        self.ended.extend(matches!(failure, Failure::Frame(_)).then_some(Event::Garbled(id)));
         self.back_off(id, &failure);
     }
 

@@ -57,6 +57,8 @@ pub enum Event {
     Connected(NodeId),
     /// That session ended, or an attempt to open one failed, for this reason.
     Disconnected(NodeId, String),
+    /// That session carried something that is no reply, and so is about to end.
+    Garbled(NodeId),
     /// A reply came.
     Reply(NodeId, Reply),
     /// Bytes of a reply came, and the rest of it has yet to.

@@ -117,6 +117,11 @@ impl Get {
         }
     }
 
+    /// Whether a member has shown a header or a value that hashes to `top`.
+    pub fn has_body_from(&self, member: usize, top: Fingerprint) -> bool {
+        self.known.is_from(member, top)
+    }
+
     /// Drops a member's answers.
     pub fn forget(&mut self, member: usize) {
         self.known.forget(member);

@@ -149,6 +149,10 @@ impl Known {
         self.entries.iter().filter(move |entry| entry.rank.fingerprint == fingerprint)
     }
 
+    pub(super) fn is_from(&self, member: usize, fingerprint: Fingerprint) -> bool {
+        self.with(fingerprint).any(|entry| entry.member == member)
+    }
+
     pub(super) fn link(&self, fingerprint: &Fingerprint) -> Option<&Link> {
         let shown = self.with(*fingerprint).next().map(|entry| &entry.link);
         shown.or_else(|| self.links.get(fingerprint).map(|(_, link)| link))

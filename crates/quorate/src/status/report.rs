@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_client::admin::{Answers, Checkup, Fault, Finding, Problem};
+use quorate_client::admin::{Answers, Checkup, Fault, Problem};
 use quorate_protocol::incarnation::Condition;
 use quorate_protocol::map::{Epoch, GroupId, Map, NodeId, Phase};
 use quorate_protocol::status::Status;
@@ -112,7 +112,7 @@ pub(super) struct Replica {
     pub ticket: Option<String>,
     /// The peers that say it sent them something invalid.
     pub accused_by: Vec<String>,
-    /// Whether f+1 say so, of whom one is honest, or it claims a map that does not exist, or it
+    /// Whether f+1 of one group say so, of whom one is honest, or it claims a map that does not exist, or it
     /// showed a forged record.
     pub misbehaving: bool,
 }
@@ -120,17 +120,7 @@ pub(super) struct Replica {
 impl Report {
     pub(super) fn new(map: &Map, checkup: &Checkup) -> Self {
         let answers = &checkup.statuses;
-        let mut accusers: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
-        for (&id, status) in answers {
-            let feeds = status.iter().flat_map(|status| &status.feeds);
-            for feed in feeds.filter(|feed| feed.lies > 0 && map.nodes.contains_key(&feed.peer)) {
-                accusers.entry(feed.peer).or_default().insert(id);
-            }
-        }
-        let replica = |&id: &NodeId| {
-            let accusers = accusers.remove(&id).unwrap_or_default();
-            (id, Replica::new(map, id, answers, checkup.findings.get(&id), accusers))
-        };
+        let replica = |&id: &NodeId| (id, Replica::new(map, id, checkup));
         let nodes: BTreeMap<NodeId, Replica> = map.nodes.keys().map(replica).collect();
         let groups: Vec<Group> = map
             .layout
@@ -207,20 +197,13 @@ impl Group {
 }
 
 impl Replica {
-    fn new(
-        map: &Map,
-        id: NodeId,
-        answers: &Answers<Status>,
-        finding: Option<&Finding>,
-        accusers: BTreeSet<NodeId>,
-    ) -> Self {
+    fn new(map: &Map, id: NodeId, checkup: &Checkup) -> Self {
+        let (answers, finding) = (&checkup.statuses, checkup.findings.get(&id));
         let answer = answers.get(&id).unwrap_or(&Err(Problem::Silent));
         let report_of = |id: &NodeId| answers.get(id)?.as_ref().ok();
         let (node, status) = (&map.nodes[&id], answer.as_ref().ok());
         let fault = finding.and_then(|finding| finding.fault.as_ref());
         let wait = status.and_then(|status| status.wait.as_ref());
-        let invents_map =
-            status.is_some_and(|s| !map.is_or_follows(s.standing.epoch, s.standing.map));
         Self {
             name: node.name.clone(),
             group: map.layouts().find_map(|layout| layout.group_with(id)),
@@ -247,10 +230,8 @@ impl Replica {
             waits_for: wait.map(|wait| describe_wait(map, wait)),
             advice: wait.map(|wait| overrides::advise_if_borne_out(map, id, wait, report_of)),
             ticket: wait.map(|wait| wait.ticket.to_string()),
-            misbehaving: accusers.len() > map.faults()
-                || invents_map
-                || fault == Some(&Fault::Invalid),
-            accused_by: names(map, accusers),
+            misbehaving: checkup.convicts(map, id),
+            accused_by: names(map, checkup.accusers(id)),
         }
     }
 }
@@ -315,6 +296,10 @@ mod tests {
 
     /// The report on four sound replicas, after `tamper` has edited their answers.
     fn report(tamper: impl FnOnce(&mut [Status])) -> Report {
+        report_on(4, tamper)
+    }
+
+    fn report_on(count: u8, tamper: impl FnOnce(&mut [Status])) -> Report {
         let operator = SecretKey::from_seed([1; 32]);
         let node = |n: u8| Node {
             name: format!("s{n}"),
@@ -323,7 +308,7 @@ mod tests {
             key: PublicKey([n; 32]),
         };
         let cluster = Cluster { operator: operator.public(), nonce: 0 };
-        let body = first_map(cluster, 1, &[0, 1, 2, 3].map(node)).unwrap();
+        let body = first_map(cluster, 1, &Vec::from_iter((0..count).map(node))).unwrap();
         let map = Map::sign(body, &operator).unwrap();
         let feed = |n| FeedStatus {
             peer: NodeId(n),
@@ -333,7 +318,7 @@ mod tests {
             last_offence: None,
         };
         let status = Status { feeds: (0..4).map(feed).collect(), ..Status::idle(&map) };
-        let mut statuses = vec![status; 4];
+        let mut statuses = vec![status; count.into()];
         tamper(&mut statuses);
         let statuses = (0..).map(NodeId).zip(statuses.into_iter().map(Ok)).collect();
         Report::new(&map, &Checkup { statuses, ..Checkup::default() })
@@ -352,6 +337,20 @@ mod tests {
         let caught = report(|statuses| statuses[..2].iter_mut().for_each(|s| s.feeds[3].lies = 1));
         assert!(caught.nodes[3].misbehaving);
         assert_eq!((caught.health, caught.groups[0].margin), (Health::Degraded, 0));
+    }
+
+    #[test]
+    fn the_liars_of_two_groups_together_mark_nobody() {
+        let groups = report_on(8, |_| {}).nodes;
+        let first_of = |group| {
+            let node = groups.iter().find(|it| it.group == Some(group) && it.name != "s3").unwrap();
+            node.name[1..].parse::<usize>().unwrap()
+        };
+        let framed = report_on(8, |statuses| {
+            [0, 1].map(first_of).into_iter().for_each(|it| statuses[it].feeds[3].lies = 1);
+        });
+        let accused = framed.nodes.iter().find(|it| it.name == "s3").unwrap();
+        assert_eq!((accused.accused_by.len(), accused.misbehaving), (2, false));
     }
 
     #[test]

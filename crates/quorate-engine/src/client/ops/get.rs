@@ -11,6 +11,7 @@ use crate::client::{Cause, Cipher, Progress, Source, Success, Times};
 use quorate_protocol::formats::ballot::Rank;
 use quorate_protocol::formats::bounds::Bounds;
 use quorate_protocol::formats::messages::{self, Ask, Tell};
+use quorate_protocol::offence::Offence;
 use quorate_protocol::record::Id;
 use quorate_protocol::register::{self, GetStep, Read};
 use quorate_protocol::time::{MILLISECOND, Micros, Now};
@@ -104,7 +105,14 @@ impl Get {
         }
         let kept = &mut round.members[place].bytes;
         *kept = kept.saturating_add(bytes as u32);
+        let claimed = match &tell {
+            Tell::Shown(number, it) if *number >= self.first && it.body.is_some() => Some(it.top),
+            _ => None,
+        };
         self.get.hear(place, bounds, tell);
+        if claimed.is_some_and(|top| !self.get.has_body_from(place, top.fingerprint)) {
+            cx.link(round.group, place).score.lied(Offence::ForgedRecord);
+        }
     }
 
     pub(crate) fn advance(

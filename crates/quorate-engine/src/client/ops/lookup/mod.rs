@@ -25,7 +25,9 @@ use quorate_protocol::formats::ballot::{Ballot, Rank};
 use quorate_protocol::formats::bounds::{Bounds, State};
 use quorate_protocol::formats::messages::{Body, Prepare, Shown};
 use quorate_protocol::formats::write::Write;
-use quorate_protocol::record::{Fingerprint, Id};
+use quorate_protocol::offence::Offence;
+use quorate_protocol::record::{Fingerprint, Id, Key};
+use quorate_protocol::rules::columns;
 use quorate_protocol::time::{Micros, Now};
 use quorate_protocol::wire::{self, Cell, Found, Request};
 use verdicts::Verdict;
@@ -53,6 +55,8 @@ pub(crate) struct Leaver {
 struct Column {
     found: Found,
     bounds: ShownBounds,
+    /// A value that follows its column may be of a later write.
+    has_follow_ups: bool,
 }
 
 pub(crate) struct Lookup {
@@ -184,7 +188,7 @@ impl Lookup {
         else {
             return false;
         };
-        self.columns[place].get_or_insert(Column { found, bounds });
+        self.columns[place].get_or_insert(Column { found, bounds, has_follow_ups: false });
         true
     }
 
@@ -198,7 +202,9 @@ impl Lookup {
         write: Option<Write>,
     ) -> bool {
         let is_open = self.readers.get(number).is_some_and(|readers| !readers.is_empty());
-        let Some(Column { found, .. }) = self.columns[place].as_mut().filter(|_| is_open) else {
+        let Some(Column { found, has_follow_ups, .. }) =
+            self.columns[place].as_mut().filter(|_| is_open)
+        else {
             return false;
         };
         let Some(at) = found.position(number).filter(|&at| found.cells[at].1 == Cell::Deferred)
@@ -214,7 +220,7 @@ impl Lookup {
         match cell.filter(|cell| kept == 0 || kept + weight_of_cell(cell) <= room) {
             Some(cell) => {
                 round.members[place].bytes += weight_of_cell(&cell) as u32;
-                found.cells[at].1 = cell;
+                (found.cells[at].1, *has_follow_ups) = (cell, true);
             }
             None => {
                 found.cells.remove(at);
@@ -293,9 +299,17 @@ impl Lookup {
         Some(&found.cells[found.position(number)?].1)
     }
 
+    /// Whether a member's column holds a value that does not hash to the fingerprint beside it.
+    fn has_false_value(&self, key: Key, place: usize, number: usize) -> bool {
+        let column = self.columns[place].as_ref().filter(|it| !it.has_follow_ups);
+        let own = column.map(|it| it.found.fingerprints[number]);
+        matches!((own, self.cell(place, number)), (Some(own), Some(Cell::Value(write)))
+            if own != Fingerprint::NO_ANSWER && columns::matches(key, write, own).is_none())
+    }
+
     /// What a member has said of one key.
     fn shown(&self, place: usize, number: usize) -> Option<(Bounds, Box<Shown>)> {
-        let Column { found, bounds } = self.columns[place].as_ref()?;
+        let Column { found, bounds, .. } = self.columns[place].as_ref()?;
         let fingerprint =
             Some(found.fingerprints[number]).filter(|it| *it != Fingerprint::NO_ANSWER)?;
         // A column gives no ballot for a final top. A promise at least shows that it is below the prepare's.
@@ -379,6 +393,10 @@ impl Lookup {
                     if let Some(place) = self.source(number) {
                         failed[place] += 1;
                         has_deferred[place] |= self.cell(place, number) == Some(&Cell::Deferred);
+                        if self.has_false_value(cx.key_of(self.asked.reads[number]), place, number)
+                        {
+                            cx.link(round.group, place).score.lied(Offence::ForgedRecord);
+                        }
                     }
                 }
             }
