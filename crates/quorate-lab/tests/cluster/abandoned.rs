@@ -12,6 +12,7 @@ use quorate_client::{Change, Client, MAX_VALUE};
 use quorate_lab::cluster::relay::Cut;
 
 use crate::fixture::{Fixture, PATIENCE, PROGRAMS, name};
+use crate::long_turn::LongTurn;
 
 /// How many writes of the largest value are abandoned.
 const ABANDONED: usize = 64;
@@ -67,10 +68,11 @@ fn logged_bytes(node: &NodeEntry) -> usize {
 fn jammed(gateways: u16, holders: usize) -> Fixture {
     let mut cluster = Fixture::start(1, |args| {
         (args.rtt, args.dev.gateways) = (Some(0), Some(gateways));
-        // However long the last writer takes to prepare, the first one's promise must still hold.
         args.dev.replica_tuning.push("proposal_memory_us=3600000000".into());
     });
     cluster.wait_until_voting(PATIENCE).unwrap();
+    // However long the other writers take, the last one's promise must still hold.
+    let turn = LongTurn::take(&cluster);
     let mut writers = Command::new(env::current_exe().unwrap())
         .args(["--ignored", "--exact", "--nocapture", "abandoned::doomed_writers"])
         .env("DOOMED_CONFIG", cluster.manifest().client_config)
@@ -98,6 +100,7 @@ fn jammed(gateways: u16, holders: usize) -> Fixture {
     }
     writers.kill().unwrap();
     writers.wait().unwrap();
+    turn.leave();
     missed.iter().for_each(|node| cluster.relay(&node.name, |r| r.reset()).unwrap());
     if !missed.is_empty() {
         // The others would accept the batches that the holders have in memory.

@@ -15,6 +15,7 @@ mod liar_metrics;
 mod lifetimes;
 mod listing;
 mod live_changes;
+mod long_turn;
 mod pipelines;
 mod privacy;
 mod recovery;
