@@ -19,7 +19,8 @@ use quorate_protocol::time::{MILLISECOND, Micros, SECOND};
 
 /// A replica that has this many keys of a peer left to list or look up has a backlog.
 const BACKLOG: u64 = 4096;
-/// For this long after a start, a peer that has yet to show a backlog or none counts as having one.
+/// Until it has first caught up, and for at most this long after a start, any lag counts as a backlog.
+/// Its peers may have yet to show how much there is.
 const UNSURE: Micros = SECOND;
 /// How often a replica that votes looks whether it is behind.
 const REVIEW_INTERVAL: Micros = 200 * MILLISECOND;
@@ -45,6 +46,8 @@ struct Holdup {
 pub(super) struct Report {
     /// Whether the replica tells clients to read elsewhere.
     is_behind: bool,
+    /// Whether it has voted without being behind since it started.
+    has_caught_up: bool,
     /// Whether the change under way may not settle yet.
     is_adopting: bool,
     /// When its lag was at its peak, and what it was.
@@ -76,7 +79,8 @@ impl<S: Storage> Replica<S> {
     pub(super) fn review_progress(&mut self) {
         let (now, lag) = (self.now.steady, self.lag(&[Role::Owner, Role::Newcomer]));
         let has_unmerged = self.sets.in_role(Role::Owner).any(|set| set.passes.is_merging());
-        let backlog = if now < self.peers.started + UNSURE { 1 } else { BACKLOG };
+        let is_unsure = !self.peers.report.has_caught_up && now < self.peers.started + UNSURE;
+        let backlog = if is_unsure { 1 } else { BACKLOG };
         let is_behind = has_unmerged || self.lag(&[Role::Owner]) >= backlog;
         // An owner needs no more from the old group, so a namespace that waits for a writer holds up no change.
         let has_resumed = self.sets.in_role(Role::Owner).all(|set| set.passes.has_resumed(now));
@@ -88,6 +92,7 @@ impl<S: Storage> Replica<S> {
         self.peers.review_at = now + if is_busy { RETRY } else { REVIEW_INTERVAL };
 
         let report = &mut self.peers.report;
+        report.has_caught_up |= !is_behind && self.state.is_voting();
         if lag == 0 || lag > report.peak.1 {
             (report.peak, report.lowest) = ((now, lag), (now, lag));
         } else if lag < report.lowest.1 {

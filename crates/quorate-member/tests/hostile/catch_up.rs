@@ -212,3 +212,17 @@ fn a_replica_that_starts_says_it_is_behind_until_it_knows_better() {
     group.run(deadline - group.now);
     assert!(!group.replicas[3].status().standing.behind);
 }
+
+#[test]
+fn a_replica_that_has_just_caught_up_is_not_behind_for_a_few_new_writes() {
+    let mut group = Group::new();
+    group.set_script(|_, _, _| 30 * MILLISECOND);
+    group.restart(3);
+    let (started, is_behind) = (group.now, |it: &Group| it.replicas[3].status().standing.behind);
+    group.run_until(SECOND, |group| !is_behind(group));
+    assert!(group.now < started + SECOND / 2);
+    for key in 0..250 {
+        put(&mut group, 0..3, key..key + 1, 10);
+        assert!(!is_behind(&group), "at key {key}");
+    }
+}

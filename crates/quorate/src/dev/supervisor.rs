@@ -113,8 +113,8 @@ impl<H: Hooks> Cluster<H> {
         Ok(true)
     }
 
-    /// A new replica votes before it has heard from its peers, and takes no write until then. A resumed
-    /// one may stay behind until a writer comes, so that is not waited for.
+    /// A new cluster must be healthy. A resumed replica may stay behind until a writer comes, so that is
+    /// not waited for.
     fn is_ready(&self, status: &Status) -> bool {
         let is_healthy =
             !status.standing.behind && status.reached_by as usize >= self.map.quorum() - 1;
