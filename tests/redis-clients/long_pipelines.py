@@ -3,10 +3,11 @@
 That client has one timeout for sending a whole pipeline, and then sends all of it again.
 """
 
+import asyncio
 import json
+import multiprocessing
 import os
 import signal
-import threading
 import time
 import unittest
 from collections import Counter
@@ -59,7 +60,22 @@ def throttle(seconds: float) -> None:
             time.sleep(TURN / 10)
 
 
+async def read(client: redis.asyncio.Redis, keys: list[str]) -> list[bytes | str | None]:
+    """Only fetches the evidence, so it may time out for as long as a busy machine needs."""
+    end = time.monotonic() + 60
+    while True:
+        try:
+            return await client.mget(keys)
+        except redis.ResponseError as error:
+            if not str(error).startswith("NOTAPPLIED") or time.monotonic() > end:
+                raise
+
+
 class LongPipelines(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self) -> None:
+        # It would record a stack for each of the client's futures.
+        asyncio.get_running_loop().set_debug(False)
+
     async def increment(self, megabytes: int) -> Counter[str]:
         """Increments new keys once each in one pipeline, and counts the outcomes."""
         keys = [f"{self.id()}:{index}".ljust(1000, ".") for index in range(1000 * megabytes)]
@@ -67,12 +83,14 @@ class LongPipelines(unittest.IsolatedAsyncioTestCase):
             pipeline = client.pipeline(transaction=False)
             for key in keys:
                 pipeline.incr(key)
-            slow = threading.Thread(target=throttle, args=[7])
+            # A thread would take the interpreter from the client, whose time is short.
+            slow = multiprocessing.Process(target=throttle, args=[7])
             slow.start()
             replies = await pipeline.execute(raise_on_error=False)
             slow.join()
+            self.assertEqual(slow.exitcode, 0)
             starts = range(0, len(keys), 1000)
-            values = [value for at in starts for value in await client.mget(keys[at : at + 1000])]
+            values = [value for at in starts for value in await read(client, keys[at : at + 1000])]
         return Counter(
             f"{str(reply).split()[0]} {int(value or 0)}"
             for reply, value in zip(replies, values, strict=True)
